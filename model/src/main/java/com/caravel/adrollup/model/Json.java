@@ -1,0 +1,45 @@
+package com.caravel.adrollup.model;
+
+import java.nio.ByteBuffer;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import java.io.IOException;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import java.io.UncheckedIOException;
+
+/** The JSON mapping of node messages, configuration files and API documents. */
+public final class Json {
+  /**
+   * Maps record components to snake_case properties. Getters are not properties, so a record may
+   * have derived accessors. Map entries are sorted, so that equal values have equal bytes.
+   */
+  public static final ObjectMapper MAPPER =
+      JsonMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .accessorNaming(new RecordAccessorNaming())
+          .enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .build();
+
+  private Json() {}
+
+  /** Returns value as UTF-8 JSON. */
+  public static byte[] toBytes(Object value) {
+    try {
+      return MAPPER.writeValueAsBytes(value);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Parses the remaining bytes of a heap buffer without changing its position. */
+  public static <T> T fromBytes(ByteBuffer bytes, Class<T> type) throws IOException {
+    T value = MAPPER.readValue(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining(), type);
+    if (value == null) {
+      throw new IOException("Expected a JSON value of type %s, but found null".formatted(type.getSimpleName()));
+    }
+    return value;
+  }
+}

@@ -1,0 +1,100 @@
+package com.caravel.adrollup.model.topology;
+
+import java.util.ArrayList;
+import java.util.function.BiFunction;
+import java.util.Comparator;
+import java.util.stream.IntStream;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import com.caravel.adrollup.model.settings.Settings;
+import java.util.stream.Stream;
+
+/** One immutable version of the cluster's layout and settings. */
+public record Topology(String clusterId, long version, List<NodeSpec> nodes, List<SiteGroup> groups, List<Shard> shards, Settings settings) {
+  /** The number of nodes in a site group and of replicas in a shard. */
+  public static final int REPLICATION_FACTOR = 3;
+
+  public Topology {
+    nodes = nodes.stream().sorted(Comparator.comparing(NodeSpec::name)).toList();
+    groups = List.copyOf(groups);
+    shards = List.copyOf(shards);
+  }
+
+  /**
+   * Creates version 1, with one group per site. Site nodes are named {@code SITE-1} to {@code
+   * SITE-3}, and central nodes {@code central-1} and upward.
+   */
+  public static Topology create(String clusterId, List<String> sites, int shardCount, Settings settings, BiFunction<String, NodeRole, NodeSpec> nodeFactory) {
+    List<NodeSpec> nodes = new ArrayList<>();
+    List<SiteGroup> groups = new ArrayList<>();
+    for (String site : sites) {
+      groups.add(new SiteGroup(site, site, createNodeNames(site, 1)));
+      groups.getLast().nodes().forEach(name -> nodes.add(nodeFactory.apply(name, NodeRole.SITE)));
+    }
+    List<Shard> shards = new ArrayList<>();
+    for (HashRange range : HashRange.FULL.split(shardCount)) {
+      shards.add(new Shard(shards.size(), range, createNodeNames("central", 1 + REPLICATION_FACTOR * shards.size())));
+      shards.getLast().replicas().forEach(name -> nodes.add(nodeFactory.apply(name, NodeRole.CENTRAL)));
+    }
+    return new Topology(clusterId, 1, nodes, groups, shards, settings);
+  }
+
+  /** Returns the next version, in which newSettings replace the settings. */
+  public Topology withSettings(Settings newSettings) {
+    return new Topology(clusterId, version + 1, nodes, groups, shards, newSettings);
+  }
+
+  public @Nullable NodeSpec findNode(String name) {
+    int low = 0;
+    int high = nodes.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      int order = nodes.get(middle).name().compareTo(name);
+      if (order == 0) {
+        return nodes.get(middle);
+      } else if (order < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return null;
+  }
+
+  public NodeSpec getNode(String name) {
+    return requireElement(Stream.ofNullable(findNode(name)), "node", name);
+  }
+
+  public SiteGroup getGroup(String name) {
+    return requireElement(groups.stream().filter(group -> group.name().equals(name)), "group", name);
+  }
+
+  public SiteGroup getGroupOfNode(String nodeName) {
+    return requireElement(groups.stream().filter(group -> group.nodes().contains(nodeName)), "site node", nodeName);
+  }
+
+  public Shard getShard(int id) {
+    return requireElement(shards.stream().filter(shard -> shard.id() == id), "shard", id);
+  }
+
+  public Shard getShardOfNode(String nodeName) {
+    return requireElement(shards.stream().filter(shard -> shard.replicas().contains(nodeName)), "replica", nodeName);
+  }
+
+  /** Returns the distinct site names, in the order of their first groups. */
+  public List<String> getSites() {
+    return groups.stream().map(SiteGroup::site).distinct().toList();
+  }
+
+  public List<NodeSpec> getCentralNodes() {
+    return nodes.stream().filter(node -> node.role() == NodeRole.CENTRAL).toList();
+  }
+
+  private <T> T requireElement(Stream<T> matches, String kind, Object name) {
+    return matches.findFirst().orElseThrow(() -> new IllegalArgumentException("Topology version=%d has no %s '%s'".formatted(version, kind, name)));
+  }
+
+  private static List<String> createNodeNames(String prefix, int firstNumber) {
+    return IntStream.range(firstNumber, firstNumber + REPLICATION_FACTOR).mapToObj(number -> prefix + "-" + number).toList();
+  }
+}

@@ -1,0 +1,27 @@
+package com.caravel.adrollup.transport;
+
+import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.model.topology.NodeSpec;
+import com.caravel.adrollup.model.topology.Topology;
+
+/** The nodes that may call an endpoint. */
+public enum Access {
+  /** The nodes of the receiver's own site group. */
+  GROUP_PEER,
+  /** Central nodes. */
+  CENTRAL,
+  /** Central nodes and the nodes of the receiver's own site group. */
+  GROUP_PEER_OR_CENTRAL,
+  /** Every node of the topology. */
+  ANY_NODE;
+
+  boolean allows(Topology topology, NodeSpec caller, String receiverName) {
+    return switch (this) {
+      case GROUP_PEER ->
+          topology.groups().stream().anyMatch(group -> group.nodes().contains(caller.name()) && group.nodes().contains(receiverName));
+      case CENTRAL -> caller.role() == NodeRole.CENTRAL;
+      case GROUP_PEER_OR_CENTRAL -> CENTRAL.allows(topology, caller, receiverName) || GROUP_PEER.allows(topology, caller, receiverName);
+      case ANY_NODE -> true;
+    };
+  }
+}

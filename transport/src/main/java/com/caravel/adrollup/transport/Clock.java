@@ -1,0 +1,25 @@
+package com.caravel.adrollup.transport;
+
+/** A node's view of time. Thread-safe. */
+public interface Clock {
+  Clock SYSTEM =
+      new Clock() {
+        private final long originNanos = System.nanoTime();
+
+        @Override
+        public long getWallTimeMs() {
+          return System.currentTimeMillis();
+        }
+
+        @Override
+        public long getMonotonicMs() {
+          return (System.nanoTime() - originNanos) / 1_000_000;
+        }
+      };
+
+  /** Returns epoch milliseconds. The value may be wrong and may jump in either direction. */
+  long getWallTimeMs();
+
+  /** Returns non-negative milliseconds since an arbitrary origin; never decreases in a process. */
+  long getMonotonicMs();
+}

@@ -1,0 +1,67 @@
+package com.caravel.adrollup.transport;
+
+import java.nio.ByteBuffer;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * A node's data directory. Paths are relative and separated by slashes; the root is "". Methods
+ * block, so protocol code calls them from a worker pool. Thread-safe.
+ *
+ * <p>File contents survive a power loss after {@link DiskFile#sync}. Creating, renaming or deleting
+ * a file survives it after {@link #syncDirectory} of the file's directory.
+ */
+public interface Disk {
+  /** Creates an empty file, replacing any file at path. */
+  DiskFile create(String path) throws IOException;
+
+  /** Opens an existing file for reading and appending, or throws NoSuchFileException. */
+  DiskFile open(String path) throws IOException;
+
+  /** Maps the file's present contents read-only. The mapping outlives deletion of the file. */
+  MappedFile map(String path) throws IOException;
+
+  /** Returns the sorted names of the entries of directory; empty if it does not exist. */
+  List<String> list(String directory) throws IOException;
+
+  boolean exists(String path);
+
+  /** Deletes a file or an empty directory, if it exists. */
+  void delete(String path) throws IOException;
+
+  /** Atomically renames a file within its directory, replacing any file at targetPath. */
+  void rename(String sourcePath, String targetPath) throws IOException;
+
+  /** Creates directory and its parents, durably, unless they exist. */
+  void createDirectory(String directory) throws IOException;
+
+  void syncDirectory(String directory) throws IOException;
+
+  long getUsableBytes() throws IOException;
+
+  long getTotalBytes() throws IOException;
+
+  default byte[] readAll(String path) throws IOException {
+    try (DiskFile file = open(path)) {
+      byte[] contents = new byte[Math.toIntExact(file.size())];
+      file.read(0, ByteBuffer.wrap(contents));
+      return contents;
+    }
+  }
+
+  /** Durably replaces the file at path; a crash leaves either the old or the new contents. */
+  default void writeAtomically(String path, byte[] contents) throws IOException {
+    String temporaryPath = path + ".tmp";
+    try (DiskFile file = create(temporaryPath)) {
+      file.append(ByteBuffer.wrap(contents));
+      file.sync();
+    }
+    rename(temporaryPath, path);
+    syncDirectory(getParent(path));
+  }
+
+  /** Returns the directory that contains path. */
+  static String getParent(String path) {
+    return path.substring(0, Math.max(0, path.lastIndexOf('/')));
+  }
+}

@@ -1,0 +1,21 @@
+package com.caravel.adrollup.transport;
+
+import java.nio.ByteBuffer;
+import java.io.Closeable;
+import java.io.IOException;
+
+/** An append-only file. One thread at a time may append or truncate; any may read or sync. */
+public interface DiskFile extends Closeable {
+  /** Appends and consumes the remaining bytes of source. After a failure, a prefix may be there. */
+  void append(ByteBuffer source) throws IOException;
+
+  /** Fills the remainder of target from position, or throws EOFException. */
+  void read(long position, ByteBuffer target) throws IOException;
+
+  long size() throws IOException;
+
+  /** Makes earlier writes durable. After a failure their state is unknown, even after a retry. */
+  void sync() throws IOException;
+
+  void truncate(long size) throws IOException;
+}

@@ -1,0 +1,61 @@
+package com.caravel.adrollup.transport;
+
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.io.IOException;
+import java.util.List;
+import java.nio.charset.StandardCharsets;
+
+/**
+ * The wire form of a request or response.
+ *
+ * <p>Format, big-endian: int8 format version; int8 length and UTF-8 clusterId; int32 generation;
+ * int64 topologyVersion; int8 length and UTF-8 subject; int32 length and JSON body; payload.
+ *
+ * @param generation the sender's generation
+ * @param subject the endpoint name in a request; {@link #SUCCESS} or {@link #FAILURE} in a response
+ */
+public record Envelope(String clusterId, int generation, long topologyVersion, String subject, ByteBuffer body, ByteBuffer payload) {
+  public static final String SUCCESS = "success";
+  public static final String FAILURE = "failure";
+  private static final byte FORMAT_VERSION = 1;
+  private static final int FIXED_HEADER_BYTES = 19;
+
+  /** Returns buffers whose concatenation is the wire form. The payload is not copied. */
+  public List<ByteBuffer> encode() {
+    byte[] clusterIdBytes = clusterId.getBytes(StandardCharsets.UTF_8);
+    byte[] subjectBytes = subject.getBytes(StandardCharsets.UTF_8);
+    ByteBuffer header = ByteBuffer.allocate(FIXED_HEADER_BYTES + clusterIdBytes.length + subjectBytes.length + body.remaining());
+    header.put(FORMAT_VERSION).put((byte) clusterIdBytes.length).put(clusterIdBytes);
+    header.putInt(generation).putLong(topologyVersion);
+    header.put((byte) subjectBytes.length).put(subjectBytes);
+    header.putInt(body.remaining()).put(body.duplicate());
+    return List.of(header.flip(), payload.duplicate());
+  }
+
+  /** Parses the remaining bytes of message, which the body and payload then share. */
+  public static Envelope decode(ByteBuffer message) throws IOException {
+    ByteBuffer input = message.slice();
+    try {
+      byte formatVersion = input.get();
+      if (formatVersion != FORMAT_VERSION) {
+        throw new IOException("Message has formatVersion=%d, expected %d".formatted(formatVersion, FORMAT_VERSION));
+      }
+      return new Envelope(readString(input), input.getInt(), input.getLong(), readString(input), readSlice(input, input.getInt()), input.slice());
+    } catch (BufferUnderflowException | IndexOutOfBoundsException e) {
+      throw new IOException("Message of %d bytes is truncated".formatted(message.remaining()), e);
+    }
+  }
+
+  private static String readString(ByteBuffer input) {
+    byte[] bytes = new byte[Byte.toUnsignedInt(input.get())];
+    input.get(bytes);
+    return new String(bytes, StandardCharsets.UTF_8);
+  }
+
+  private static ByteBuffer readSlice(ByteBuffer input, int length) {
+    ByteBuffer slice = input.slice(input.position(), length);
+    input.position(input.position() + length);
+    return slice;
+  }
+}

@@ -1,0 +1,36 @@
+package com.caravel.adrollup.transport;
+
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The single thread that owns a node's protocol state. All methods are thread-safe. A loop task
+ * must not block; one that throws halts the node.
+ */
+public interface EventLoop extends Executor {
+  /** Runs task on the loop after delayMs of monotonic time. */
+  Timer schedule(long delayMs, Runnable task);
+
+  /**
+   * Runs task on pool and completes the result on the loop. Tasks run in any order and must not
+   * wait for each other. Each caller bounds the number of its outstanding tasks.
+   */
+  <T extends @Nullable Object> CompletableFuture<T> offload(WorkerPool pool, Callable<T> task);
+
+  /** Returns the number of tasks that pool runs at the same time. */
+  int getParallelism(WorkerPool pool);
+
+  /** Stops the node as a crash would, after a failure such as an fsync error. */
+  void halt(Throwable cause);
+
+  /** Ends a chain of futures: halts the node if future fails, so that no exception is dropped. */
+  default void haltOnFailure(CompletableFuture<?> future) {
+    var _ = future.whenComplete((_, failure) -> {
+      if (failure != null) {
+        halt(Futures.unwrap(failure));
+      }
+    });
+  }
+}

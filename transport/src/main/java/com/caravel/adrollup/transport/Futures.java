@@ -1,0 +1,43 @@
+package com.caravel.adrollup.transport;
+
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.List;
+
+/** Functions on {@link CompletableFuture}. */
+public final class Futures {
+  private Futures() {}
+
+  /** Returns the original exception of a failed future. */
+  public static Throwable unwrap(Throwable failure) {
+    Throwable cause = failure.getCause();
+    boolean wrapper = failure instanceof CompletionException || failure instanceof ExecutionException;
+    return wrapper && cause != null ? unwrap(cause) : failure;
+  }
+
+  /** Returns the future of action, or a failed future if action throws. */
+  public static <T> CompletableFuture<T> invokeSafely(Callable<CompletableFuture<T>> action) {
+    try {
+      return action.call();
+    } catch (Exception e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  /** Completes once all futures have: with their results in order, or with one failure. */
+  public static <T> CompletableFuture<List<T>> collectAll(List<CompletableFuture<T>> futures) {
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> futures.stream().map(CompletableFuture::resultNow).toList());
+  }
+
+  /** Blocks until future completes, and rethrows its unchecked failure. Not for the event loop. */
+  public static <T> T await(CompletableFuture<T> future) throws InterruptedException {
+    try {
+      return future.get();
+    } catch (ExecutionException e) {
+      throw unwrap(e) instanceof RuntimeException cause ? cause : new CompletionException(unwrap(e));
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package com.caravel.adrollup.transport;
+
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import java.io.IOException;
+import com.caravel.adrollup.model.Json;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A small file that holds one JSON-mapped value and is replaced atomically.
+ *
+ * <p>Format, big-endian: int32 magic {@code ADST}, int32 CRC-32C of all following bytes, int32
+ * formatVersion, UTF-8 JSON.
+ */
+public record StateFile<T>(String path, int formatVersion, Class<T> type) {
+  private static final int MAGIC = 0x41445354;
+  private static final int CHECKSUMMED_OFFSET = 8;
+  private static final int HEADER_BYTES = 12;
+
+  /**
+   * Returns the stored value, or null if the file does not exist.
+   *
+   * @throws CorruptFileException if the magic number or checksum is wrong
+   */
+  public @Nullable T read(Disk disk) throws IOException {
+    return disk.exists(path) ? decode(disk.readAll(path)) : null;
+  }
+
+  /** Durably replaces the value. Writes to one path must not overlap. */
+  public void write(Disk disk, T value) throws IOException {
+    disk.writeAtomically(path, encode(value));
+  }
+
+  public byte[] encode(T value) {
+    byte[] json = Json.toBytes(value);
+    byte[] contents = new byte[HEADER_BYTES + json.length];
+    ByteBuffer buffer = ByteBuffer.wrap(contents).putInt(MAGIC).putInt(0).putInt(formatVersion).put(json);
+    buffer.putInt(Integer.BYTES, computeChecksum(contents));
+    return contents;
+  }
+
+  public T decode(byte[] contents) throws IOException {
+    ByteBuffer buffer = ByteBuffer.wrap(contents);
+    if (contents.length < HEADER_BYTES || buffer.getInt() != MAGIC) {
+      throw new CorruptFileException(path, "it does not start with magic=%08x".formatted(MAGIC));
+    }
+    int expectedChecksum = buffer.getInt();
+    int actualChecksum = computeChecksum(contents);
+    if (actualChecksum != expectedChecksum) {
+      throw new CorruptFileException(path, "checksum=%08x, expected %08x".formatted(actualChecksum, expectedChecksum));
+    }
+    int actualVersion = buffer.getInt();
+    if (actualVersion != formatVersion) {
+      throw new IOException("File %s has formatVersion=%d, but this release reads %d".formatted(path, actualVersion, formatVersion));
+    }
+    return Json.fromBytes(buffer, type);
+  }
+
+  private static int computeChecksum(byte[] contents) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(contents, CHECKSUMMED_OFFSET, contents.length - CHECKSUMMED_OFFSET);
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,85 @@
+package com.caravel.adrollup.transport;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.io.IOException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import com.caravel.adrollup.model.topology.Topology;
+
+/** Holds a node's newest topology. A version is on disk before any component sees it. */
+public final class TopologyStore {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TopologyStore.class);
+  private static final StateFile<Topology> FILE = new StateFile<>("topology", 1, Topology.class);
+
+  private final EventLoop loop;
+  private final Disk disk;
+  private final List<Consumer<Topology>> listeners = new CopyOnWriteArrayList<>();
+  private volatile Topology topology;
+  private CompletableFuture<?> lastInstallation = CompletableFuture.completedFuture(true);
+
+  private TopologyStore(EventLoop loop, Disk disk, Topology topology) {
+    this.loop = loop;
+    this.disk = disk;
+    this.topology = topology;
+  }
+
+  /** Starts with the newer of configuredTopology and the one on disk. Blocks. */
+  public static TopologyStore open(EventLoop loop, Disk disk, Topology configuredTopology) throws IOException {
+    Topology stored = null;
+    try {
+      stored = FILE.read(disk);
+    } catch (CorruptFileException e) {
+      LOGGER.warn("Using the configured topology until a peer supplies a newer one", e);
+    }
+    if (stored != null && !stored.clusterId().equals(configuredTopology.clusterId())) {
+      throw new IOException("data_dir belongs to cluster_id=%s, but the node is configured for cluster_id=%s"
+          .formatted(stored.clusterId(), configuredTopology.clusterId()));
+    }
+    if (stored == null || stored.version() < configuredTopology.version()) {
+      FILE.write(disk, configuredTopology);
+      stored = configuredTopology;
+    }
+    return new TopologyStore(loop, disk, stored);
+  }
+
+  /** Returns the current topology. Thread-safe. */
+  public Topology getTopology() {
+    return topology;
+  }
+
+  /** Calls listener on the event loop, in the task that makes a new version current. */
+  public void addListener(Consumer<Topology> listener) {
+    listeners.add(listener);
+  }
+
+  /** Stores a published version if it is newer, and returns the current one. Event loop only. */
+  public CompletableFuture<Topology> install(Topology published) {
+    CompletableFuture<Topology> installation = lastInstallation.handle((_, _) -> published).thenCompose(this::persistIfNewer);
+    lastInstallation = installation;
+    return installation;
+  }
+
+  private CompletableFuture<Topology> persistIfNewer(Topology published) {
+    if (published.version() <= topology.version()) {
+      return CompletableFuture.completedFuture(topology);
+    }
+    return loop.offload(WorkerPool.DISK, () -> {
+          FILE.write(disk, published);
+          return published;
+        })
+        .thenApply(this::activateTopology);
+  }
+
+  private Topology activateTopology(Topology stored) {
+    topology = stored;
+    try {
+      listeners.forEach(listener -> listener.accept(stored));
+    } catch (RuntimeException e) {
+      loop.halt(e);
+    }
+    return stored;
+  }
+}

@@ -1,0 +1,13 @@
+package com.caravel.adrollup.transport;
+
+/** A set of threads for work that must not run on the event loop. */
+public enum WorkerPool {
+  /** Blocking file operations that use little CPU. */
+  DISK,
+  /** Decoding, splitting and folding batches. */
+  FOLD,
+  /** Scanning and merging for queries. */
+  QUERY,
+  /** Compaction, scrubbing and other work that no client waits for. */
+  BACKGROUND
+}
