@@ -1,13 +1,13 @@
 package com.caravel.adrollup.model;
 
-import java.nio.ByteBuffer;
 import com.fasterxml.jackson.databind.DeserializationFeature;
-import java.io.IOException;
-import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 
 /** The JSON mapping of node messages, configuration files and API documents. */
 public final class Json {
@@ -36,9 +36,12 @@ public final class Json {
 
   /** Parses the remaining bytes of a heap buffer without changing its position. */
   public static <T> T fromBytes(ByteBuffer bytes, Class<T> type) throws IOException {
-    T value = MAPPER.readValue(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining(), type);
+    T value =
+        MAPPER.readValue(
+            bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining(), type);
     if (value == null) {
-      throw new IOException("Expected a JSON value of type %s, but found null".formatted(type.getSimpleName()));
+      throw new IOException(
+          "Expected a JSON value of type %s, but found null".formatted(type.getSimpleName()));
     }
     return value;
   }

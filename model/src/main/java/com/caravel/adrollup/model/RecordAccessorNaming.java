@@ -1,12 +1,11 @@
 package com.caravel.adrollup.model;
 
-import org.jspecify.annotations.Nullable;
-
 import com.fasterxml.jackson.databind.cfg.MapperConfig;
 import com.fasterxml.jackson.databind.introspect.AccessorNamingStrategy;
 import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
 import com.fasterxml.jackson.databind.introspect.DefaultAccessorNamingStrategy;
+import org.jspecify.annotations.Nullable;
 
 /** Restricts the JSON properties of a record to its components. */
 final class RecordAccessorNaming extends DefaultAccessorNamingStrategy.Provider {

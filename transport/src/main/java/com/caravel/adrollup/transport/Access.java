@@ -18,9 +18,15 @@ public enum Access {
   boolean allows(Topology topology, NodeSpec caller, String receiverName) {
     return switch (this) {
       case GROUP_PEER ->
-          topology.groups().stream().anyMatch(group -> group.nodes().contains(caller.name()) && group.nodes().contains(receiverName));
+          topology.groups().stream()
+              .anyMatch(
+                  group ->
+                      group.nodes().contains(caller.name())
+                          && group.nodes().contains(receiverName));
       case CENTRAL -> caller.role() == NodeRole.CENTRAL;
-      case GROUP_PEER_OR_CENTRAL -> CENTRAL.allows(topology, caller, receiverName) || GROUP_PEER.allows(topology, caller, receiverName);
+      case GROUP_PEER_OR_CENTRAL ->
+          CENTRAL.allows(topology, caller, receiverName)
+              || GROUP_PEER.allows(topology, caller, receiverName);
       case ANY_NODE -> true;
     };
   }

@@ -1,7 +1,7 @@
 package com.caravel.adrollup.transport;
 
-import java.nio.ByteBuffer;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /**

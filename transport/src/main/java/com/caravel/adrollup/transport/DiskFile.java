@@ -1,8 +1,8 @@
 package com.caravel.adrollup.transport;
 
-import java.nio.ByteBuffer;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 
 /** An append-only file. One thread at a time may append or truncate; any may read or sync. */
 public interface DiskFile extends Closeable {

@@ -1,10 +1,10 @@
 package com.caravel.adrollup.transport;
 
+import java.io.IOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
-import java.io.IOException;
-import java.util.List;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 
 /**
  * The wire form of a request or response.
@@ -15,7 +15,13 @@ import java.nio.charset.StandardCharsets;
  * @param generation the sender's generation
  * @param subject the endpoint name in a request; {@link #SUCCESS} or {@link #FAILURE} in a response
  */
-public record Envelope(String clusterId, int generation, long topologyVersion, String subject, ByteBuffer body, ByteBuffer payload) {
+public record Envelope(
+    String clusterId,
+    int generation,
+    long topologyVersion,
+    String subject,
+    ByteBuffer body,
+    ByteBuffer payload) {
   public static final String SUCCESS = "success";
   public static final String FAILURE = "failure";
   private static final byte FORMAT_VERSION = 1;
@@ -25,7 +31,9 @@ public record Envelope(String clusterId, int generation, long topologyVersion, S
   public List<ByteBuffer> encode() {
     byte[] clusterIdBytes = clusterId.getBytes(StandardCharsets.UTF_8);
     byte[] subjectBytes = subject.getBytes(StandardCharsets.UTF_8);
-    ByteBuffer header = ByteBuffer.allocate(FIXED_HEADER_BYTES + clusterIdBytes.length + subjectBytes.length + body.remaining());
+    ByteBuffer header =
+        ByteBuffer.allocate(
+            FIXED_HEADER_BYTES + clusterIdBytes.length + subjectBytes.length + body.remaining());
     header.put(FORMAT_VERSION).put((byte) clusterIdBytes.length).put(clusterIdBytes);
     header.putInt(generation).putLong(topologyVersion);
     header.put((byte) subjectBytes.length).put(subjectBytes);
@@ -39,9 +47,16 @@ public record Envelope(String clusterId, int generation, long topologyVersion, S
     try {
       byte formatVersion = input.get();
       if (formatVersion != FORMAT_VERSION) {
-        throw new IOException("Message has formatVersion=%d, expected %d".formatted(formatVersion, FORMAT_VERSION));
+        throw new IOException(
+            "Message has formatVersion=%d, expected %d".formatted(formatVersion, FORMAT_VERSION));
       }
-      return new Envelope(readString(input), input.getInt(), input.getLong(), readString(input), readSlice(input, input.getInt()), input.slice());
+      return new Envelope(
+          readString(input),
+          input.getInt(),
+          input.getLong(),
+          readString(input),
+          readSlice(input, input.getInt()),
+          input.slice());
     } catch (BufferUnderflowException | IndexOutOfBoundsException e) {
       throw new IOException("Message of %d bytes is truncated".formatted(message.remaining()), e);
     }

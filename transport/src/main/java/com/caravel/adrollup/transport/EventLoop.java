@@ -27,10 +27,12 @@ public interface EventLoop extends Executor {
 
   /** Ends a chain of futures: halts the node if future fails, so that no exception is dropped. */
   default void haltOnFailure(CompletableFuture<?> future) {
-    var _ = future.whenComplete((_, failure) -> {
-      if (failure != null) {
-        halt(Futures.unwrap(failure));
-      }
-    });
+    var _ =
+        future.whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                halt(Futures.unwrap(failure));
+              }
+            });
   }
 }

@@ -1,10 +1,11 @@
 package com.caravel.adrollup.transport;
 
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Functions on {@link CompletableFuture}. */
 public final class Futures {
@@ -13,7 +14,8 @@ public final class Futures {
   /** Returns the original exception of a failed future. */
   public static Throwable unwrap(Throwable failure) {
     Throwable cause = failure.getCause();
-    boolean wrapper = failure instanceof CompletionException || failure instanceof ExecutionException;
+    boolean wrapper =
+        failure instanceof CompletionException || failure instanceof ExecutionException;
     return wrapper && cause != null ? unwrap(cause) : failure;
   }
 
@@ -23,6 +25,17 @@ public final class Futures {
       return action.call();
     } catch (Exception e) {
       return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  /** Calls task now, and returns an action that completes result with the outcome. */
+  public static <T extends @Nullable Object> Runnable callDeferred(
+      Callable<T> task, CompletableFuture<T> result) {
+    try {
+      T value = task.call();
+      return () -> result.complete(value);
+    } catch (Exception e) {
+      return () -> result.completeExceptionally(e);
     }
   }
 
@@ -37,7 +50,9 @@ public final class Futures {
     try {
       return future.get();
     } catch (ExecutionException e) {
-      throw unwrap(e) instanceof RuntimeException cause ? cause : new CompletionException(unwrap(e));
+      throw unwrap(e) instanceof RuntimeException cause
+          ? cause
+          : new CompletionException(unwrap(e));
     }
   }
 }

@@ -13,7 +13,9 @@ public record Message<T>(T body, ByteBuffer payload) {
 
   public Message {
     if (payload.remaining() > MAX_PAYLOAD_BYTES) {
-      throw new IllegalArgumentException("payload has %d bytes, above the limit of %d".formatted(payload.remaining(), MAX_PAYLOAD_BYTES));
+      throw new IllegalArgumentException(
+          "payload has %d bytes, above the limit of %d"
+              .formatted(payload.remaining(), MAX_PAYLOAD_BYTES));
     }
   }
 

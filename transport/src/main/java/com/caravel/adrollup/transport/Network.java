@@ -1,8 +1,8 @@
 package com.caravel.adrollup.transport;
 
 import java.nio.ByteBuffer;
-import java.util.concurrent.CompletableFuture;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Carries opaque requests and responses between mutually authenticated nodes. Thread-safe; futures
@@ -14,7 +14,8 @@ public interface Network {
    * Sends request to another node. The result fails with an IOException if the node is unreachable
    * or the lane's queue is full, and with a TimeoutException after timeoutMs.
    */
-  CompletableFuture<ByteBuffer> send(String nodeName, Lane lane, List<ByteBuffer> request, long timeoutMs);
+  CompletableFuture<ByteBuffer> send(
+      String nodeName, Lane lane, List<ByteBuffer> request, long timeoutMs);
 
   /** Sets the function that answers requests. Requests that arrive earlier fail. */
   void setReceiver(Receiver receiver);

@@ -1,21 +1,21 @@
 package com.caravel.adrollup.transport;
 
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.error.ErrorCategory;
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.topology.NodeSpec;
+import com.caravel.adrollup.model.topology.Topology;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import com.caravel.adrollup.model.error.ErrorCategory;
-import java.io.IOException;
-import com.caravel.adrollup.model.Json;
-import java.util.List;
+import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
-import com.caravel.adrollup.model.topology.NodeSpec;
-import com.caravel.adrollup.model.error.ServiceException;
-import java.util.concurrent.TimeoutException;
-import com.caravel.adrollup.model.topology.Topology;
-import java.io.UncheckedIOException;
 
 /**
  * Typed requests between nodes. Thread-safe; handlers and completions run on the event loop.
@@ -26,7 +26,8 @@ import java.io.UncheckedIOException;
  */
 public final class Rpc {
   private static final Logger LOGGER = LoggerFactory.getLogger(Rpc.class);
-  private static final Endpoint<Empty, Topology> GET_TOPOLOGY = new Endpoint<>("topology.get", Empty.class, Topology.class, Access.ANY_NODE);
+  private static final Endpoint<Empty, Topology> GET_TOPOLOGY =
+      new Endpoint<>("topology.get", Empty.class, Topology.class, Access.ANY_NODE);
   private static final long TOPOLOGY_TIMEOUT_MS = 10_000;
   private static final long RETRY_AFTER_MS = 1_000;
 
@@ -34,7 +35,8 @@ public final class Rpc {
 
   private record Registration<Q, R>(Endpoint<Q, R> endpoint, Handler<Q, R> handler) {
     CompletableFuture<Message<R>> invoke(Caller caller, Object body, ByteBuffer payload) {
-      return handler.handle(caller, new Message<>(endpoint.requestType().cast(body), payload.slice()));
+      return handler.handle(
+          caller, new Message<>(endpoint.requestType().cast(body), payload.slice()));
     }
   }
 
@@ -50,7 +52,12 @@ public final class Rpc {
   private final TopologyStore topologyStore;
   private final Map<String, Registration<?, ?>> registrations = new ConcurrentHashMap<>();
 
-  public Rpc(String nodeName, int generation, EventLoop loop, Network network, TopologyStore topologyStore) {
+  public Rpc(
+      String nodeName,
+      int generation,
+      EventLoop loop,
+      Network network,
+      TopologyStore topologyStore) {
     this.nodeName = nodeName;
     this.generation = generation;
     this.loop = loop;
@@ -66,7 +73,8 @@ public final class Rpc {
 
   public <Q, R> void register(Endpoint<Q, R> endpoint, Handler<Q, R> handler) {
     if (registrations.putIfAbsent(endpoint.name(), new Registration<>(endpoint, handler)) != null) {
-      throw new IllegalStateException("endpoint=%s is already registered".formatted(endpoint.name()));
+      throw new IllegalStateException(
+          "endpoint=%s is already registered".formatted(endpoint.name()));
     }
   }
 
@@ -75,99 +83,160 @@ public final class Rpc {
    * IOException or a TimeoutException; the handler may have run in any of these cases. A call to
    * this node passes the bodies by reference.
    */
-  public <Q, R> CompletableFuture<Message<R>> call(String targetName, Lane lane, Endpoint<Q, R> endpoint, Message<Q> request, long timeoutMs) {
+  public <Q, R> CompletableFuture<Message<R>> call(
+      String targetName, Lane lane, Endpoint<Q, R> endpoint, Message<Q> request, long timeoutMs) {
     if (targetName.equals(nodeName)) {
       return callLocally(endpoint, request, timeoutMs);
     }
-    return sendRequest(targetName, lane, endpoint, request, timeoutMs,
-        response -> synchronizeTopology(targetName, response, synchronizedResponse -> {
-          checkSender(targetName, synchronizedResponse);
-          return CompletableFuture.completedFuture(decodeResponse(endpoint, synchronizedResponse));
-        }));
+    return sendRequest(
+        targetName,
+        lane,
+        endpoint,
+        request,
+        timeoutMs,
+        response ->
+            synchronizeTopology(
+                targetName,
+                response,
+                synchronizedResponse -> {
+                  checkSender(targetName, synchronizedResponse);
+                  return CompletableFuture.completedFuture(
+                      decodeResponse(endpoint, synchronizedResponse));
+                }));
   }
 
-  private <T> CompletableFuture<T> sendRequest(String targetName, Lane lane, Endpoint<?, ?> endpoint, Message<?> request, long timeoutMs, EnvelopeReader<T> responseReader) {
+  private <T> CompletableFuture<T> sendRequest(
+      String targetName,
+      Lane lane,
+      Endpoint<?, ?> endpoint,
+      Message<?> request,
+      long timeoutMs,
+      EnvelopeReader<T> responseReader) {
     return network
         .send(targetName, lane, encodeMessage(endpoint.name(), request), timeoutMs)
         .whenCompleteAsync((_, _) -> {}, loop)
         .thenCompose(response -> readEnvelope(response, responseReader));
   }
 
-  private <Q, R> CompletableFuture<Message<R>> callLocally(Endpoint<Q, R> endpoint, Message<Q> request, long timeoutMs) {
+  private <Q, R> CompletableFuture<Message<R>> callLocally(
+      Endpoint<Q, R> endpoint, Message<Q> request, long timeoutMs) {
     CompletableFuture<Message<?>> result = new CompletableFuture<>();
-    Timer timer = loop.schedule(timeoutMs,
-        () -> result.completeExceptionally(new TimeoutException("endpoint=%s exceeded timeoutMs=%d".formatted(endpoint.name(), timeoutMs))));
+    Timer timer =
+        loop.schedule(
+            timeoutMs,
+            () ->
+                result.completeExceptionally(
+                    new TimeoutException(
+                        "endpoint=%s exceeded timeoutMs=%d"
+                            .formatted(endpoint.name(), timeoutMs))));
     Caller caller = new Caller(nodeName, generation, topologyStore.getTopology().version());
-    var _ = CompletableFuture.completedFuture(request.payload().slice())
-        .thenComposeAsync(payload -> getRegistration(endpoint.name()).invoke(caller, request.body(), payload), loop)
-        .handleAsync((response, failure) -> {
-          timer.cancel();
-          return failure == null ? result.complete(response) : result.completeExceptionally(toServiceException(failure));
-        }, loop);
-    return result.thenApply(response -> new Message<>(endpoint.responseType().cast(response.body()), response.payload().slice()));
+    var _ =
+        CompletableFuture.completedFuture(request.payload().slice())
+            .thenComposeAsync(
+                payload -> getRegistration(endpoint.name()).invoke(caller, request.body(), payload),
+                loop)
+            .handleAsync(
+                (response, failure) -> {
+                  timer.cancel();
+                  return failure == null
+                      ? result.complete(response)
+                      : result.completeExceptionally(toServiceException(failure));
+                },
+                loop);
+    return result.thenApply(
+        response ->
+            new Message<>(
+                endpoint.responseType().cast(response.body()), response.payload().slice()));
   }
 
   private CompletableFuture<List<ByteBuffer>> receiveRequest(String peerName, ByteBuffer request) {
     return CompletableFuture.completedFuture(request)
-        .thenComposeAsync(bytes -> readEnvelope(bytes, envelope -> serveRequest(peerName, envelope)), loop)
+        .thenComposeAsync(
+            bytes -> readEnvelope(bytes, envelope -> serveRequest(peerName, envelope)), loop)
         .exceptionally(this::encodeFailure);
   }
 
-  private CompletableFuture<List<ByteBuffer>> serveRequest(String peerName, Envelope request) throws IOException {
+  private CompletableFuture<List<ByteBuffer>> serveRequest(String peerName, Envelope request)
+      throws IOException {
     // A replaced or removed node may fetch the topology, from which it learns that it must stop.
     if (request.subject().equals(GET_TOPOLOGY.name())) {
-      return CompletableFuture.completedFuture(encodeMessage(Envelope.SUCCESS, Message.of(topologyStore.getTopology())));
+      return CompletableFuture.completedFuture(
+          encodeMessage(Envelope.SUCCESS, Message.of(topologyStore.getTopology())));
     }
     return synchronizeTopology(peerName, request, envelope -> dispatchRequest(peerName, envelope));
   }
 
-  private CompletableFuture<List<ByteBuffer>> dispatchRequest(String peerName, Envelope request) throws IOException {
+  private CompletableFuture<List<ByteBuffer>> dispatchRequest(String peerName, Envelope request)
+      throws IOException {
     NodeSpec sender = checkSender(peerName, request);
     Registration<?, ?> registration = getRegistration(request.subject());
     if (!registration.endpoint().access().allows(topologyStore.getTopology(), sender, nodeName)) {
-      throw new ServiceException(ErrorCategory.FORBIDDEN, "endpoint_forbidden",
-          "node=%s may not call endpoint=%s on node=%s".formatted(peerName, request.subject(), nodeName));
+      throw new ServiceException(
+          ErrorCategory.FORBIDDEN,
+          "endpoint_forbidden",
+          "node=%s may not call endpoint=%s on node=%s"
+              .formatted(peerName, request.subject(), nodeName));
     }
     Object body = Json.fromBytes(request.body(), registration.endpoint().requestType());
     return registration
-        .invoke(new Caller(peerName, request.generation(), request.topologyVersion()), body, request.payload())
+        .invoke(
+            new Caller(peerName, request.generation(), request.topologyVersion()),
+            body,
+            request.payload())
         .thenApply(response -> encodeMessage(Envelope.SUCCESS, response));
   }
 
   private <T> CompletableFuture<T> readEnvelope(ByteBuffer message, EnvelopeReader<T> reader) {
-    return Futures.invokeSafely(() -> {
-      Envelope envelope = Envelope.decode(message);
-      String clusterId = topologyStore.getTopology().clusterId();
-      if (!envelope.clusterId().equals(clusterId)) {
-        throw new ServiceException(ErrorCategory.FORBIDDEN, "wrong_cluster",
-            "Message has cluster_id=%s, expected %s".formatted(envelope.clusterId(), clusterId));
-      }
-      return reader.read(envelope);
-    });
+    return Futures.invokeSafely(
+        () -> {
+          Envelope envelope = Envelope.decode(message);
+          String clusterId = topologyStore.getTopology().clusterId();
+          if (!envelope.clusterId().equals(clusterId)) {
+            throw new ServiceException(
+                ErrorCategory.FORBIDDEN,
+                "wrong_cluster",
+                "Message has cluster_id=%s, expected %s"
+                    .formatted(envelope.clusterId(), clusterId));
+          }
+          return reader.read(envelope);
+        });
   }
 
   /** Passes envelope to reader once this node's topology is at least as new as the sender's. */
-  private <T> CompletableFuture<T> synchronizeTopology(String peerName, Envelope envelope, EnvelopeReader<T> reader) throws IOException {
+  private <T> CompletableFuture<T> synchronizeTopology(
+      String peerName, Envelope envelope, EnvelopeReader<T> reader) throws IOException {
     if (envelope.topologyVersion() <= topologyStore.getTopology().version()) {
       return reader.read(envelope);
     }
-    return sendRequest(peerName, Lane.CONTROL, GET_TOPOLOGY, Empty.MESSAGE, TOPOLOGY_TIMEOUT_MS,
+    return sendRequest(
+            peerName,
+            Lane.CONTROL,
+            GET_TOPOLOGY,
+            Empty.MESSAGE,
+            TOPOLOGY_TIMEOUT_MS,
             response -> topologyStore.install(decodeResponse(GET_TOPOLOGY, response).body()))
-        .thenCompose(installed -> {
-          if (installed.version() < envelope.topologyVersion()) {
-            throw ServiceException.unavailable("topology_unavailable",
-                "node=%s did not supply topology version=%d".formatted(peerName, envelope.topologyVersion()), RETRY_AFTER_MS);
-          }
-          return Futures.invokeSafely(() -> reader.read(envelope));
-        });
+        .thenCompose(
+            installed -> {
+              if (installed.version() < envelope.topologyVersion()) {
+                throw ServiceException.unavailable(
+                    "topology_unavailable",
+                    "node=%s did not supply topology version=%d"
+                        .formatted(peerName, envelope.topologyVersion()),
+                    RETRY_AFTER_MS);
+              }
+              return Futures.invokeSafely(() -> reader.read(envelope));
+            });
   }
 
   private NodeSpec checkSender(String peerName, Envelope envelope) {
     Topology topology = topologyStore.getTopology();
     NodeSpec sender = topology.findNode(peerName);
     if (sender == null || sender.generation() != envelope.generation()) {
-      throw ServiceException.unavailable("node_not_in_topology",
-          "node=%s with generation=%d is not in topology version=%d".formatted(peerName, envelope.generation(), topology.version()), RETRY_AFTER_MS);
+      throw ServiceException.unavailable(
+          "node_not_in_topology",
+          "node=%s with generation=%d is not in topology version=%d"
+              .formatted(peerName, envelope.generation(), topology.version()),
+          RETRY_AFTER_MS);
     }
     return sender;
   }
@@ -175,7 +244,10 @@ public final class Rpc {
   private Registration<?, ?> getRegistration(String endpointName) {
     Registration<?, ?> registration = registrations.get(endpointName);
     if (registration == null) {
-      throw ServiceException.unavailable("endpoint_unavailable", "node=%s does not serve endpoint=%s".formatted(nodeName, endpointName), RETRY_AFTER_MS);
+      throw ServiceException.unavailable(
+          "endpoint_unavailable",
+          "node=%s does not serve endpoint=%s".formatted(nodeName, endpointName),
+          RETRY_AFTER_MS);
     }
     return registration;
   }
@@ -183,20 +255,29 @@ public final class Rpc {
   private List<ByteBuffer> encodeMessage(String subject, Message<?> message) {
     Topology topology = topologyStore.getTopology();
     ByteBuffer body = ByteBuffer.wrap(Json.toBytes(message.body()));
-    return new Envelope(topology.clusterId(), generation, topology.version(), subject, body, message.payload()).encode();
+    return new Envelope(
+            topology.clusterId(), generation, topology.version(), subject, body, message.payload())
+        .encode();
   }
 
   private List<ByteBuffer> encodeFailure(Throwable failure) {
     ServiceException error = toServiceException(failure);
-    return encodeMessage(Envelope.FAILURE, Message.of(new Failure(error.getCategory(), error.getCode(), error.getDetail(), error.getRetryAfterMs())));
+    return encodeMessage(
+        Envelope.FAILURE,
+        Message.of(
+            new Failure(
+                error.getCategory(), error.getCode(), error.getDetail(), error.getRetryAfterMs())));
   }
 
-  private static <R> Message<R> decodeResponse(Endpoint<?, R> endpoint, Envelope response) throws IOException {
+  private static <R> Message<R> decodeResponse(Endpoint<?, R> endpoint, Envelope response)
+      throws IOException {
     if (response.subject().equals(Envelope.FAILURE)) {
       Failure failure = Json.fromBytes(response.body(), Failure.class);
-      throw new ServiceException(failure.category(), failure.code(), failure.detail(), failure.retryAfterMs());
+      throw new ServiceException(
+          failure.category(), failure.code(), failure.detail(), failure.retryAfterMs());
     }
-    return new Message<>(Json.fromBytes(response.body(), endpoint.responseType()), response.payload());
+    return new Message<>(
+        Json.fromBytes(response.body(), endpoint.responseType()), response.payload());
   }
 
   private ServiceException toServiceException(Throwable failure) {
@@ -205,7 +286,10 @@ public final class Rpc {
       return error;
     }
     String detail = "Request failed on node=%s: %s".formatted(nodeName, cause);
-    if (cause instanceof IOException || cause instanceof UncheckedIOException || cause instanceof TimeoutException || cause instanceof CancellationException) {
+    if (cause instanceof IOException
+        || cause instanceof UncheckedIOException
+        || cause instanceof TimeoutException
+        || cause instanceof CancellationException) {
       return ServiceException.unavailable("node_unavailable", detail, RETRY_AFTER_MS);
     }
     LOGGER.error("A request handler failed", cause);

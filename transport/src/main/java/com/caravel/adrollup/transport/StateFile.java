@@ -1,9 +1,9 @@
 package com.caravel.adrollup.transport;
 
+import com.caravel.adrollup.model.Json;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
-import java.io.IOException;
-import com.caravel.adrollup.model.Json;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +34,8 @@ public record StateFile<T>(String path, int formatVersion, Class<T> type) {
   public byte[] encode(T value) {
     byte[] json = Json.toBytes(value);
     byte[] contents = new byte[HEADER_BYTES + json.length];
-    ByteBuffer buffer = ByteBuffer.wrap(contents).putInt(MAGIC).putInt(0).putInt(formatVersion).put(json);
+    ByteBuffer buffer =
+        ByteBuffer.wrap(contents).putInt(MAGIC).putInt(0).putInt(formatVersion).put(json);
     buffer.putInt(Integer.BYTES, computeChecksum(contents));
     return contents;
   }
@@ -47,11 +48,14 @@ public record StateFile<T>(String path, int formatVersion, Class<T> type) {
     int expectedChecksum = buffer.getInt();
     int actualChecksum = computeChecksum(contents);
     if (actualChecksum != expectedChecksum) {
-      throw new CorruptFileException(path, "checksum=%08x, expected %08x".formatted(actualChecksum, expectedChecksum));
+      throw new CorruptFileException(
+          path, "checksum=%08x, expected %08x".formatted(actualChecksum, expectedChecksum));
     }
     int actualVersion = buffer.getInt();
     if (actualVersion != formatVersion) {
-      throw new IOException("File %s has formatVersion=%d, but this release reads %d".formatted(path, actualVersion, formatVersion));
+      throw new IOException(
+          "File %s has formatVersion=%d, but this release reads %d"
+              .formatted(path, actualVersion, formatVersion));
     }
     return Json.fromBytes(buffer, type);
   }

@@ -1,13 +1,13 @@
 package com.caravel.adrollup.transport;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.concurrent.CopyOnWriteArrayList;
+import com.caravel.adrollup.model.topology.Topology;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import com.caravel.adrollup.model.topology.Topology;
 
 /** Holds a node's newest topology. A version is on disk before any component sees it. */
 public final class TopologyStore {
@@ -27,7 +27,8 @@ public final class TopologyStore {
   }
 
   /** Starts with the newer of configuredTopology and the one on disk. Blocks. */
-  public static TopologyStore open(EventLoop loop, Disk disk, Topology configuredTopology) throws IOException {
+  public static TopologyStore open(EventLoop loop, Disk disk, Topology configuredTopology)
+      throws IOException {
     Topology stored = null;
     try {
       stored = FILE.read(disk);
@@ -35,8 +36,9 @@ public final class TopologyStore {
       LOGGER.warn("Using the configured topology until a peer supplies a newer one", e);
     }
     if (stored != null && !stored.clusterId().equals(configuredTopology.clusterId())) {
-      throw new IOException("data_dir belongs to cluster_id=%s, but the node is configured for cluster_id=%s"
-          .formatted(stored.clusterId(), configuredTopology.clusterId()));
+      throw new IOException(
+          "data_dir belongs to cluster_id=%s, but the node is configured for cluster_id=%s"
+              .formatted(stored.clusterId(), configuredTopology.clusterId()));
     }
     if (stored == null || stored.version() < configuredTopology.version()) {
       FILE.write(disk, configuredTopology);
@@ -57,7 +59,8 @@ public final class TopologyStore {
 
   /** Stores a published version if it is newer, and returns the current one. Event loop only. */
   public CompletableFuture<Topology> install(Topology published) {
-    CompletableFuture<Topology> installation = lastInstallation.handle((_, _) -> published).thenCompose(this::persistIfNewer);
+    CompletableFuture<Topology> installation =
+        lastInstallation.handle((_, _) -> published).thenCompose(this::persistIfNewer);
     lastInstallation = installation;
     return installation;
   }
@@ -66,10 +69,12 @@ public final class TopologyStore {
     if (published.version() <= topology.version()) {
       return CompletableFuture.completedFuture(topology);
     }
-    return loop.offload(WorkerPool.DISK, () -> {
-          FILE.write(disk, published);
-          return published;
-        })
+    return loop.offload(
+            WorkerPool.DISK,
+            () -> {
+              FILE.write(disk, published);
+              return published;
+            })
         .thenApply(this::activateTopology);
   }
 

@@ -1,16 +1,16 @@
 package com.caravel.adrollup.model.coverage;
 
-import java.util.Collections;
-import java.util.Comparator;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable set of log batches: for each stream, a set of offset ranges. Inventories,
@@ -39,7 +39,8 @@ public final class Coverage {
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   public static Coverage of(Map<StreamId, List<OffsetRange>> ranges) {
     NavigableMap<StreamId, List<OffsetRange>> result = new TreeMap<>();
-    ranges.forEach((stream, streamRanges) -> putRanges(result, stream, normalizeRanges(streamRanges)));
+    ranges.forEach(
+        (stream, streamRanges) -> putRanges(result, stream, normalizeRanges(streamRanges)));
     return new Coverage(result);
   }
 
@@ -75,14 +76,19 @@ public final class Coverage {
 
   public boolean contains(StreamId stream, long offset) {
     List<OffsetRange> ranges = getRanges(stream);
-    int index = Collections.binarySearch(ranges, new OffsetRange(offset, offset), Comparator.comparingLong(OffsetRange::start));
+    int index =
+        Collections.binarySearch(
+            ranges, new OffsetRange(offset, offset), Comparator.comparingLong(OffsetRange::start));
     return index >= 0 || (index < -1 && ranges.get(-index - 2).contains(offset));
   }
 
   /** Returns the part that belongs to the streams of one site group. */
   public Coverage filterByGroup(String group) {
     return new Coverage(
-        new TreeMap<>(rangesByStream.subMap(new StreamId(group, "", Long.MIN_VALUE), new StreamId(group + '\0', "", Long.MIN_VALUE))));
+        new TreeMap<>(
+            rangesByStream.subMap(
+                new StreamId(group, "", Long.MIN_VALUE),
+                new StreamId(group + '\0', "", Long.MIN_VALUE))));
   }
 
   /** Returns the part that belongs to the streams that predicate accepts. */
@@ -108,7 +114,10 @@ public final class Coverage {
   }
 
   public long getBatchCount() {
-    return rangesByStream.values().stream().flatMap(List::stream).mapToLong(OffsetRange::size).sum();
+    return rangesByStream.values().stream()
+        .flatMap(List::stream)
+        .mapToLong(OffsetRange::size)
+        .sum();
   }
 
   public boolean isEmpty() {
@@ -121,12 +130,16 @@ public final class Coverage {
   }
 
   /** Sets, in result, the ranges of each of this coverage's streams to (this operation other). */
-  private Coverage combineInto(NavigableMap<StreamId, List<OffsetRange>> result, Coverage other, RangeOperation operation) {
-    rangesByStream.forEach((stream, ranges) -> putRanges(result, stream, operation.apply(ranges, other.getRanges(stream))));
+  private Coverage combineInto(
+      NavigableMap<StreamId, List<OffsetRange>> result, Coverage other, RangeOperation operation) {
+    rangesByStream.forEach(
+        (stream, ranges) ->
+            putRanges(result, stream, operation.apply(ranges, other.getRanges(stream))));
     return new Coverage(result);
   }
 
-  private static void putRanges(Map<StreamId, List<OffsetRange>> target, StreamId stream, List<OffsetRange> ranges) {
+  private static void putRanges(
+      Map<StreamId, List<OffsetRange>> target, StreamId stream, List<OffsetRange> ranges) {
     if (ranges.isEmpty()) {
       target.remove(stream);
     } else {
@@ -136,10 +149,14 @@ public final class Coverage {
 
   private static List<OffsetRange> normalizeRanges(List<OffsetRange> ranges) {
     if (ranges.size() <= 1) {
-      return ranges.isEmpty() || ranges.getFirst().size() == 0 ? List.of() : List.of(ranges.getFirst());
+      return ranges.isEmpty() || ranges.getFirst().size() == 0
+          ? List.of()
+          : List.of(ranges.getFirst());
     }
     int middle = ranges.size() / 2;
-    return RangeOperation.UNION.apply(normalizeRanges(ranges.subList(0, middle)), normalizeRanges(ranges.subList(middle, ranges.size())));
+    return RangeOperation.UNION.apply(
+        normalizeRanges(ranges.subList(0, middle)),
+        normalizeRanges(ranges.subList(middle, ranges.size())));
   }
 
   @Override

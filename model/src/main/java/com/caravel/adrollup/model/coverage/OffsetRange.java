@@ -7,7 +7,8 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 public record OffsetRange(long start, long end) {
   public OffsetRange {
     if (start < 0 || end < start) {
-      throw new IllegalArgumentException("Invalid offset range: start=%d, end=%d".formatted(start, end));
+      throw new IllegalArgumentException(
+          "Invalid offset range: start=%d, end=%d".formatted(start, end));
     }
   }
 

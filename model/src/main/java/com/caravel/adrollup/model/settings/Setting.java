@@ -1,15 +1,16 @@
 package com.caravel.adrollup.model.settings;
 
+import com.caravel.adrollup.model.error.ServiceException;
 import java.time.Duration;
 import java.util.function.Function;
-import com.caravel.adrollup.model.error.ServiceException;
 
 /**
  * A cluster setting. Values are stored as text in the topology.
  *
  * @param parser converts the text, or throws IllegalArgumentException
  */
-public record Setting<T>(String key, String defaultText, String description, Function<String, T> parser) {
+public record Setting<T>(
+    String key, String defaultText, String description, Function<String, T> parser) {
   /** Declares a duration such as {@code 500ms}, {@code 30s} or {@code 48h}. */
   public static Setting<Duration> ofDuration(String key, String defaultText, String description) {
     return new Setting<>(key, defaultText, description, Units::parseDuration);
@@ -27,7 +28,11 @@ public record Setting<T>(String key, String defaultText, String description, Fun
 
   /** Declares a non-negative integer. */
   public static Setting<Integer> ofInt(String key, int defaultValue, String description) {
-    return new Setting<>(key, Integer.toString(defaultValue), description, text -> Math.toIntExact(Units.parseCount(text)));
+    return new Setting<>(
+        key,
+        Integer.toString(defaultValue),
+        description,
+        text -> Math.toIntExact(Units.parseCount(text)));
   }
 
   public static Setting<Boolean> ofBoolean(String key, boolean defaultValue, String description) {
@@ -43,7 +48,8 @@ public record Setting<T>(String key, String defaultText, String description, Fun
     try {
       return parser.apply(text);
     } catch (IllegalArgumentException | ArithmeticException e) {
-      throw ServiceException.invalidRequest("invalid_setting", "Invalid setting %s=%s: %s".formatted(key, text, e.getMessage()));
+      throw ServiceException.invalidRequest(
+          "invalid_setting", "Invalid setting %s=%s: %s".formatted(key, text, e.getMessage()));
     }
   }
 

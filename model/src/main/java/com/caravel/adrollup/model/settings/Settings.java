@@ -1,15 +1,15 @@
 package com.caravel.adrollup.model.settings;
 
-import java.util.Collection;
-import java.util.Collections;
-import java.util.concurrent.ConcurrentHashMap;
-import java.time.Duration;
+import com.caravel.adrollup.model.error.ServiceException;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import com.caravel.adrollup.model.error.ServiceException;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** The immutable values of the cluster settings that differ from their defaults. Thread-safe. */
 public final class Settings {
@@ -26,7 +26,10 @@ public final class Settings {
   /** Returns the configured value of setting, or its default. */
   @SuppressWarnings("unchecked") // A key belongs to one Setting, which parsed the cached value.
   public <T> T get(Setting<T> setting) {
-    return (T) parsedValuesByKey.computeIfAbsent(setting.key(), key -> setting.parseValue(textByKey.getOrDefault(key, setting.defaultText())));
+    return (T)
+        parsedValuesByKey.computeIfAbsent(
+            setting.key(),
+            key -> setting.parseValue(textByKey.getOrDefault(key, setting.defaultText())));
   }
 
   public long getMillis(Setting<Duration> setting) {
@@ -52,8 +55,10 @@ public final class Settings {
         (key, text) -> {
           Setting<?> setting = settingsByKey.get(key);
           if (setting == null) {
-            throw ServiceException.invalidRequest("unknown_setting",
-                "Unknown setting '%s'. The settings are: %s".formatted(key, String.join(", ", settingsByKey.keySet())));
+            throw ServiceException.invalidRequest(
+                "unknown_setting",
+                "Unknown setting '%s'. The settings are: %s"
+                    .formatted(key, String.join(", ", settingsByKey.keySet())));
           }
           parsedValuesByKey.put(key, setting.parseValue(text));
         });

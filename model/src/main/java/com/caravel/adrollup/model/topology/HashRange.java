@@ -1,7 +1,7 @@
 package com.caravel.adrollup.model.topology;
 
-import java.util.stream.IntStream;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** A range [start, end) of the hash space, which is the upper 32 bits of the identity hash. */
 public record HashRange(long start, long end) {
@@ -10,7 +10,8 @@ public record HashRange(long start, long end) {
 
   public HashRange {
     if (start < 0 || end <= start || end > SPACE_SIZE) {
-      throw new IllegalArgumentException("Invalid hash range: start=%d, end=%d".formatted(start, end));
+      throw new IllegalArgumentException(
+          "Invalid hash range: start=%d, end=%d".formatted(start, end));
     }
   }
 
@@ -24,7 +25,10 @@ public record HashRange(long start, long end) {
   public List<HashRange> split(int partCount) {
     long size = end - start;
     return IntStream.range(0, partCount)
-        .mapToObj(index -> new HashRange(start + size * index / partCount, start + size * (index + 1) / partCount))
+        .mapToObj(
+            index ->
+                new HashRange(
+                    start + size * index / partCount, start + size * (index + 1) / partCount))
         .toList();
   }
 }

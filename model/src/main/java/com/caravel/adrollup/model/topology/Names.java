@@ -11,7 +11,8 @@ final class Names {
   static void checkName(String kind, String name) {
     if (!VALID_NAME.matcher(name).matches()) {
       throw new IllegalArgumentException(
-          "Invalid %s name '%s': expected 1 to 63 letters, digits, hyphens or underscores".formatted(kind, name));
+          "Invalid %s name '%s': expected 1 to 63 letters, digits, hyphens or underscores"
+              .formatted(kind, name));
     }
   }
 }

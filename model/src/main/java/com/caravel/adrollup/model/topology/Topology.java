@@ -1,16 +1,22 @@
 package com.caravel.adrollup.model.topology;
 
-import java.util.ArrayList;
-import java.util.function.BiFunction;
-import java.util.Comparator;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import com.caravel.adrollup.model.settings.Settings;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One immutable version of the cluster's layout and settings. */
-public record Topology(String clusterId, long version, List<NodeSpec> nodes, List<SiteGroup> groups, List<Shard> shards, Settings settings) {
+public record Topology(
+    String clusterId,
+    long version,
+    List<NodeSpec> nodes,
+    List<SiteGroup> groups,
+    List<Shard> shards,
+    Settings settings) {
   /** The number of nodes in a site group and of replicas in a shard. */
   public static final int REPLICATION_FACTOR = 3;
 
@@ -24,7 +30,12 @@ public record Topology(String clusterId, long version, List<NodeSpec> nodes, Lis
    * Creates version 1, with one group per site. Site nodes are named {@code SITE-1} to {@code
    * SITE-3}, and central nodes {@code central-1} and upward.
    */
-  public static Topology create(String clusterId, List<String> sites, int shardCount, Settings settings, BiFunction<String, NodeRole, NodeSpec> nodeFactory) {
+  public static Topology create(
+      String clusterId,
+      List<String> sites,
+      int shardCount,
+      Settings settings,
+      BiFunction<String, NodeRole, NodeSpec> nodeFactory) {
     List<NodeSpec> nodes = new ArrayList<>();
     List<SiteGroup> groups = new ArrayList<>();
     for (String site : sites) {
@@ -33,8 +44,15 @@ public record Topology(String clusterId, long version, List<NodeSpec> nodes, Lis
     }
     List<Shard> shards = new ArrayList<>();
     for (HashRange range : HashRange.FULL.split(shardCount)) {
-      shards.add(new Shard(shards.size(), range, createNodeNames("central", 1 + REPLICATION_FACTOR * shards.size())));
-      shards.getLast().replicas().forEach(name -> nodes.add(nodeFactory.apply(name, NodeRole.CENTRAL)));
+      shards.add(
+          new Shard(
+              shards.size(),
+              range,
+              createNodeNames("central", 1 + REPLICATION_FACTOR * shards.size())));
+      shards
+          .getLast()
+          .replicas()
+          .forEach(name -> nodes.add(nodeFactory.apply(name, NodeRole.CENTRAL)));
     }
     return new Topology(clusterId, 1, nodes, groups, shards, settings);
   }
@@ -66,11 +84,13 @@ public record Topology(String clusterId, long version, List<NodeSpec> nodes, Lis
   }
 
   public SiteGroup getGroup(String name) {
-    return requireElement(groups.stream().filter(group -> group.name().equals(name)), "group", name);
+    return requireElement(
+        groups.stream().filter(group -> group.name().equals(name)), "group", name);
   }
 
   public SiteGroup getGroupOfNode(String nodeName) {
-    return requireElement(groups.stream().filter(group -> group.nodes().contains(nodeName)), "site node", nodeName);
+    return requireElement(
+        groups.stream().filter(group -> group.nodes().contains(nodeName)), "site node", nodeName);
   }
 
   public Shard getShard(int id) {
@@ -78,7 +98,8 @@ public record Topology(String clusterId, long version, List<NodeSpec> nodes, Lis
   }
 
   public Shard getShardOfNode(String nodeName) {
-    return requireElement(shards.stream().filter(shard -> shard.replicas().contains(nodeName)), "replica", nodeName);
+    return requireElement(
+        shards.stream().filter(shard -> shard.replicas().contains(nodeName)), "replica", nodeName);
   }
 
   /** Returns the distinct site names, in the order of their first groups. */
@@ -91,10 +112,17 @@ public record Topology(String clusterId, long version, List<NodeSpec> nodes, Lis
   }
 
   private <T> T requireElement(Stream<T> matches, String kind, Object name) {
-    return matches.findFirst().orElseThrow(() -> new IllegalArgumentException("Topology version=%d has no %s '%s'".formatted(version, kind, name)));
+    return matches
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "Topology version=%d has no %s '%s'".formatted(version, kind, name)));
   }
 
   private static List<String> createNodeNames(String prefix, int firstNumber) {
-    return IntStream.range(firstNumber, firstNumber + REPLICATION_FACTOR).mapToObj(number -> prefix + "-" + number).toList();
+    return IntStream.range(firstNumber, firstNumber + REPLICATION_FACTOR)
+        .mapToObj(number -> prefix + "-" + number)
+        .toList();
   }
 }

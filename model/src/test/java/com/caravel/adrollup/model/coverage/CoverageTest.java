@@ -1,19 +1,21 @@
 package com.caravel.adrollup.model.coverage;
 
-import java.util.HashSet;
-import java.io.IOException;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.caravel.adrollup.model.Json;
+import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
-import java.util.stream.LongStream;
-import java.util.function.Predicate;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class CoverageTest {
   private static final List<StreamId> STREAMS =
-      List.of(new StreamId("a", "a-1", -1), new StreamId("a", "a-2", 7), new StreamId("a-b", "b-1", 3));
+      List.of(
+          new StreamId("a", "a-1", -1), new StreamId("a", "a-2", 7), new StreamId("a-b", "b-1", 3));
   private static final int OFFSET_LIMIT = 24;
 
   private record Batch(StreamId stream, long offset) {}
@@ -26,10 +28,17 @@ class CoverageTest {
       Set<Batch> rightBatches = new HashSet<>();
       Coverage left = createCoverage(random, leftBatches);
       Coverage right = createCoverage(random, rightBatches);
-      assertBatches(left.union(right), batch -> leftBatches.contains(batch) || rightBatches.contains(batch));
-      assertBatches(left.intersection(right), batch -> leftBatches.contains(batch) && rightBatches.contains(batch));
-      assertBatches(left.difference(right), batch -> leftBatches.contains(batch) && !rightBatches.contains(batch));
-      assertBatches(left.filterByGroup("a"), batch -> leftBatches.contains(batch) && batch.stream().group().equals("a"));
+      assertBatches(
+          left.union(right), batch -> leftBatches.contains(batch) || rightBatches.contains(batch));
+      assertBatches(
+          left.intersection(right),
+          batch -> leftBatches.contains(batch) && rightBatches.contains(batch));
+      assertBatches(
+          left.difference(right),
+          batch -> leftBatches.contains(batch) && !rightBatches.contains(batch));
+      assertBatches(
+          left.filterByGroup("a"),
+          batch -> leftBatches.contains(batch) && batch.stream().group().equals("a"));
       assertThat(left.containsAll(right)).isEqualTo(leftBatches.containsAll(rightBatches));
       assertThat(left.getBatchCount()).isEqualTo(leftBatches.size());
       assertThat(left.difference(right).union(left.intersection(right))).isEqualTo(left);
@@ -58,8 +67,14 @@ class CoverageTest {
 
   private static void assertBatches(Coverage actual, Predicate<Batch> expected) {
     for (StreamId stream : STREAMS) {
-      assertThat(LongStream.range(0, OFFSET_LIMIT).filter(offset -> actual.contains(stream, offset)).toArray())
-          .isEqualTo(LongStream.range(0, OFFSET_LIMIT).filter(offset -> expected.test(new Batch(stream, offset))).toArray());
+      assertThat(
+              LongStream.range(0, OFFSET_LIMIT)
+                  .filter(offset -> actual.contains(stream, offset))
+                  .toArray())
+          .isEqualTo(
+              LongStream.range(0, OFFSET_LIMIT)
+                  .filter(offset -> expected.test(new Batch(stream, offset)))
+                  .toArray());
     }
   }
 }

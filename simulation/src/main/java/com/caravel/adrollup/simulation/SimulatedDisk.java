@@ -1,0 +1,239 @@
+package com.caravel.adrollup.simulation;
+
+import com.caravel.adrollup.transport.Disk;
+import com.caravel.adrollup.transport.DiskFile;
+import com.caravel.adrollup.transport.MappedFile;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** An in-memory disk that keeps no more than {@link Disk} promises. Thread-safe. */
+public final class SimulatedDisk implements Disk {
+  /** A change of directory entries that a power cut may undo. */
+  private record EntryChange(String directory, Consumer<Map<String, SimulatedFile>> action) {}
+
+  private record Mapping(MemorySegment segment) implements MappedFile {
+    @Override
+    public void close() {}
+  }
+
+  private final SplittableRandom random;
+  private final NavigableMap<String, SimulatedFile> files = new TreeMap<>();
+  private final Map<String, SimulatedFile> durableFiles = new TreeMap<>();
+  private final Set<String> directories = new TreeSet<>(List.of(""));
+  private final List<EntryChange> unsyncedChanges = new ArrayList<>();
+  private long totalBytes = 1L << 40;
+  private boolean failNextSync;
+
+  public SimulatedDisk(long seed) {
+    random = new SplittableRandom(seed);
+  }
+
+  /** Loses a random subset of the unsynced directory changes, and tears unsynced writes. */
+  public synchronized void cutPower() {
+    for (EntryChange change : unsyncedChanges) {
+      if (random.nextBoolean()) {
+        change.action().accept(durableFiles);
+      }
+    }
+    unsyncedChanges.clear();
+    files.clear();
+    files.putAll(durableFiles);
+    files.values().forEach(file -> file.cutPower(random));
+  }
+
+  /** Returns a durable copy of the present contents. */
+  public synchronized SimulatedDisk copy() {
+    SimulatedDisk copy = new SimulatedDisk(random.nextLong());
+    files.forEach((path, file) -> copy.files.put(path, file.copy()));
+    copy.durableFiles.putAll(copy.files);
+    copy.directories.addAll(directories);
+    return copy;
+  }
+
+  /** Sets the capacity. An append beyond it writes what fits and fails. */
+  public synchronized void setTotalBytes(long totalBytes) {
+    this.totalBytes = totalBytes;
+  }
+
+  /** Sets whether the next file sync fails and drops that file's unsynced bytes. */
+  public synchronized void setFailNextSync(boolean failNextSync) {
+    this.failNextSync = failNextSync;
+  }
+
+  public synchronized void flipBit(String path, long bitIndex) throws IOException {
+    getFile(path).flipBit(bitIndex);
+  }
+
+  /** Returns the size of every file, by path in ascending order. */
+  public synchronized Map<String, Integer> getFileSizes() {
+    Map<String, Integer> sizes = new TreeMap<>();
+    files.forEach((path, file) -> sizes.put(path, file.getSize()));
+    return sizes;
+  }
+
+  @Override
+  public synchronized DiskFile create(String path) throws IOException {
+    if (!directories.contains(Disk.getParent(path))) {
+      throw new NoSuchFileException(path);
+    }
+    SimulatedFile file = new SimulatedFile();
+    changeEntries(path, entries -> entries.put(path, file));
+    return new Handle(file);
+  }
+
+  @Override
+  public synchronized DiskFile open(String path) throws IOException {
+    return new Handle(getFile(path));
+  }
+
+  @Override
+  public synchronized MappedFile map(String path) throws IOException {
+    return new Mapping(getFile(path).asSegment());
+  }
+
+  @Override
+  public synchronized List<String> list(String directory) {
+    return Stream.concat(files.keySet().stream(), directories.stream())
+        .filter(path -> !path.isEmpty() && Disk.getParent(path).equals(directory))
+        .map(path -> path.substring(path.lastIndexOf('/') + 1))
+        .sorted()
+        .toList();
+  }
+
+  @Override
+  public synchronized boolean exists(String path) {
+    return files.containsKey(path) || directories.contains(path);
+  }
+
+  @Override
+  public synchronized void delete(String path) throws IOException {
+    if (files.containsKey(path)) {
+      changeEntries(path, entries -> entries.remove(path));
+    } else if (directories.contains(path)) {
+      if (!list(path).isEmpty()) {
+        throw new DirectoryNotEmptyException(path);
+      }
+      syncDirectory(path);
+      directories.remove(path);
+    }
+  }
+
+  @Override
+  public synchronized void rename(String sourcePath, String targetPath) throws IOException {
+    SimulatedFile file = getFile(sourcePath);
+    changeEntries(
+        targetPath,
+        entries -> {
+          entries.values().remove(file);
+          entries.put(targetPath, file);
+        });
+  }
+
+  @Override
+  public synchronized void createDirectory(String directory) {
+    if (directories.add(directory)) {
+      createDirectory(Disk.getParent(directory));
+    }
+  }
+
+  @Override
+  public synchronized void syncDirectory(String directory) {
+    Predicate<EntryChange> inDirectory = change -> change.directory().equals(directory);
+    unsyncedChanges.stream()
+        .filter(inDirectory)
+        .forEach(change -> change.action().accept(durableFiles));
+    unsyncedChanges.removeIf(inDirectory);
+  }
+
+  @Override
+  public synchronized long getUsableBytes() {
+    return Math.max(
+        0, totalBytes - files.values().stream().mapToLong(SimulatedFile::getSize).sum());
+  }
+
+  @Override
+  public synchronized long getTotalBytes() {
+    return totalBytes;
+  }
+
+  private void changeEntries(String path, Consumer<Map<String, SimulatedFile>> action) {
+    action.accept(files);
+    unsyncedChanges.add(new EntryChange(Disk.getParent(path), action));
+  }
+
+  private SimulatedFile getFile(String path) throws NoSuchFileException {
+    SimulatedFile file = files.get(path);
+    if (file == null) {
+      throw new NoSuchFileException(path);
+    }
+    return file;
+  }
+
+  private final class Handle implements DiskFile {
+    private final SimulatedFile file;
+
+    Handle(SimulatedFile file) {
+      this.file = file;
+    }
+
+    @Override
+    public void append(ByteBuffer source) throws IOException {
+      synchronized (SimulatedDisk.this) {
+        file.append(source, (int) Math.min(source.remaining(), getUsableBytes()));
+      }
+      if (source.hasRemaining()) {
+        throw new IOException("No space left on device");
+      }
+    }
+
+    @Override
+    public void read(long position, ByteBuffer target) throws IOException {
+      synchronized (SimulatedDisk.this) {
+        file.read(position, target);
+      }
+    }
+
+    @Override
+    public long size() {
+      synchronized (SimulatedDisk.this) {
+        return file.getSize();
+      }
+    }
+
+    @Override
+    public void sync() throws IOException {
+      synchronized (SimulatedDisk.this) {
+        if (failNextSync) {
+          failNextSync = false;
+          file.dropUnsyncedBytes();
+          throw new IOException("Input/output error");
+        }
+        file.sync();
+      }
+    }
+
+    @Override
+    public void truncate(long size) {
+      synchronized (SimulatedDisk.this) {
+        file.truncate(size);
+      }
+    }
+
+    @Override
+    public void close() {}
+  }
+}

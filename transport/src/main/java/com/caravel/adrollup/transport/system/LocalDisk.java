@@ -1,0 +1,135 @@
+package com.caravel.adrollup.transport.system;
+
+import com.caravel.adrollup.transport.Disk;
+import com.caravel.adrollup.transport.DiskFile;
+import com.caravel.adrollup.transport.MappedFile;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A directory of the local file system. */
+public final class LocalDisk implements Disk {
+  private record Mapping(MemorySegment segment, Arena arena) implements MappedFile {
+    @Override
+    public void close() {
+      arena.close();
+    }
+  }
+
+  private final Path root;
+
+  /** Opens root, creating it durably if it does not exist. */
+  public LocalDisk(Path root) throws IOException {
+    this.root = root.toAbsolutePath().normalize();
+    createDurably(this.root);
+  }
+
+  @Override
+  public DiskFile create(String path) throws IOException {
+    // Unlinking leaves mappings and open handles of the previous file intact; truncating would not.
+    delete(path);
+    return new LocalFile(
+        path,
+        FileChannel.open(
+            resolvePath(path),
+            StandardOpenOption.CREATE_NEW,
+            StandardOpenOption.READ,
+            StandardOpenOption.WRITE));
+  }
+
+  @Override
+  public DiskFile open(String path) throws IOException {
+    return new LocalFile(
+        path,
+        FileChannel.open(resolvePath(path), StandardOpenOption.READ, StandardOpenOption.WRITE));
+  }
+
+  @Override
+  public MappedFile map(String path) throws IOException {
+    try (FileChannel channel = FileChannel.open(resolvePath(path))) {
+      Arena arena = Arena.ofShared();
+      return new Mapping(
+          channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena), arena);
+    }
+  }
+
+  @Override
+  public List<String> list(String directory) throws IOException {
+    try (Stream<Path> entries = Files.list(resolvePath(directory))) {
+      return entries.map(entry -> entry.getFileName().toString()).sorted().toList();
+    } catch (NoSuchFileException e) {
+      return List.of();
+    }
+  }
+
+  @Override
+  public boolean exists(String path) {
+    return Files.exists(resolvePath(path));
+  }
+
+  @Override
+  public void delete(String path) throws IOException {
+    Files.deleteIfExists(resolvePath(path));
+  }
+
+  @Override
+  public void rename(String sourcePath, String targetPath) throws IOException {
+    Files.move(resolvePath(sourcePath), resolvePath(targetPath), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  @Override
+  public void createDirectory(String directory) throws IOException {
+    if (!directory.isEmpty()) {
+      // An existing directory is synced too: its creator may have crashed before it synced.
+      createDirectory(Disk.getParent(directory));
+      Files.createDirectories(resolvePath(directory));
+      syncDirectory(Disk.getParent(directory));
+    }
+  }
+
+  @Override
+  public void syncDirectory(String directory) throws IOException {
+    syncPath(resolvePath(directory));
+  }
+
+  @Override
+  public long getUsableBytes() {
+    return root.toFile().getUsableSpace();
+  }
+
+  @Override
+  public long getTotalBytes() {
+    return root.toFile().getTotalSpace();
+  }
+
+  private Path resolvePath(String path) {
+    Path resolved = root.resolve(path).normalize();
+    if (!resolved.startsWith(root)) {
+      throw new IllegalArgumentException("path=%s is outside data_dir=%s".formatted(path, root));
+    }
+    return resolved;
+  }
+
+  private static void createDurably(Path directory) throws IOException {
+    Path parent = directory.getParent();
+    if (parent != null && !Files.isDirectory(directory)) {
+      createDurably(parent);
+      Files.createDirectories(directory);
+      syncPath(parent);
+    }
+  }
+
+  private static void syncPath(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory)) {
+      channel.force(true);
+    }
+  }
+}

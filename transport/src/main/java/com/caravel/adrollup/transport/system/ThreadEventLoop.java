@@ -1,0 +1,121 @@
+package com.caravel.adrollup.transport.system;
+
+import com.caravel.adrollup.transport.EventLoop;
+import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.Timer;
+import com.caravel.adrollup.transport.WorkerPool;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The production event loop and its worker pools. Idle workers exit. */
+public final class ThreadEventLoop implements EventLoop, AutoCloseable {
+  private static final int DISK_THREAD_COUNT = 16;
+  private static final long WORKER_IDLE_TIMEOUT_SECONDS = 60;
+
+  private final ScheduledThreadPoolExecutor loopExecutor;
+  private final Map<WorkerPool, ThreadPoolExecutor> workers = new EnumMap<>(WorkerPool.class);
+  private final Consumer<Throwable> haltAction;
+  private final AtomicBoolean stopped = new AtomicBoolean();
+
+  /**
+   * Starts the loop.
+   *
+   * @param haltAction ends the process; called at most once
+   */
+  public ThreadEventLoop(Consumer<Throwable> haltAction) {
+    this.haltAction = haltAction;
+    loopExecutor =
+        new ScheduledThreadPoolExecutor(
+            1, createThreadFactory("loop"), new ThreadPoolExecutor.DiscardPolicy());
+    loopExecutor.setRemoveOnCancelPolicy(true);
+    loopExecutor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    for (WorkerPool pool : WorkerPool.values()) {
+      int threadCount = getParallelism(pool);
+      ThreadPoolExecutor executor =
+          new ThreadPoolExecutor(
+              threadCount,
+              threadCount,
+              WORKER_IDLE_TIMEOUT_SECONDS,
+              TimeUnit.SECONDS,
+              new LinkedBlockingQueue<>(),
+              createThreadFactory(pool.name().toLowerCase(Locale.ROOT)),
+              new ThreadPoolExecutor.DiscardPolicy());
+      executor.allowCoreThreadTimeOut(true);
+      workers.put(pool, executor);
+    }
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    loopExecutor.execute(() -> runOrHalt(task));
+  }
+
+  @Override
+  public Timer schedule(long delayMs, Runnable task) {
+    ScheduledFuture<?> scheduled =
+        loopExecutor.schedule(() -> runOrHalt(task), delayMs, TimeUnit.MILLISECONDS);
+    return () -> scheduled.cancel(false);
+  }
+
+  @Override
+  public <T extends @Nullable Object> CompletableFuture<T> offload(
+      WorkerPool pool, Callable<T> task) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    Objects.requireNonNull(workers.get(pool))
+        .execute(() -> runOrHalt(() -> execute(Futures.callDeferred(task, result))));
+    return result;
+  }
+
+  @Override
+  public int getParallelism(WorkerPool pool) {
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    return switch (pool) {
+      case DISK -> DISK_THREAD_COUNT;
+      case FOLD -> Math.max(2, coreCount);
+      case QUERY -> coreCount;
+      case BACKGROUND -> Math.max(2, coreCount / 4);
+    };
+  }
+
+  @Override
+  public void halt(Throwable cause) {
+    if (stopped.compareAndSet(false, true)) {
+      haltAction.accept(cause);
+    }
+  }
+
+  /** Discards pending tasks. Running ones are not interrupted, which would close their files. */
+  @Override
+  public void close() {
+    stopped.set(true);
+    loopExecutor.shutdown();
+    workers.values().forEach(ThreadPoolExecutor::shutdown);
+  }
+
+  private void runOrHalt(Runnable task) {
+    try {
+      if (!stopped.get()) {
+        task.run();
+      }
+    } catch (RuntimeException | Error e) {
+      halt(e);
+    }
+  }
+
+  private static ThreadFactory createThreadFactory(String name) {
+    return Thread.ofPlatform().daemon().name(name + "-", 0).factory();
+  }
+}
