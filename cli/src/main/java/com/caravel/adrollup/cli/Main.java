@@ -1,0 +1,66 @@
+package com.caravel.adrollup.cli;
+
+import com.caravel.adrollup.model.settings.Units;
+import com.caravel.adrollup.transport.Futures;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.Objects;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+/** The {@code adrollup} command. */
+@Command(
+    name = "adrollup",
+    description = "Carries ad events from several sites into exact reports.",
+    mixinStandardHelpOptions = true,
+    scope = CommandLine.ScopeType.INHERIT,
+    version = "adrollup 0.1.0",
+    usageHelpWidth = 100,
+    exitCodeListHeading = "%nExit codes:%n",
+    exitCodeList = {"0:Success", "1:The operation failed", "2:Invalid arguments"},
+    subcommands = {
+      CommandLine.HelpCommand.class,
+    })
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine(new Main()).execute(arguments));
+  }
+
+  /** Returns a parser for command that prints expected failures as one line. */
+  public static CommandLine createCommandLine(Object command) {
+    return new CommandLine(command)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .registerConverter(Duration.class, Units::parseDuration)
+        .setExecutionExceptionHandler(
+            (failure, commandLine, _) -> reportFailure(failure, commandLine.getErr()));
+  }
+
+  private static int reportFailure(Throwable failure, PrintWriter errorOutput) {
+    switch (Futures.unwrap(failure)) {
+      case UncheckedIOException wrapper when wrapper.getCause() != null ->
+          reportFailure(Objects.requireNonNull(wrapper.getCause()), errorOutput);
+      case NoSuchFileException missing ->
+          errorOutput.println("adrollup: no such file: " + missing.getMessage());
+      case java.nio.file.FileSystemException other -> errorOutput.println("adrollup: " + other);
+      case Throwable cause when isExpected(cause) ->
+          errorOutput.println("adrollup: " + cause.getMessage());
+      case Throwable cause -> cause.printStackTrace(errorOutput);
+    }
+    return CommandLine.ExitCode.SOFTWARE;
+  }
+
+  private static boolean isExpected(Throwable failure) {
+    boolean declaredByProduct =
+        failure.getClass().getPackageName().startsWith("com.caravel.adrollup");
+    return failure.getMessage() != null
+        && (declaredByProduct
+            || failure instanceof IOException
+            || failure instanceof IllegalArgumentException);
+  }
+}

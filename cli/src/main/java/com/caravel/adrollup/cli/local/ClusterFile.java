@@ -1,0 +1,48 @@
+package com.caravel.adrollup.cli.local;
+
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.topology.NodeRole;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The contents of a local cluster's {@code cluster.json}: how clients reach its nodes. */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record ClusterFile(List<Node> nodes, Tokens tokens, @Nullable String caFile) {
+  public static final String FILE_NAME = "cluster.json";
+
+  /** A node; pid is that of its most recent process, which may have ended. */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  public record Node(
+      String name,
+      NodeRole role,
+      @Nullable String site,
+      @Nullable Integer shard,
+      String url,
+      @Nullable Long pid,
+      String dataDir) {}
+
+  /** One token for each of three scopes. */
+  public record Tokens(String admin, String ingest, String backfill) {}
+
+  /** Reads the file of the cluster in dataDirectory. */
+  public static ClusterFile read(Path dataDirectory) throws IOException {
+    return Json.MAPPER.readValue(
+        Files.readAllBytes(dataDirectory.resolve(FILE_NAME)), ClusterFile.class);
+  }
+
+  public List<Node> getNodes(NodeRole role) {
+    return nodes.stream().filter(node -> node.role() == role).toList();
+  }
+
+  public Node getNode(String name) {
+    return nodes.stream()
+        .filter(node -> node.name().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () -> new IllegalArgumentException("The cluster has no node '%s'".formatted(name)));
+  }
+}
