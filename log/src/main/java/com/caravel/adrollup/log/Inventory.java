@@ -1,0 +1,42 @@
+package com.caravel.adrollup.log;
+
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.coverage.StreamId;
+import java.util.List;
+
+/**
+ * The state of one site node's log at one instant.
+ *
+ * @param writerStream the stream to which this incarnation appends; it may have no batch yet
+ * @param awaitedPeers the peers from which the node has yet to catch up
+ * @param wallTimeMs the node's clock at that instant
+ * @param stored the batches on the node's disk, including released ones that it still retains
+ * @param released the batches that the node knows to be released
+ * @param unreleasedBytes an estimate, at most {@code log_sync_interval} old
+ */
+public record Inventory(
+    StreamId writerStream,
+    List<String> awaitedPeers,
+    long wallTimeMs,
+    Coverage stored,
+    Coverage released,
+    long unreleasedBytes,
+    OutageTimes outageTimes) {
+  /** Returns whether this inventory may count toward a checkpoint. */
+  public boolean caughtUp() {
+    return awaitedPeers.isEmpty();
+  }
+
+  /**
+   * Returns the stored and released batches. The union of this coverage from any two caught-up
+   * nodes contains every batch that the group acknowledged before they were asked.
+   */
+  public Coverage getCoverage() {
+    return stored.union(released);
+  }
+
+  Inventory withReleased(Coverage newReleased) {
+    return new Inventory(
+        writerStream, awaitedPeers, wallTimeMs, stored, newReleased, unreleasedBytes, outageTimes);
+  }
+}

@@ -1,0 +1,74 @@
+package com.caravel.adrollup.log;
+
+import com.caravel.adrollup.log.LogProtocol.FetchRequest;
+import com.caravel.adrollup.log.LogProtocol.InventoryRequest;
+import com.caravel.adrollup.log.LogProtocol.InventoryResponse;
+import com.caravel.adrollup.log.LogProtocol.ReleaseRequest;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.transport.Endpoint;
+import com.caravel.adrollup.transport.Lane;
+import com.caravel.adrollup.transport.Message;
+import com.caravel.adrollup.transport.Rpc;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Reads and releases the logs of site nodes. Event loop only. An instance caches each node's
+ * retired streams, so it should be long-lived. Futures fail as those of {@link Rpc#call} do.
+ */
+public final class LogClient {
+  private record RetiredStreams(String tag, Coverage coverage) {
+    static final RetiredStreams UNKNOWN = new RetiredStreams("", Coverage.EMPTY);
+  }
+
+  private final Rpc rpc;
+  private final Map<String, RetiredStreams> retiredByNode = new HashMap<>();
+
+  public LogClient(Rpc rpc) {
+    this.rpc = rpc;
+  }
+
+  /** Returns the complete inventory of nodeName, over the control lane. */
+  public CompletableFuture<Inventory> getInventory(String nodeName, long timeoutMs) {
+    return requestInventory(nodeName, LogProtocol.INVENTORY, timeoutMs);
+  }
+
+  /** Returns verified records with consecutive offsets; none if the node has none in the range. */
+  public CompletableFuture<List<LogRecord>> fetchRecords(
+      String nodeName, Lane lane, FetchRequest request, long timeoutMs) {
+    return rpc.call(nodeName, lane, LogProtocol.FETCH, Message.of(request), timeoutMs)
+        .thenApply(response -> LogRecord.decodeAll(request.stream(), response.payload()));
+  }
+
+  /** Completes once nodeName has the release on disk. */
+  public CompletableFuture<Void> releaseBatches(
+      String nodeName, ReleaseRequest request, long timeoutMs) {
+    return rpc.call(nodeName, Lane.CONTROL, LogProtocol.RELEASE, Message.of(request), timeoutMs)
+        .thenAccept(_ -> {});
+  }
+
+  CompletableFuture<Inventory> requestInventory(
+      String nodeName, Endpoint<InventoryRequest, InventoryResponse> endpoint, long timeoutMs) {
+    RetiredStreams cached = retiredByNode.getOrDefault(nodeName, RetiredStreams.UNKNOWN);
+    return rpc.call(
+            nodeName,
+            Lane.CONTROL,
+            endpoint,
+            Message.of(new InventoryRequest(cached.tag())),
+            timeoutMs)
+        .thenApply(
+            message -> {
+              InventoryResponse response = message.body();
+              RetiredStreams retired =
+                  response.retired() == null
+                      ? cached
+                      : new RetiredStreams(response.retiredTag(), response.retired());
+              retiredByNode.put(nodeName, retired);
+              return response
+                  .active()
+                  .withReleased(retired.coverage().union(response.active().released()));
+            });
+  }
+}

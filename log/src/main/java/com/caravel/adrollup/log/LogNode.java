@@ -1,0 +1,197 @@
+package com.caravel.adrollup.log;
+
+import com.caravel.adrollup.log.LogProtocol.InventoryRequest;
+import com.caravel.adrollup.log.LogProtocol.InventoryResponse;
+import com.caravel.adrollup.log.LogProtocol.ReleaseRequest;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.coverage.StreamId;
+import com.caravel.adrollup.model.error.ErrorCategory;
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.transport.Disk;
+import com.caravel.adrollup.transport.Empty;
+import com.caravel.adrollup.transport.EventLoop;
+import com.caravel.adrollup.transport.Message;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.Rpc;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Connects the parts of a recovered log, and serves inventories and releases. Event loop only. */
+final class LogNode {
+  /** What recovery found on the disk. */
+  record RecoveredState(List<Segment> segments, ReleaseState releaseState, long usableBytes) {
+    static RecoveredState readFrom(Disk disk) throws IOException {
+      return new RecoveredState(
+          LogRecovery.recoverSegments(disk), ReleaseStore.readState(disk), disk.getUsableBytes());
+    }
+  }
+
+  private final NodeEnvironment environment;
+  private final StreamId stream;
+  private final Runnable statusListener;
+  private final LogStore store;
+  private final LogReader reader;
+  private final ReleaseStore releases;
+  private final LogRetention retention;
+  private final OutageMonitor outageMonitor;
+  private final StreamWriter writer;
+  private final List<PeerSynchronizer> synchronizers;
+  private final InventoryEncoder inventoryEncoder = new InventoryEncoder();
+  private long unreleasedBytes;
+
+  LogNode(
+      NodeEnvironment environment,
+      StreamId stream,
+      RecoveredState recovered,
+      Runnable statusListener) {
+    this.environment = environment;
+    this.stream = stream;
+    this.statusListener = statusListener;
+    List<String> peerNames =
+        environment.topology().getGroup(stream.group()).getPeers(environment.nodeName());
+    store = new LogStore(environment, recovered.segments(), recovered.usableBytes());
+    reader = new LogReader(environment, store);
+    releases = new ReleaseStore(environment, recovered.releaseState());
+    retention = new LogRetention(environment, store, releases);
+    outageMonitor = new OutageMonitor(environment, store, reader, releases);
+    writer = new StreamWriter(environment, stream, peerNames, store);
+    LogClient client = new LogClient(environment.rpc());
+    var context =
+        new PeerSynchronizer.Context(
+            environment, client, store, releases, retention, new BatchCopier(client, store));
+    synchronizers =
+        peerNames.stream()
+            .map(peerName -> new PeerSynchronizer(context, peerName, statusListener))
+            .toList();
+  }
+
+  /** Starts serving and catching up. Completes once the node knows whether to refuse writes. */
+  CompletableFuture<Void> start() {
+    FetchHandler fetchHandler = new FetchHandler(environment, reader);
+    store.setWriteListener(fetchHandler::notifyWaiters);
+    store.setDamageListener(this::restartCatchUp);
+    Rpc rpc = environment.rpc();
+    rpc.register(LogProtocol.FETCH, fetchHandler);
+    rpc.register(LogProtocol.INVENTORY, (_, request) -> serveInventory(request.body()));
+    rpc.register(LogProtocol.RELEASE, (_, request) -> serveRelease(request.body()));
+    rpc.register(PeerProtocol.REPLICATE, new ReplicateHandler(environment, store));
+    rpc.register(
+        PeerProtocol.CATCH_UP,
+        (caller, request) -> {
+          writer.incrementEpoch(caller.nodeName());
+          return serveInventory(request.body());
+        });
+    synchronizers.forEach(PeerSynchronizer::startRound);
+    new LogScrubber(environment, store, reader).start();
+    return runMaintenance();
+  }
+
+  CompletableFuture<Long> appendBatch(ByteBuffer batch, int eventCount) {
+    ServiceException refusal = findRefusal();
+    return refusal == null
+        ? writer.appendBatch(batch, eventCount)
+        : CompletableFuture.failedFuture(refusal);
+  }
+
+  CompletableFuture<Void> extendOutage(long untilWallTimeMs) {
+    return releases.extendOutage(untilWallTimeMs).thenRun(statusListener);
+  }
+
+  SiteLogStatus createStatus(long refusedBatchCount, long pendingBytes) {
+    Coverage unreleased = store.getStored().difference(releases.getReleased());
+    long storedBytes = 0;
+    unreleasedBytes = 0;
+    for (Segment segment : store.listSegments()) {
+      storedBytes += segment.sizeBytes();
+      unreleasedBytes += segment.estimateBytes(unreleased.getRanges(segment.stream()));
+    }
+    ServiceException refusal = findRefusal();
+    return new SiteLogStatus(
+        listAwaitedPeers().isEmpty(),
+        refusal == null ? null : refusal.getCode(),
+        outageMonitor.getDeadlineMs(),
+        releases.getState().outageTimes().lastReleaseMs(),
+        writer.getAcknowledgedBatchCount(),
+        writer.getAcknowledgedEventCount(),
+        refusedBatchCount,
+        pendingBytes,
+        store.getStored().getBatchCount(),
+        unreleased.getBatchCount(),
+        storedBytes,
+        unreleasedBytes,
+        store.getUsableBytes(),
+        store.getDamagedFileCount(),
+        synchronizers.stream().map(PeerSynchronizer::getStatus).toList());
+  }
+
+  Inventory getInventory() {
+    return new Inventory(
+        stream,
+        listAwaitedPeers(),
+        environment.clock().getWallTimeMs(),
+        store.getStored(),
+        releases.getReleased(),
+        unreleasedBytes,
+        releases.getState().outageTimes());
+  }
+
+  private List<String> listAwaitedPeers() {
+    return synchronizers.stream()
+        .filter(synchronizer -> !synchronizer.isCaughtUp())
+        .map(PeerSynchronizer::getPeerName)
+        .toList();
+  }
+
+  /** A node that has lost batches is in the position of one that has started on an old disk. */
+  private void restartCatchUp() {
+    synchronizers.forEach(PeerSynchronizer::restartCatchUp);
+    statusListener.run();
+  }
+
+  private @Nullable ServiceException findRefusal() {
+    if (store.getUsableBytes() < environment.settings().get(LogSettings.DISK_RESERVE)) {
+      return LogErrors.createDiskFull(environment, store.getUsableBytes());
+    }
+    Long deadlineMs = outageMonitor.getDeadlineMs();
+    if (deadlineMs != null && environment.clock().getWallTimeMs() >= deadlineMs) {
+      return LogErrors.createOutageExceeded(environment, deadlineMs);
+    }
+    return writer.checkQuorum();
+  }
+
+  private CompletableFuture<Message<InventoryResponse>> serveInventory(InventoryRequest request) {
+    return CompletableFuture.completedFuture(
+        Message.of(inventoryEncoder.encodeInventory(getInventory(), request)));
+  }
+
+  private CompletableFuture<Message<Empty>> serveRelease(ReleaseRequest request) {
+    long currentVersion = environment.topology().version();
+    if (request.topologyVersion() < currentVersion) {
+      throw new ServiceException(
+          ErrorCategory.CONFLICT,
+          "stale_release",
+          "The release has topology_version=%d, but the current version is %d"
+              .formatted(request.topologyVersion(), currentVersion));
+    }
+    return releases
+        .addRelease(request.released().filterByGroup(stream.group()))
+        .thenApply(_ -> Empty.MESSAGE);
+  }
+
+  private CompletableFuture<Void> runMaintenance() {
+    EventLoop loop = environment.loop();
+    return retention
+        .applyRetention()
+        .thenCompose(_ -> outageMonitor.refreshAppendTimes())
+        .thenRun(
+            () -> {
+              statusListener.run();
+              loop.schedule(
+                  environment.settings().getMillis(LogSettings.SYNC_INTERVAL),
+                  () -> loop.haltOnFailure(runMaintenance()));
+            });
+  }
+}

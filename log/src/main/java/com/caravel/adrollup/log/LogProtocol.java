@@ -1,0 +1,71 @@
+package com.caravel.adrollup.log;
+
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.coverage.StreamId;
+import com.caravel.adrollup.transport.Access;
+import com.caravel.adrollup.transport.Empty;
+import com.caravel.adrollup.transport.Endpoint;
+import org.jspecify.annotations.Nullable;
+
+/** The operations that a site node offers to mirrors. {@link LogClient} calls and decodes them. */
+public final class LogProtocol {
+  /** The cap on {@link FetchRequest#maxBytes}. */
+  public static final int MAX_FETCH_BYTES = 16 << 20;
+
+  /** The cap on {@link FetchRequest#maxWaitMs}. */
+  public static final long MAX_FETCH_WAIT_MS = 60_000;
+
+  public static final Endpoint<InventoryRequest, InventoryResponse> INVENTORY =
+      new Endpoint<>(
+          "log.inventory",
+          InventoryRequest.class,
+          InventoryResponse.class,
+          Access.GROUP_PEER_OR_CENTRAL);
+
+  /** The response's payload is a sequence of {@link LogRecord}s with consecutive offsets. */
+  public static final Endpoint<FetchRequest, Empty> FETCH =
+      new Endpoint<>("log.fetch", FetchRequest.class, Empty.class, Access.GROUP_PEER_OR_CENTRAL);
+
+  public static final Endpoint<ReleaseRequest, Empty> RELEASE =
+      new Endpoint<>("log.release", ReleaseRequest.class, Empty.class, Access.CENTRAL);
+
+  private LogProtocol() {}
+
+  /**
+   * Asks for a node's inventory.
+   *
+   * @param retiredTag the tag in the last response that the caller has cached, or ""
+   */
+  public record InventoryRequest(String retiredTag) {}
+
+  /**
+   * An inventory in two parts. A stream is retired when it has released ranges and the node stores
+   * none of its batches. Retired streams accumulate with restarts but rarely change, so they are
+   * sent only when the caller's tag is out of date.
+   *
+   * @param active the inventory without the retired streams
+   * @param retired the released ranges of retired streams; null if the request had retiredTag
+   */
+  public record InventoryResponse(
+      Inventory active, String retiredTag, @Nullable Coverage retired) {}
+
+  /**
+   * Asks for the first run of consecutive batches in [startOffset, endOffset) that the node has on
+   * disk, released or not. The run starts after startOffset if the node has a gap there, and may
+   * end before the node's data does.
+   *
+   * @param maxBytes the limit on the payload size, which only a single batch may exceed
+   * @param maxWaitMs how long to wait for a batch in the range before returning an empty payload
+   */
+  public record FetchRequest(
+      StreamId stream, long startOffset, long endOffset, int maxBytes, long maxWaitMs) {}
+
+  /**
+   * Permits the deletion of batches. Releases accumulate and spread within the group, so released
+   * needs to hold only what {@link Inventory#released} lacks.
+   *
+   * @param topologyVersion the version under which every shard reported released; a node that has a
+   *     newer one refuses the request with {@code stale_release}
+   */
+  public record ReleaseRequest(Coverage released, long topologyVersion) {}
+}

@@ -1,0 +1,133 @@
+package com.caravel.adrollup.log;
+
+import com.caravel.adrollup.log.BatchCopier.Outcome;
+import com.caravel.adrollup.log.SiteLogStatus.PeerStatus;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.transport.EventLoop;
+import com.caravel.adrollup.transport.NodeEnvironment;
+
+/**
+ * Keeps this node's log a superset of one peer's. Event loop only.
+ *
+ * <p>Each round asks for the peer's inventory, stores its releases and copies batches. Until the
+ * node has caught up, a round uses {@link PeerProtocol#CATCH_UP} and copies every unreleased batch.
+ * Afterwards it fills gaps, retained batches included.
+ */
+final class PeerSynchronizer {
+  private static final long INVENTORY_TIMEOUT_MS = 5_000;
+  private static final long BUSY_RETRY_DELAY_MS = 50;
+  private static final int CATCH_UP_ATTEMPTS_PER_INTERVAL = 4;
+
+  /** The parts of the log that both synchronizers of a node share. */
+  record Context(
+      NodeEnvironment environment,
+      LogClient client,
+      LogStore store,
+      ReleaseStore releases,
+      LogRetention retention,
+      BatchCopier copier) {}
+
+  private final Context context;
+  private final EventLoop loop;
+  private final String peerName;
+  private final Runnable caughtUpListener;
+  private boolean caughtUp;
+  private boolean reachable;
+  // A round that started under an earlier value cannot complete the catch-up.
+  private long catchUpNumber;
+  private Coverage peerStored = Coverage.EMPTY;
+  private Coverage target = Coverage.EMPTY;
+
+  PeerSynchronizer(Context context, String peerName, Runnable caughtUpListener) {
+    this.context = context;
+    this.loop = context.environment().loop();
+    this.peerName = peerName;
+    this.caughtUpListener = caughtUpListener;
+  }
+
+  /** Runs a round, which schedules the next one. */
+  void startRound() {
+    long roundCatchUpNumber = catchUpNumber;
+    boolean fillsGaps = caughtUp;
+    loop.haltOnFailure(
+        context
+            .client()
+            .requestInventory(
+                peerName,
+                fillsGaps ? LogProtocol.INVENTORY : PeerProtocol.CATCH_UP,
+                INVENTORY_TIMEOUT_MS)
+            .whenComplete((_, failure) -> reachable = failure == null)
+            .thenCompose(
+                inventory -> {
+                  // A batch that was not in the previous inventory is probably still being
+                  // replicated.
+                  target =
+                      fillsGaps ? inventory.stored().intersection(peerStored) : inventory.stored();
+                  peerStored = inventory.stored();
+                  return context.releases().mergeInventory(inventory);
+                })
+            .handle((_, failure) -> failure == null ? Outcome.PROGRESSED : Outcome.FAILED)
+            .thenAccept(outcome -> continueRound(roundCatchUpNumber, outcome)));
+  }
+
+  /** Requires a new catch-up, because this node has lost batches that it had reported. */
+  void restartCatchUp() {
+    caughtUp = false;
+    catchUpNumber++;
+  }
+
+  String getPeerName() {
+    return peerName;
+  }
+
+  boolean isCaughtUp() {
+    return caughtUp;
+  }
+
+  PeerStatus getStatus() {
+    return new PeerStatus(peerName, reachable, caughtUp, getMissingUnreleased().getBatchCount());
+  }
+
+  private void continueRound(long roundCatchUpNumber, Outcome outcome) {
+    if (roundCatchUpNumber != catchUpNumber) {
+      startRound();
+      return;
+    }
+    switch (outcome) {
+      case PROGRESSED -> copyNextRun(roundCatchUpNumber);
+      case BUSY -> loop.schedule(BUSY_RETRY_DELAY_MS, () -> copyNextRun(roundCatchUpNumber));
+      case FAILED -> scheduleRound();
+      case COMPLETE -> {
+        if (!caughtUp) {
+          caughtUp = true;
+          caughtUpListener.run();
+        }
+        scheduleRound();
+      }
+    }
+  }
+
+  private void copyNextRun(long roundCatchUpNumber) {
+    Coverage missing = getMissingUnreleased();
+    if (caughtUp && missing.isEmpty() && !context.store().getStored().containsAll(target)) {
+      missing = target.difference(context.retention().getUnneededBatches());
+    }
+    loop.haltOnFailure(
+        context
+            .copier()
+            .copyNextRun(peerName, missing)
+            .thenAccept(outcome -> continueRound(roundCatchUpNumber, outcome)));
+  }
+
+  private Coverage getMissingUnreleased() {
+    return target
+        .difference(context.store().getStored())
+        .difference(context.releases().getReleased());
+  }
+
+  private void scheduleRound() {
+    long intervalMs = context.environment().settings().getMillis(LogSettings.SYNC_INTERVAL);
+    loop.schedule(
+        caughtUp ? intervalMs : intervalMs / CATCH_UP_ATTEMPTS_PER_INTERVAL, this::startRound);
+  }
+}

@@ -1,0 +1,52 @@
+package com.caravel.adrollup.log;
+
+import com.caravel.adrollup.model.coverage.Coverage;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What a site node knows about releases.
+ *
+ * @param windows the parts of released that are still retained, oldest first
+ */
+record ReleaseState(Coverage released, List<RetentionWindow> windows, OutageTimes outageTimes) {
+  static final ReleaseState EMPTY = new ReleaseState(Coverage.EMPTY, List.of(), OutageTimes.NONE);
+
+  // Bounds the state's size. Data outlives log_retention by at most the length of one window.
+  private static final int WINDOWS_PER_RETENTION = 24;
+
+  /** The batches whose release the node learned of in a period that ends at a wall time. */
+  record RetentionWindow(long endMs, Coverage coverage) {}
+
+  ReleaseState withReleased(Coverage additional, long nowMs, long retentionMs) {
+    Coverage added = additional.difference(released);
+    if (added.isEmpty()) {
+      return this;
+    }
+    List<RetentionWindow> newWindows = new ArrayList<>(getRetainedWindows(nowMs, retentionMs));
+    RetentionWindow current =
+        !newWindows.isEmpty() && nowMs <= newWindows.getLast().endMs()
+            ? newWindows.removeLast()
+            : new RetentionWindow(nowMs + retentionMs / WINDOWS_PER_RETENTION, Coverage.EMPTY);
+    newWindows.add(
+        new RetentionWindow(
+            Math.min(current.endMs(), nowMs + retentionMs / WINDOWS_PER_RETENTION),
+            current.coverage().union(added)));
+    return new ReleaseState(released.union(added), List.copyOf(newWindows), outageTimes);
+  }
+
+  ReleaseState withOutageTimes(OutageTimes newOutageTimes) {
+    return new ReleaseState(released, windows, newOutageTimes);
+  }
+
+  /** Returns the released batches whose retention has ended. */
+  Coverage getExpired(long nowMs, long retentionMs) {
+    return getRetainedWindows(nowMs, retentionMs).stream()
+        .map(RetentionWindow::coverage)
+        .reduce(released, Coverage::difference);
+  }
+
+  private List<RetentionWindow> getRetainedWindows(long nowMs, long retentionMs) {
+    return windows.stream().filter(window -> nowMs - window.endMs() < retentionMs).toList();
+  }
+}

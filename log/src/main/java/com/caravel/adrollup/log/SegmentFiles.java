@@ -1,0 +1,220 @@
+package com.caravel.adrollup.log;
+
+import com.caravel.adrollup.model.coverage.StreamId;
+import com.caravel.adrollup.transport.CorruptFileException;
+import com.caravel.adrollup.transport.Disk;
+import com.caravel.adrollup.transport.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Blocking operations on segment files. Any worker thread may call them. */
+final class SegmentFiles {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SegmentFiles.class);
+  private static final int READ_CHUNK_BYTES = 256 << 10;
+
+  /** An append failed, for instance on a full disk, and the file is as it was before. */
+  static final class WriteRejectedException extends IOException {
+    private static final long serialVersionUID = 1L;
+
+    WriteRejectedException(String path, IOException cause) {
+      super("Cannot write to file %s: %s".formatted(path, cause.getMessage()), cause);
+    }
+  }
+
+  private final Disk disk;
+
+  SegmentFiles(Disk disk) {
+    this.disk = disk;
+  }
+
+  /** Durably creates the file of an empty segment with contents, and returns it open. */
+  DiskFile createFile(Segment segment, ByteBuffer contents) throws IOException {
+    DiskFile file;
+    try {
+      file = disk.create(segment.getPath());
+    } catch (IOException e) {
+      throw new WriteRejectedException(segment.getPath(), e);
+    }
+    try {
+      appendDurably(segment, file, contents);
+      disk.syncDirectory(Segment.DIRECTORY);
+      return file;
+    } catch (IOException e) {
+      file.close();
+      disk.delete(segment.getPath());
+      throw e;
+    }
+  }
+
+  /** Appends and syncs. After any failure but WriteRejectedException the node must halt. */
+  void appendDurably(Segment segment, DiskFile file, ByteBuffer contents) throws IOException {
+    boolean appended = false;
+    try {
+      file.append(contents);
+      appended = true;
+      file.sync();
+    } catch (IOException e) {
+      // After a failed fsync the page cache may keep bytes that never reach the disk. The next
+      // process would read them and report them as stored.
+      file.truncate(segment.sizeBytes());
+      throw appended ? e : new WriteRejectedException(segment.getPath(), e);
+    }
+  }
+
+  /** Closes file and renames it. Recovery accepts either name, so the rename needs no sync. */
+  Segment sealFile(Segment segment, DiskFile file) throws IOException {
+    file.close();
+    try {
+      disk.rename(segment.getPath(), segment.toSealed().getPath());
+    } catch (NoSuchFileException e) {
+      LOGGER.warn("File {} is missing; the next read or scrub repairs it", segment.getPath());
+    }
+    return segment.toSealed();
+  }
+
+  void deleteFiles(List<Segment> segments) throws IOException {
+    for (Segment segment : segments) {
+      disk.delete(segment.getPath());
+    }
+    disk.syncDirectory(Segment.DIRECTORY);
+  }
+
+  /** Returns the verified records from startOffset on that occupy sizeBytes bytes at position. */
+  ByteBuffer readRecords(Segment segment, long startOffset, int position, int sizeBytes)
+      throws IOException {
+    try (DiskFile file = disk.open(segment.getPath())) {
+      ByteBuffer contents = readBytes(file, position, sizeBytes);
+      List<LogRecord> records = decodeRecords(segment, startOffset, contents);
+      if (LogRecord.sumSizes(records) != sizeBytes) {
+        throw createCorruptionError(segment, startOffset + records.size());
+      }
+      return contents;
+    }
+  }
+
+  /** Verifies every record of segment, in chunks, and returns their positions. */
+  SegmentIndex scanFile(Segment segment) throws IOException {
+    SegmentIndex index = new SegmentIndex();
+    try (DiskFile file = disk.open(segment.getPath())) {
+      while (segment.start() + index.getRecordCount() < segment.end()) {
+        int position = index.getSizeBytes();
+        int firstRecordBytes =
+            LogRecord.peekSize(readBytes(file, position, LogRecord.HEADER_BYTES));
+        int chunkBytes =
+            (int)
+                Math.min(
+                    Math.max(firstRecordBytes, READ_CHUNK_BYTES), segment.sizeBytes() - position);
+        index.addRecords(
+            decodeRecords(
+                segment,
+                segment.start() + index.getRecordCount(),
+                readBytes(file, position, chunkBytes)));
+      }
+    }
+    return index;
+  }
+
+  /**
+   * Replaces a torn or damaged file by sealed files that hold its valid records from minOffset on,
+   * and returns them. Records after the damage are kept, since they may be the only intact copies.
+   */
+  List<Segment> salvageFile(Segment original, long minOffset) throws IOException {
+    ByteBuffer contents = readIntactChunks(original.getPath());
+    NavigableMap<Long, LogRecord> recordsByOffset = new TreeMap<>();
+    LogRecord.salvageAll(original.stream(), contents)
+        .forEach(record -> recordsByOffset.put(record.getOffset(), record));
+    long endOffset = original.sealed() ? Math.max(minOffset, original.end()) : Long.MAX_VALUE;
+    List<List<LogRecord>> runs =
+        LogRecord.splitIntoRuns(List.copyOf(recordsByOffset.subMap(minOffset, endOffset).values()));
+    List<LogRecord> prefix = LogRecord.decodePrefix(original.stream(), contents);
+    List<Segment> segments = runs.stream().map(run -> describeRun(original.stream(), run)).toList();
+
+    // The valid prefix stays in place, so recovery from a torn write needs no free space.
+    boolean keepsPrefix =
+        !prefix.isEmpty()
+            && !runs.isEmpty()
+            && describeRun(original.stream(), prefix).equals(segments.getFirst());
+    for (int runIndex = keepsPrefix ? 1 : 0; runIndex < runs.size(); runIndex++) {
+      ByteBuffer encoded = LogRecord.encodeAll(runs.get(runIndex));
+      byte[] bytes = new byte[encoded.remaining()];
+      encoded.get(bytes);
+      disk.writeAtomically(segments.get(runIndex).getPath(), bytes);
+    }
+    if (keepsPrefix) {
+      truncateFile(original, segments.getFirst());
+    } else if (segments.stream()
+        .noneMatch(segment -> segment.getPath().equals(original.getPath()))) {
+      disk.delete(original.getPath());
+    }
+    disk.syncDirectory(Segment.DIRECTORY);
+    return segments;
+  }
+
+  private void truncateFile(Segment original, Segment truncated) throws IOException {
+    try (DiskFile file = disk.open(original.getPath())) {
+      file.truncate(truncated.sizeBytes());
+      file.sync();
+    }
+    if (!original.getPath().equals(truncated.getPath())) {
+      disk.rename(original.getPath(), truncated.getPath());
+    }
+  }
+
+  /**
+   * Returns the file's contents, in which unreadable chunks are undefined; empty if it is missing.
+   */
+  private ByteBuffer readIntactChunks(String path) throws IOException {
+    try (DiskFile file = disk.open(path)) {
+      ByteBuffer contents = ByteBuffer.allocate(Math.toIntExact(file.size()));
+      for (int position = 0; position < contents.limit(); position += READ_CHUNK_BYTES) {
+        try {
+          file.read(
+              position,
+              contents.slice(position, Math.min(READ_CHUNK_BYTES, contents.limit() - position)));
+        } catch (IOException e) {
+          LOGGER.warn("Cannot read file {} at position={}: {}", path, position, e.toString());
+        }
+      }
+      return contents;
+    } catch (NoSuchFileException e) {
+      return ByteBuffer.allocate(0);
+    }
+  }
+
+  private static Segment describeRun(StreamId stream, List<LogRecord> run) {
+    return new Segment(
+        stream,
+        run.getFirst().getOffset(),
+        run.getLast().getOffset() + 1,
+        LogRecord.sumSizes(run),
+        true);
+  }
+
+  private static ByteBuffer readBytes(DiskFile file, long position, int sizeBytes)
+      throws IOException {
+    ByteBuffer contents = ByteBuffer.allocate(sizeBytes);
+    file.read(position, contents);
+    return contents.flip();
+  }
+
+  private static List<LogRecord> decodeRecords(
+      Segment segment, long startOffset, ByteBuffer contents) throws CorruptFileException {
+    List<LogRecord> records = LogRecord.decodePrefix(segment.stream(), contents);
+    if (records.isEmpty() || records.getFirst().getOffset() != startOffset) {
+      throw createCorruptionError(segment, startOffset);
+    }
+    return records;
+  }
+
+  private static CorruptFileException createCorruptionError(Segment segment, long offset) {
+    return new CorruptFileException(
+        segment.getPath(),
+        "the record with offset=%d is missing or fails its checksum".formatted(offset));
+  }
+}

@@ -1,0 +1,42 @@
+package com.caravel.adrollup.log;
+
+import java.util.Arrays;
+import java.util.List;
+
+/** The file position of each record of a segment. It is derived from the file and never stored. */
+final class SegmentIndex {
+  // positions[recordCount] is the end of the last record.
+  private int[] positions = new int[8];
+  private int recordCount;
+
+  void addRecords(List<LogRecord> records) {
+    if (recordCount + records.size() >= positions.length) {
+      positions = Arrays.copyOf(positions, 2 * (recordCount + records.size()));
+    }
+    for (LogRecord record : records) {
+      positions[recordCount + 1] = positions[recordCount] + record.getSizeBytes();
+      recordCount++;
+    }
+  }
+
+  int getRecordCount() {
+    return recordCount;
+  }
+
+  int getPosition(int recordIndex) {
+    return positions[recordIndex];
+  }
+
+  int getSizeBytes() {
+    return positions[recordCount];
+  }
+
+  /**
+   * Returns the end of the longest prefix of [startIndex, endIndex) within maxBytes; never empty.
+   */
+  int findEndIndex(int startIndex, int endIndex, int maxBytes) {
+    int match =
+        Arrays.binarySearch(positions, startIndex, endIndex + 1, positions[startIndex] + maxBytes);
+    return Math.max(startIndex + 1, match >= 0 ? match : -match - 2);
+  }
+}

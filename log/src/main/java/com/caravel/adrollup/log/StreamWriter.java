@@ -1,0 +1,152 @@
+package com.caravel.adrollup.log;
+
+import com.caravel.adrollup.model.coverage.StreamId;
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends to this incarnation's stream, and acknowledges a batch once it is on this node's disk and
+ * one peer has confirmed it in its current epoch. Event loop only.
+ */
+final class StreamWriter {
+  private record PendingAppend(
+      LogRecord record, long startedAtMs, CompletableFuture<Long> result) {}
+
+  private final NodeEnvironment environment;
+  private final StreamId stream;
+  private final LogStore store;
+  private final Map<String, PeerReplicator> replicatorsByPeer = new TreeMap<>();
+  private final NavigableMap<Long, PendingAppend> pendingAppends = new TreeMap<>();
+  private long nextOffset;
+  private boolean timeoutScheduled;
+  private long acknowledgedBatchCount;
+  private long acknowledgedEventCount;
+
+  StreamWriter(
+      NodeEnvironment environment, StreamId stream, List<String> peerNames, LogStore store) {
+    this.environment = environment;
+    this.stream = stream;
+    this.store = store;
+    for (String peerName : peerNames) {
+      replicatorsByPeer.put(
+          peerName,
+          new PeerReplicator(
+              environment,
+              peerName,
+              stream,
+              records -> records.forEach(this::acknowledgeIfDurable)));
+    }
+  }
+
+  /** Returns the batch's offset once it is acknowledged. A failed batch may still be mirrored. */
+  CompletableFuture<Long> appendBatch(ByteBuffer batch, int eventCount) {
+    LogRecord record =
+        LogRecord.create(
+            stream, nextOffset++, environment.clock().getWallTimeMs(), eventCount, batch);
+    PendingAppend append =
+        new PendingAppend(record, environment.clock().getMonotonicMs(), new CompletableFuture<>());
+    pendingAppends.put(record.getOffset(), append);
+    replicatorsByPeer.values().forEach(replicator -> replicator.startAppend(record));
+    environment
+        .loop()
+        .haltOnFailure(
+            store
+                .writeRecords(stream, List.of(record))
+                .handle(
+                    (_, failure) -> {
+                      if (failure == null) {
+                        acknowledgeIfDurable(record);
+                      } else {
+                        failAppend(
+                            append, LogErrors.createWriteFailed(environment.nodeName(), failure));
+                      }
+                      return record;
+                    }));
+    if (!timeoutScheduled) {
+      expireAppends();
+    }
+    return append.result();
+  }
+
+  void incrementEpoch(String peerName) {
+    Objects.requireNonNull(replicatorsByPeer.get(peerName)).incrementEpoch();
+  }
+
+  /** Returns an error if no peer is available, so that clients' retries do not fill the disk. */
+  @Nullable ServiceException checkQuorum() {
+    Collection<PeerReplicator> replicators = replicatorsByPeer.values();
+    return replicators.stream().allMatch(PeerReplicator::isUnavailable)
+        ? LogErrors.createNoQuorum(
+            environment.nodeName(),
+            replicators.stream().map(PeerReplicator::describeFailure).toList())
+        : null;
+  }
+
+  long getAcknowledgedBatchCount() {
+    return acknowledgedBatchCount;
+  }
+
+  long getAcknowledgedEventCount() {
+    return acknowledgedEventCount;
+  }
+
+  private void acknowledgeIfDurable(LogRecord record) {
+    long offset = record.getOffset();
+    PendingAppend append = pendingAppends.get(offset);
+    if (append != null && isDurable(offset)) {
+      acknowledgedBatchCount++;
+      acknowledgedEventCount += record.getEventCount();
+      finishAppend(offset);
+      append.result().complete(offset);
+    }
+  }
+
+  /**
+   * Two peers' confirmations do not suffice: only this node knows that a confirmation is current.
+   */
+  private boolean isDurable(long offset) {
+    return store.getStored().contains(stream, offset) && countConfirmations(offset) > 0;
+  }
+
+  private int countConfirmations(long offset) {
+    int confirmationCount = 0;
+    for (PeerReplicator replicator : replicatorsByPeer.values()) {
+      confirmationCount += replicator.hasConfirmed(offset) ? 1 : 0;
+    }
+    return confirmationCount;
+  }
+
+  private void expireAppends() {
+    long timeoutMs = environment.settings().getMillis(LogSettings.APPEND_TIMEOUT);
+    timeoutScheduled = false;
+    while (!pendingAppends.isEmpty() && !timeoutScheduled) {
+      PendingAppend oldest = pendingAppends.firstEntry().getValue();
+      long remainingMs = timeoutMs - (environment.clock().getMonotonicMs() - oldest.startedAtMs());
+      if (remainingMs > 0) {
+        timeoutScheduled = true;
+        environment.loop().schedule(remainingMs, this::expireAppends);
+      } else {
+        failAppend(oldest, LogErrors.createAppendTimeout(environment.nodeName(), timeoutMs));
+      }
+    }
+  }
+
+  private void failAppend(PendingAppend append, ServiceException error) {
+    finishAppend(append.record().getOffset());
+    append.result().completeExceptionally(error);
+  }
+
+  private void finishAppend(long offset) {
+    pendingAppends.remove(offset);
+    replicatorsByPeer.values().forEach(replicator -> replicator.finishAppend(offset));
+  }
+}
