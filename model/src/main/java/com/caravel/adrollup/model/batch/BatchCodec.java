@@ -1,0 +1,147 @@
+package com.caravel.adrollup.model.batch;
+
+import static com.caravel.adrollup.model.batch.CorruptBatchException.checkRange;
+
+import com.caravel.adrollup.model.ObjectPool;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+
+/**
+ * The disk and wire format of an {@link EventBatch}. Thread-safe. Integers are big-endian.
+ *
+ * <pre>
+ * header   int32 magic "AREB"; int32 CRC-32C of everything after it; int8 version;
+ *          int8 compression; int32 row count; int32 length of the uncompressed body
+ * body     integers: event time, cost, revenue, revision, 2 * type code + void flag
+ *          per dimension group: int32 tuple count; slices: tuples; integers: codes
+ *          slices: encoded ids
+ * integers int64 minimum; int8 plane count; then for each plane p, from the least significant,
+ *          byte p of (value - minimum) for every value
+ * slices   integers: lengths; then the concatenated bytes
+ * </pre>
+ *
+ * Byte planes turn the nearly constant high bytes of a column into runs for the compressor.
+ */
+public final class BatchCodec {
+  /** The limit of {@link EventBatch#estimateHeapBytes} for a batch that is encoded. */
+  public static final int MAX_BATCH_BYTES = 256 << 20;
+
+  private static final int MAGIC = 0x41524542;
+  private static final byte VERSION = 1;
+  private static final int CHECKSUM_OFFSET = 4;
+  private static final int VERSION_OFFSET = 8;
+  private static final int COMPRESSION_OFFSET = 9;
+  private static final int ROW_COUNT_OFFSET = 10;
+  private static final int BODY_LENGTH_OFFSET = 14;
+  private static final int HEADER_BYTES = 18;
+  private static final int MIN_ROW_BYTES = 2;
+  private static final int MAX_POOLED_BODY_BYTES = 4 << 20;
+
+  private static final ObjectPool<EncoderBuffers> BUFFER_POOL =
+      new ObjectPool<>(EncoderBuffers::new);
+
+  private BatchCodec() {}
+
+  /** Returns batch, compressed with LZ4, as a heap buffer that spans its whole array. */
+  public static ByteBuffer encode(EventBatch batch) {
+    return encode(batch, BatchCompression.LZ4);
+  }
+
+  /** Encodes the finished rows of builder, without the copy that {@code build} makes. */
+  public static ByteBuffer encode(EventBatchBuilder builder, BatchCompression compression) {
+    return encode(builder.createView(), compression);
+  }
+
+  /** Returns batch as a heap buffer that spans its whole array. */
+  public static ByteBuffer encode(EventBatch batch, BatchCompression compression) {
+    long maxBodyLength = batch.estimateHeapBytes();
+    if (maxBodyLength > MAX_BATCH_BYTES) {
+      throw new IllegalArgumentException(
+          "A batch with rowCount=%d has %d bytes; the limit is %d"
+              .formatted(batch.getRowCount(), maxBodyLength, MAX_BATCH_BYTES));
+    }
+    EncoderBuffers buffers = BUFFER_POOL.acquire();
+    buffers.ensureCapacity((int) maxBodyLength);
+    ByteBuffer body = ByteBuffer.wrap(buffers.body);
+    BatchBodyCodec.writeBody(batch, body);
+    int compressedLength =
+        compression.compress(buffers.body, body.position(), buffers.output, HEADER_BYTES);
+    ByteBuffer encoded =
+        ByteBuffer.wrap(Arrays.copyOf(buffers.output, HEADER_BYTES + compressedLength));
+    if (buffers.body.length <= MAX_POOLED_BODY_BYTES) {
+      BUFFER_POOL.release(buffers);
+    }
+    encoded
+        .putInt(0, MAGIC)
+        .put(VERSION_OFFSET, VERSION)
+        .put(COMPRESSION_OFFSET, compression.getCode());
+    encoded
+        .putInt(ROW_COUNT_OFFSET, batch.getRowCount())
+        .putInt(BODY_LENGTH_OFFSET, body.position());
+    return encoded.putInt(CHECKSUM_OFFSET, computeChecksum(encoded));
+  }
+
+  /**
+   * Decodes the remaining bytes of encoded, without changing its position. The result shares no
+   * memory with it.
+   *
+   * @throws CorruptBatchException if the bytes are not exactly one valid batch
+   */
+  public static EventBatch decode(ByteBuffer encoded) {
+    ByteBuffer input =
+        encoded.hasArray()
+            ? encoded.slice()
+            : ByteBuffer.allocate(encoded.remaining()).put(encoded.slice()).flip();
+    int rowCount = readRowCount(input);
+    int actualChecksum = computeChecksum(input);
+    if (actualChecksum != input.getInt(CHECKSUM_OFFSET)) {
+      throw new CorruptBatchException(
+          "checksum=%08x; expected %08x".formatted(actualChecksum, input.getInt(CHECKSUM_OFFSET)));
+    }
+    int bodyLength = checkRange("bodyLength", input.getInt(BODY_LENGTH_OFFSET), 0, MAX_BATCH_BYTES);
+    checkRange(
+        "rowCount",
+        rowCount,
+        0,
+        Math.min(bodyLength / MIN_ROW_BYTES, MAX_BATCH_BYTES / BatchColumns.FIXED_ROW_BYTES));
+    ByteBuffer body =
+        BatchCompression.fromCode(input.get(COMPRESSION_OFFSET))
+            .decompress(
+                input.array(),
+                input.arrayOffset() + HEADER_BYTES,
+                input.limit() - HEADER_BYTES,
+                bodyLength);
+    return BatchBodyCodec.readBody(body, rowCount);
+  }
+
+  /** Returns the row count in the header of encoded, without verifying the checksum. */
+  public static int readRowCount(ByteBuffer encoded) {
+    ByteBuffer input = encoded.slice();
+    checkRange("length", input.limit(), HEADER_BYTES, Integer.MAX_VALUE);
+    if (input.getInt(0) != MAGIC) {
+      throw new CorruptBatchException(
+          "magic=%08x; expected %08x".formatted(input.getInt(0), MAGIC));
+    }
+    checkRange("version", input.get(VERSION_OFFSET), VERSION, VERSION);
+    return input.getInt(ROW_COUNT_OFFSET);
+  }
+
+  private static int computeChecksum(ByteBuffer encoded) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(encoded.duplicate().position(VERSION_OFFSET));
+    return (int) checksum.getValue();
+  }
+
+  private static final class EncoderBuffers {
+    byte[] body = {};
+    byte[] output = {};
+
+    void ensureCapacity(int bodyLength) {
+      if (body.length < bodyLength) {
+        body = new byte[bodyLength + bodyLength / 4];
+        output = new byte[HEADER_BYTES + BatchCompression.getMaxCompressedLength(body.length)];
+      }
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package com.caravel.adrollup.model.batch;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import java.nio.ByteBuffer;
+import net.jpountz.lz4.LZ4Exception;
+import net.jpountz.lz4.LZ4Factory;
+
+/** The compression of an encoded batch's body. journal/batch-format.md compares them. */
+public enum BatchCompression {
+  /** For transfers within a site, where CPU time costs more than bandwidth. */
+  NONE(0),
+  /** One LZ4 block. */
+  LZ4(1),
+  /** One Zstandard frame. */
+  ZSTD(2);
+
+  private static final int ZSTD_LEVEL = 1;
+
+  private final byte code;
+
+  BatchCompression(int code) {
+    this.code = (byte) code;
+  }
+
+  static BatchCompression fromCode(int code) {
+    return values()[CorruptBatchException.checkRange("compression", code, 0, values().length - 1)];
+  }
+
+  byte getCode() {
+    return code;
+  }
+
+  /** Returns an upper bound of the compressed size of byteCount bytes, for every compression. */
+  static int getMaxCompressedLength(int byteCount) {
+    return byteCount + byteCount / 128 + 128;
+  }
+
+  /** Compresses source[0, length) to target[targetStart], and returns the compressed length. */
+  int compress(byte[] source, int length, byte[] target, int targetStart) {
+    int capacity = target.length - targetStart;
+    return switch (this) {
+      case NONE -> {
+        System.arraycopy(source, 0, target, targetStart, length);
+        yield length;
+      }
+      case LZ4 ->
+          Lz4Holder.FACTORY
+              .fastCompressor()
+              .compress(source, 0, length, target, targetStart, capacity);
+      case ZSTD ->
+          (int)
+              Zstd.compressByteArray(target, targetStart, capacity, source, 0, length, ZSTD_LEVEL);
+    };
+  }
+
+  /** Returns the decompressed form of source[start, start + length), which may share source. */
+  ByteBuffer decompress(byte[] source, int start, int length, int expectedLength) {
+    ByteBuffer body =
+        this == NONE ? ByteBuffer.wrap(source, start, length) : ByteBuffer.allocate(expectedLength);
+    try {
+      long actualLength =
+          switch (this) {
+            case NONE -> length;
+            case LZ4 ->
+                Lz4Holder.FACTORY
+                    .safeDecompressor()
+                    .decompress(source, start, length, body.array(), 0);
+            case ZSTD ->
+                Zstd.decompressByteArray(body.array(), 0, expectedLength, source, start, length);
+          };
+      if (actualLength != expectedLength) {
+        throw new CorruptBatchException(
+            "the body has %d bytes; expected %d".formatted(actualLength, expectedLength));
+      }
+      return body;
+    } catch (LZ4Exception | ZstdException e) {
+      throw new CorruptBatchException("the body is not valid " + this, e);
+    }
+  }
+
+  /** Loads the native library on first use. */
+  private static final class Lz4Holder {
+    static final LZ4Factory FACTORY = LZ4Factory.fastestInstance();
+  }
+}

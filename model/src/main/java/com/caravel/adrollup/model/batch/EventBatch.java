@@ -1,0 +1,190 @@
+package com.caravel.adrollup.model.batch;
+
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.event.EventIds;
+import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.event.IdentityHash;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable, thread-safe sequence of events in primitive columns. It may repeat an identity.
+ *
+ * <p>Column getters return the backing arrays, which have one element per row and must not be
+ * modified. Call a getter once per batch, outside the row loop. Dimensions are codes into one
+ * batch-local {@link TupleTable} per {@link DimensionGroup}.
+ */
+public final class EventBatch {
+  private final int rowCount;
+  private final BatchColumns columns;
+  private final List<TupleTable> tuplesByGroup;
+
+  // Derived columns are computed on first use. Concurrent callers compute equal arrays.
+  private volatile long @Nullable [] advertisers;
+  private volatile long @Nullable [] identityHashes;
+
+  EventBatch(int rowCount, BatchColumns columns, List<TupleTable> tuplesByGroup) {
+    this.rowCount = rowCount;
+    this.columns = columns;
+    this.tuplesByGroup = tuplesByGroup;
+  }
+
+  /** Returns a batch of events, in iteration order. */
+  public static EventBatch of(Iterable<Event> events) {
+    EventBatchBuilder builder = new EventBatchBuilder();
+    events.forEach(builder::addEvent);
+    return builder.build();
+  }
+
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  /** Returns event times in epoch milliseconds. */
+  public long[] getEventTimesMs() {
+    return columns.eventTimesMs;
+  }
+
+  /** Returns each row's {@link EventType#getCode}. */
+  public byte[] getTypeCodes() {
+    return columns.typeCodes;
+  }
+
+  public long[] getCostMicros() {
+    return columns.costMicros;
+  }
+
+  public long[] getRevenueMicros() {
+    return columns.revenueMicros;
+  }
+
+  /** Returns revisions, each from 0 to {@link Event#MAX_REVISION}. */
+  public int[] getRevisions() {
+    return columns.revisions;
+  }
+
+  public boolean[] getVoidFlags() {
+    return columns.voidFlags;
+  }
+
+  /** Returns the concatenated ids, each in the form of {@link EventIds}. */
+  public byte[] getIdBytes() {
+    return columns.idBytes;
+  }
+
+  /** Returns rowCount + 1 offsets: the id of row r is idBytes[offsets[r], offsets[r + 1]). */
+  public int[] getIdOffsets() {
+    return columns.idOffsets;
+  }
+
+  /** Returns each row's code in {@link #getTuples} of group. */
+  public int[] getCodes(DimensionGroup group) {
+    return columns.codesByGroup[group.getIndex()];
+  }
+
+  public TupleTable getTuples(DimensionGroup group) {
+    return tuplesByGroup.get(group.getIndex());
+  }
+
+  /** Returns each row's advertiser, which is also the first value of its AD tuple. */
+  public long[] getAdvertisers() {
+    long[] result = advertisers;
+    if (result == null) {
+      result = new long[rowCount];
+      int[] codes = getCodes(DimensionGroup.AD);
+      TupleTable tuples = getTuples(DimensionGroup.AD);
+      for (int row = 0; row < rowCount; row++) {
+        result[row] = tuples.getLong(codes[row], Dimension.ADVERTISER);
+      }
+      advertisers = result;
+    }
+    return result;
+  }
+
+  /** Returns each row's {@link IdentityHash}. */
+  public long[] getIdentityHashes() {
+    long[] result = identityHashes;
+    if (result == null) {
+      result = new long[rowCount];
+      long[] advertiserColumn = getAdvertisers();
+      int[] idOffsets = columns.idOffsets;
+      for (int row = 0; row < rowCount; row++) {
+        result[row] =
+            IdentityHash.compute(
+                advertiserColumn[row],
+                columns.typeCodes[row],
+                columns.eventTimesMs[row],
+                columns.idBytes,
+                idOffsets[row],
+                idOffsets[row + 1]);
+      }
+      identityHashes = result;
+    }
+    return result;
+  }
+
+  /** Returns the approximate heap size, including the derived columns. */
+  public long estimateHeapBytes() {
+    long byteCount =
+        512
+            + rowCount * (BatchColumns.FIXED_ROW_BYTES + 2L * Long.BYTES)
+            + columns.idOffsets[rowCount];
+    for (TupleTable tuples : tuplesByGroup) {
+      byteCount += tuples.getByteCount() + (long) Integer.BYTES * tuples.getTupleCount();
+    }
+    return byteCount;
+  }
+
+  /** Returns a batch of the rows rowIndexes[0, selectedRowCount), with only the tuples they use. */
+  public EventBatch selectRows(int[] rowIndexes, int selectedRowCount) {
+    return new RowSelector(this).selectRows(rowIndexes, selectedRowCount);
+  }
+
+  public String getEventId(int row) {
+    return EventIds.decode(columns.idBytes, columns.idOffsets[row], columns.idOffsets[row + 1]);
+  }
+
+  /** Returns row's value of a numeric dimension. */
+  public long getLong(int row, Dimension dimension) {
+    return getTuples(dimension.getGroup()).getLong(getCodes(dimension.getGroup())[row], dimension);
+  }
+
+  /** Returns row's value of a string dimension. */
+  public String getString(int row, Dimension dimension) {
+    return getTuples(dimension.getGroup())
+        .getString(getCodes(dimension.getGroup())[row], dimension);
+  }
+
+  /**
+   * Converts one row to an object. This allocates about twenty objects, so avoid it in hot loops.
+   */
+  public Event getEvent(int row) {
+    return new Event(
+        getEventId(row),
+        columns.eventTimesMs[row],
+        EventType.fromCode(columns.typeCodes[row]),
+        getLong(row, Dimension.ADVERTISER),
+        getLong(row, Dimension.CAMPAIGN),
+        getLong(row, Dimension.AD_GROUP),
+        getLong(row, Dimension.CREATIVE),
+        getString(row, Dimension.PUBLISHER),
+        getString(row, Dimension.PLACEMENT),
+        getString(row, Dimension.COUNTRY),
+        getString(row, Dimension.REGION),
+        getString(row, Dimension.DEVICE),
+        getString(row, Dimension.OS),
+        getString(row, Dimension.BROWSER),
+        getString(row, Dimension.AD_FORMAT),
+        columns.costMicros[row],
+        columns.revenueMicros[row],
+        columns.revisions[row],
+        columns.voidFlags[row]);
+  }
+
+  public List<Event> toEvents() {
+    return IntStream.range(0, rowCount).mapToObj(this::getEvent).toList();
+  }
+}

@@ -1,0 +1,174 @@
+package com.caravel.adrollup.model.batch;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.event.EventIds;
+import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.event.Tuples;
+import java.util.Arrays;
+
+/**
+ * Accumulates rows for an {@link EventBatch}. Not thread-safe. Its buffers start small, and {@link
+ * #clear} retains them.
+ *
+ * <p>To add a row without allocation, set its id and its four tuples in any order, then call {@link
+ * #finishRow}. All byte ranges are copied.
+ */
+public final class EventBatchBuilder {
+  private static final int ID_BIT = 1 << DimensionGroup.COUNT;
+  private static final int ALL_PART_BITS = 2 * ID_BIT - 1;
+
+  private final TupleDictionary[] dictionaries = new TupleDictionary[DimensionGroup.COUNT];
+  private BatchColumns columns = new BatchColumns(8);
+  private int rowCount;
+
+  /** The parts of the unfinished row that are set: one bit per group index, and ID_BIT. */
+  private int assignedPartBits;
+
+  public EventBatchBuilder() {
+    Arrays.setAll(dictionaries, groupIndex -> new TupleDictionary());
+  }
+
+  public EventBatchBuilder addEvent(Event event) {
+    byte[] idText = event.eventId().getBytes(UTF_8);
+    setIdText(idText, 0, idText.length);
+    for (DimensionGroup group : DimensionGroup.ALL) {
+      byte[] tuple = Tuples.encode(event, group);
+      setTuple(group, tuple, 0, tuple.length);
+    }
+    finishRow(
+        event.eventTimeMs(),
+        event.type().getCode(),
+        event.costMicros(),
+        event.revenueMicros(),
+        event.revision(),
+        event.isVoid());
+    return this;
+  }
+
+  /** Adds a copy of one row of source. */
+  public void addRow(EventBatch source, int row) {
+    setEncodedId(source.getIdBytes(), source.getIdOffsets()[row], source.getIdOffsets()[row + 1]);
+    for (DimensionGroup group : DimensionGroup.ALL) {
+      TupleTable tuples = source.getTuples(group);
+      int code = source.getCodes(group)[row];
+      setTuple(group, tuples.getBytes(), tuples.getStart(code), tuples.getEnd(code));
+    }
+    finishRow(
+        source.getEventTimesMs()[row],
+        source.getTypeCodes()[row],
+        source.getCostMicros()[row],
+        source.getRevenueMicros()[row],
+        source.getRevisions()[row],
+        source.getVoidFlags()[row]);
+  }
+
+  /** Sets the unfinished row's id from the UTF-8 text utf8[start, end). */
+  public void setIdText(byte[] utf8, int start, int end) {
+    int idStart = reserveId();
+    columns.idOffsets[rowCount + 1] = EventIds.encode(utf8, start, end, columns.idBytes, idStart);
+    assignedPartBits |= ID_BIT;
+  }
+
+  /** Sets the unfinished row's id from bytes[start, end), in the form of {@link EventIds}. */
+  public void setEncodedId(byte[] bytes, int start, int end) {
+    int idStart = reserveId();
+    System.arraycopy(bytes, start, columns.idBytes, idStart, end - start);
+    columns.idOffsets[rowCount + 1] = idStart + end - start;
+    assignedPartBits |= ID_BIT;
+  }
+
+  /**
+   * Sets the unfinished row's tuple of group from bytes[start, end), in the form of {@link Tuples}.
+   *
+   * @return the tuple's code, which later rows of this batch may pass to {@link #setTupleCode}
+   */
+  public int setTuple(DimensionGroup group, byte[] bytes, int start, int end) {
+    int code = dictionaries[group.getIndex()].internTuple(bytes, start, end);
+    setTupleCode(group, code);
+    return code;
+  }
+
+  /** Sets the unfinished row's tuple of group to one that {@link #setTuple} has added. */
+  public void setTupleCode(DimensionGroup group, int code) {
+    columns.codesByGroup[group.getIndex()][rowCount] = code;
+    assignedPartBits |= 1 << group.getIndex();
+  }
+
+  /** Completes the row whose id and four tuples have been set. */
+  public void finishRow(
+      long eventTimeMs,
+      int typeCode,
+      long costMicros,
+      long revenueMicros,
+      int revision,
+      boolean isVoid) {
+    if (assignedPartBits != ALL_PART_BITS
+        || typeCode < 0
+        || typeCode >= EventType.COUNT
+        || revision < 0
+        || revision > Event.MAX_REVISION) {
+      throw new IllegalArgumentException(
+          "Incomplete or invalid row: assignedPartBits=%d (expected %d), typeCode=%d, revision=%d"
+              .formatted(assignedPartBits, ALL_PART_BITS, typeCode, revision));
+    }
+    columns.eventTimesMs[rowCount] = eventTimeMs;
+    columns.typeCodes[rowCount] = (byte) typeCode;
+    columns.costMicros[rowCount] = costMicros;
+    columns.revenueMicros[rowCount] = revenueMicros;
+    columns.revisions[rowCount] = revision;
+    columns.voidFlags[rowCount] = isVoid;
+    assignedPartBits = 0;
+    if (++rowCount == columns.getRowCapacity()) {
+      columns = columns.copyRows(rowCount, 2 * rowCount);
+    }
+  }
+
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  /** Returns the size of the rows and tuples added so far, before encoding. */
+  public long getByteCount() {
+    long byteCount = (long) rowCount * BatchColumns.FIXED_ROW_BYTES + columns.idOffsets[rowCount];
+    for (TupleDictionary dictionary : dictionaries) {
+      byteCount += dictionary.getByteCount();
+    }
+    return byteCount;
+  }
+
+  /** Returns a copy of the finished rows. The builder is unchanged. */
+  public EventBatch build() {
+    return new EventBatch(
+        rowCount,
+        columns.copyRows(rowCount, rowCount),
+        Arrays.stream(dictionaries).map(TupleDictionary::copyTable).toList());
+  }
+
+  /** Removes all rows and tuples. */
+  public void clear() {
+    rowCount = 0;
+    assignedPartBits = 0;
+    for (TupleDictionary dictionary : dictionaries) {
+      dictionary.clear();
+    }
+  }
+
+  /** Returns a batch that shares this builder's oversized arrays, valid until the next change. */
+  EventBatch createView() {
+    return new EventBatch(
+        rowCount, columns, Arrays.stream(dictionaries).map(TupleDictionary::createView).toList());
+  }
+
+  /** Makes room for the unfinished row's id, and returns its start offset. */
+  private int reserveId() {
+    int idStart = columns.idOffsets[rowCount];
+    int requiredLength = idStart + EventIds.MAX_ENCODED_BYTES;
+    if (requiredLength > columns.idBytes.length) {
+      columns.idBytes = Arrays.copyOf(columns.idBytes, Math.multiplyExact(2, requiredLength));
+    }
+    return idStart;
+  }
+}

@@ -1,0 +1,60 @@
+package com.caravel.adrollup.model.batch;
+
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.event.Tuples;
+import java.util.Arrays;
+
+/**
+ * The distinct tuples of one dimension group in one batch, in the form of {@link Tuples}. The tuple
+ * with code c is {@code getBytes()[getStart(c), getEnd(c))}. Immutable.
+ */
+public final class TupleTable {
+  private final int tupleCount;
+  private final byte[] bytes;
+  private final int[] offsets;
+
+  TupleTable(int tupleCount, byte[] bytes, int[] offsets) {
+    this.tupleCount = tupleCount;
+    this.bytes = bytes;
+    this.offsets = offsets;
+  }
+
+  public int getTupleCount() {
+    return tupleCount;
+  }
+
+  /** Returns the backing array, which callers must not modify. */
+  public byte[] getBytes() {
+    return bytes;
+  }
+
+  public int getStart(int code) {
+    return offsets[code];
+  }
+
+  public int getEnd(int code) {
+    return offsets[code + 1];
+  }
+
+  public byte[] copyTuple(int code) {
+    return Arrays.copyOfRange(bytes, getStart(code), getEnd(code));
+  }
+
+  /** Returns a tuple's value of dimension, which must be numeric and in this table's group. */
+  public long getLong(int code, Dimension dimension) {
+    return Tuples.readLong(bytes, offsets[code], dimension.getIndexInGroup());
+  }
+
+  /** Returns a tuple's value of dimension, which must be a string and in this table's group. */
+  public String getString(int code, Dimension dimension) {
+    return Tuples.readString(bytes, offsets[code], dimension.getIndexInGroup());
+  }
+
+  int[] getOffsets() {
+    return offsets;
+  }
+
+  int getByteCount() {
+    return offsets[tupleCount];
+  }
+}
