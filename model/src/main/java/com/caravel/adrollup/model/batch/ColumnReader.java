@@ -11,6 +11,7 @@ final class ColumnReader {
   private final byte[] bytes;
 
   /** Reads the remaining bytes of source, a heap buffer whose array offset is 0. */
+  @SuppressWarnings("ByteBufferBackingArray")
   ColumnReader(ByteBuffer source) {
     this.source = source;
     this.bytes = source.array();

@@ -5,9 +5,13 @@ import java.nio.ByteBuffer;
 /** Writes the column encodings that {@link BatchCodec} specifies into a heap buffer. */
 final class ColumnWriter {
   private final ByteBuffer target;
+  private final byte[] bytes;
 
+  /** Writes to target, a heap buffer whose array offset is 0. */
+  @SuppressWarnings("ByteBufferBackingArray")
   ColumnWriter(ByteBuffer target) {
     this.target = target;
+    this.bytes = target.array();
   }
 
   void writeLongs(long[] values, int count) {
@@ -18,7 +22,6 @@ final class ColumnWriter {
       maximum = Math.max(maximum, values[index]);
     }
     int planeCount = writeFrame(minimum, maximum);
-    byte[] bytes = target.array();
     for (int shift = 0; shift < planeCount * Byte.SIZE; shift += Byte.SIZE) {
       int start = reserveBytes(count);
       for (int index = 0; index < count; index++) {
@@ -35,7 +38,6 @@ final class ColumnWriter {
       maximum = Math.max(maximum, values[index]);
     }
     int planeCount = writeFrame(minimum, maximum);
-    byte[] bytes = target.array();
     for (int shift = 0; shift < planeCount * Byte.SIZE; shift += Byte.SIZE) {
       int start = reserveBytes(count);
       for (int index = 0; index < count; index++) {

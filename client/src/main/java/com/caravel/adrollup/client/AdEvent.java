@@ -1,0 +1,124 @@
+package com.caravel.adrollup.client;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An event to send. The constructor takes its identity, which counts once however often it is sent,
+ * so set eventTimeMs when the event happens and never on a retry. Not thread-safe.
+ */
+public final class AdEvent {
+  public enum Type {
+    IMPRESSION,
+    CLICK,
+    CONVERSION;
+
+    final String apiName = name().toLowerCase(Locale.ROOT);
+  }
+
+  final String eventId;
+  final long eventTimeMs;
+  final Type type;
+  final long advertiser;
+  long campaign;
+  long adGroup;
+  long creative;
+  @Nullable String publisher;
+  @Nullable String placement;
+  @Nullable String country;
+  @Nullable String region;
+  @Nullable String device;
+  @Nullable String os;
+  @Nullable String browser;
+  @Nullable String adFormat;
+  long costMicros;
+  long revenueMicros;
+  int revision;
+  boolean isVoid;
+
+  public AdEvent(String eventId, long eventTimeMs, Type type, long advertiser) {
+    this.eventId = requireNonNull(eventId, "eventId");
+    this.eventTimeMs = eventTimeMs;
+    this.type = requireNonNull(type, "type");
+    this.advertiser = advertiser;
+  }
+
+  public AdEvent setCampaign(long campaign) {
+    this.campaign = campaign;
+    return this;
+  }
+
+  public AdEvent setAdGroup(long adGroup) {
+    this.adGroup = adGroup;
+    return this;
+  }
+
+  public AdEvent setCreative(long creative) {
+    this.creative = creative;
+    return this;
+  }
+
+  public AdEvent setPublisher(@Nullable String publisher) {
+    this.publisher = publisher;
+    return this;
+  }
+
+  public AdEvent setPlacement(@Nullable String placement) {
+    this.placement = placement;
+    return this;
+  }
+
+  public AdEvent setCountry(@Nullable String country) {
+    this.country = country;
+    return this;
+  }
+
+  public AdEvent setRegion(@Nullable String region) {
+    this.region = region;
+    return this;
+  }
+
+  public AdEvent setDevice(@Nullable String device) {
+    this.device = device;
+    return this;
+  }
+
+  public AdEvent setOs(@Nullable String os) {
+    this.os = os;
+    return this;
+  }
+
+  public AdEvent setBrowser(@Nullable String browser) {
+    this.browser = browser;
+    return this;
+  }
+
+  public AdEvent setAdFormat(@Nullable String adFormat) {
+    this.adFormat = adFormat;
+    return this;
+  }
+
+  public AdEvent setCostMicros(long costMicros) {
+    this.costMicros = costMicros;
+    return this;
+  }
+
+  public AdEvent setRevenueMicros(long revenueMicros) {
+    this.revenueMicros = revenueMicros;
+    return this;
+  }
+
+  /** Marks a correction: the highest revision wins. Needs a token with the backfill scope. */
+  public AdEvent setRevision(int revision) {
+    this.revision = revision;
+    return this;
+  }
+
+  /** Removes the event from all reports. Needs a revision above 0. */
+  public AdEvent setVoid(boolean isVoid) {
+    this.isVoid = isVoid;
+    return this;
+  }
+}

@@ -1,0 +1,23 @@
+package com.caravel.adrollup.client.report;
+
+import com.caravel.adrollup.client.ApiClient;
+import com.caravel.adrollup.client.ApiRequest;
+import java.io.IOException;
+
+/** Runs typed queries on central nodes, with the failover and retries of an ApiClient. */
+public final class ReportClient {
+  private final ApiClient apiClient;
+
+  /** Creates a thread-safe client. The caller remains responsible for closing apiClient. */
+  public ReportClient(ApiClient apiClient) {
+    this.apiClient = apiClient;
+  }
+
+  public ReportResult runQuery(ReportRequest request) throws IOException, InterruptedException {
+    return ReportResult.fromJson(
+        apiClient
+            .sendRequest(
+                ApiRequest.of("POST", "/v1/query").withJsonBody(request.toJson()).asIdempotent())
+            .parseJson());
+  }
+}

@@ -1,0 +1,55 @@
+package com.caravel.adrollup.client.report;
+
+import java.util.Locale;
+
+/** A column of a report. */
+public sealed interface ReportField {
+  /** Implemented by every enum. */
+  String name();
+
+  /** Returns the name in the HTTP API. */
+  default String getApiName() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  /** A column that a report can group by. */
+  sealed interface Key extends ReportField {}
+
+  enum Dimension implements Key {
+    ADVERTISER,
+    CAMPAIGN,
+    AD_GROUP,
+    CREATIVE,
+    PUBLISHER,
+    PLACEMENT,
+    COUNTRY,
+    REGION,
+    DEVICE,
+    OS,
+    BROWSER,
+    AD_FORMAT
+  }
+
+  enum TimeGrain implements Key {
+    HOUR,
+    DAY,
+    WEEK,
+    MONTH,
+    HOUR_OF_DAY,
+    DAY_OF_WEEK
+  }
+
+  enum Metric implements ReportField {
+    IMPRESSIONS,
+    CLICKS,
+    CONVERSIONS,
+    COST_MICROS,
+    REVENUE_MICROS,
+    CTR,
+    CPC_MICROS,
+    CPM_MICROS,
+    CPA_MICROS,
+    CONVERSION_RATE,
+    ROAS
+  }
+}

@@ -1,0 +1,70 @@
+package com.caravel.adrollup.client.report;
+
+import com.caravel.adrollup.client.report.ReportField.Dimension;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Arrays;
+
+/** An immutable condition on dimensions. */
+public final class ReportFilter {
+  private final ObjectNode json = JsonNodeFactory.instance.objectNode();
+
+  private ReportFilter() {}
+
+  public static ReportFilter in(Dimension dimension, String... values) {
+    return compareStrings(dimension, "in", values);
+  }
+
+  public static ReportFilter in(Dimension dimension, long... values) {
+    ReportFilter filter = compareStrings(dimension, "in");
+    Arrays.stream(values).forEach(filter.json.withArrayProperty("values")::add);
+    return filter;
+  }
+
+  public static ReportFilter startsWith(Dimension dimension, String prefix) {
+    return compareStrings(dimension, "starts_with", prefix);
+  }
+
+  public static ReportFilter contains(Dimension dimension, String substring) {
+    return compareStrings(dimension, "contains", substring);
+  }
+
+  public static ReportFilter not(ReportFilter operand) {
+    ReportFilter filter = new ReportFilter();
+    filter.json.set("not", operand.json);
+    return filter;
+  }
+
+  public static ReportFilter anyOf(ReportFilter... operands) {
+    return combineFilters("any", operands);
+  }
+
+  public static ReportFilter allOf(ReportFilter... operands) {
+    return combineFilters("all", operands);
+  }
+
+  JsonNode toJson() {
+    return json;
+  }
+
+  private static ReportFilter compareStrings(
+      Dimension dimension, String operator, String... values) {
+    ReportFilter filter = new ReportFilter();
+    Arrays.stream(values)
+        .forEach(
+            filter
+                    .json
+                    .put("dimension", dimension.getApiName())
+                    .put("op", operator)
+                    .putArray("values")
+                ::add);
+    return filter;
+  }
+
+  private static ReportFilter combineFilters(String operator, ReportFilter... operands) {
+    ReportFilter filter = new ReportFilter();
+    Arrays.stream(operands).map(ReportFilter::toJson).forEach(filter.json.putArray(operator)::add);
+    return filter;
+  }
+}

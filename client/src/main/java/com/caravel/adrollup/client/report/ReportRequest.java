@@ -1,0 +1,116 @@
+package com.caravel.adrollup.client.report;
+
+import com.caravel.adrollup.client.report.ReportField.Metric;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.Locale;
+
+/** A report query. The server validates it. Not thread-safe. */
+public final class ReportRequest {
+  public enum Direction {
+    ASC,
+    DESC
+  }
+
+  public enum Comparison {
+    EQ,
+    NE,
+    LT,
+    LTE,
+    GT,
+    GTE
+  }
+
+  private final ObjectNode json = JsonNodeFactory.instance.objectNode();
+
+  /** Starts a query for [from, to). Without an advertiser it needs a billing token. */
+  public ReportRequest(Instant from, Instant to) {
+    json.put("from", from.toString()).put("to", to.toString());
+  }
+
+  public ReportRequest setAdvertiser(long advertiser) {
+    json.put("advertiser", advertiser);
+    return this;
+  }
+
+  public ReportRequest setTimeZone(ZoneId zone) {
+    json.put("time_zone", zone.equals(ZoneOffset.UTC) ? "UTC" : zone.getId());
+    return this;
+  }
+
+  public ReportRequest setGroupBy(ReportField.Key... keys) {
+    return setFields("group_by", keys);
+  }
+
+  public ReportRequest setMetrics(Metric... metrics) {
+    return setFields("metrics", metrics);
+  }
+
+  /** Adds a condition that events must meet, in addition to earlier ones. */
+  public ReportRequest addFilter(ReportFilter filter) {
+    json.withArrayProperty("filters").add(filter.toJson());
+    return this;
+  }
+
+  /** Adds a condition that rows must meet, in addition to earlier ones. */
+  public ReportRequest addHaving(Metric metric, Comparison comparison, BigDecimal value) {
+    json.withArrayProperty("having")
+        .addObject()
+        .put("metric", metric.getApiName())
+        .put("op", comparison.name().toLowerCase(Locale.ROOT))
+        .put("value", value);
+    return this;
+  }
+
+  public ReportRequest addOrderBy(ReportField field, Direction direction) {
+    json.withArrayProperty("order_by")
+        .addObject()
+        .put("field", field.getApiName())
+        .put("direction", direction.name().toLowerCase(Locale.ROOT));
+    return this;
+  }
+
+  public ReportRequest setLimit(int rowCount) {
+    json.put("limit", rowCount);
+    return this;
+  }
+
+  /** Recounts from raw events, without rollups or caches. */
+  public ReportRequest useRawSource() {
+    json.put("source", "raw");
+    return this;
+  }
+
+  /** Makes the query fail unless its status is {@code complete}. */
+  public ReportRequest requireComplete() {
+    json.put("require_complete", true);
+    return this;
+  }
+
+  /** Makes the query fail unless its range is closed to live events. */
+  public ReportRequest requireClosed() {
+    json.put("require_closed", true);
+    return this;
+  }
+
+  /** Makes the query count every event that was acknowledged before time, or fail. */
+  public ReportRequest setMinWatermark(Instant time) {
+    json.put("min_watermark", time.toString());
+    return this;
+  }
+
+  /** Returns a copy of the request body. */
+  public ObjectNode toJson() {
+    return json.deepCopy();
+  }
+
+  private ReportRequest setFields(String name, ReportField[] fields) {
+    Arrays.stream(fields).map(ReportField::getApiName).forEach(json.putArray(name)::add);
+    return this;
+  }
+}

@@ -1,0 +1,43 @@
+package com.caravel.adrollup.client.report;
+
+import com.caravel.adrollup.client.report.ReportField.Metric;
+import com.caravel.adrollup.client.report.ReportField.TimeGrain;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.math.BigInteger;
+import java.time.OffsetDateTime;
+import java.util.OptionalDouble;
+
+/** One row of a report. A getter throws IllegalArgumentException if its field is not in the row. */
+public record ReportRow(JsonNode json) {
+  public String getString(ReportField field) {
+    return getValue(field).asText();
+  }
+
+  /** Returns an id or a sum, or throws ArithmeticException if it exceeds 64 bits. */
+  public long getLong(ReportField field) {
+    return getBigInteger(field).longValueExact();
+  }
+
+  public BigInteger getBigInteger(ReportField field) {
+    return new BigInteger(getString(field));
+  }
+
+  /** Returns a derived metric, which is empty if its divisor is zero. */
+  public OptionalDouble getRatio(Metric metric) {
+    JsonNode value = getValue(metric);
+    return value.isNull() ? OptionalDouble.empty() : OptionalDouble.of(value.doubleValue());
+  }
+
+  /** Returns the first instant of the row's hour, day, week or month. */
+  public OffsetDateTime getTime(TimeGrain grain) {
+    return OffsetDateTime.parse(getString(grain));
+  }
+
+  private JsonNode getValue(ReportField field) {
+    JsonNode value = json.get(field.getApiName());
+    if (value == null) {
+      throw new IllegalArgumentException("The report has no field " + field.getApiName());
+    }
+    return value;
+  }
+}

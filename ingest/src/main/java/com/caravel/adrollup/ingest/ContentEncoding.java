@@ -1,0 +1,44 @@
+package com.caravel.adrollup.ingest;
+
+import com.caravel.adrollup.model.error.ErrorCategory;
+import com.caravel.adrollup.model.error.ServiceException;
+import com.github.luben.zstd.RecyclingBufferPool;
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Locale;
+import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
+
+/** The compression of a request body or an input file. */
+public enum ContentEncoding {
+  IDENTITY,
+  GZIP,
+  ZSTD;
+
+  private static final int GZIP_BUFFER_BYTES = 16 << 10;
+
+  /** Returns the encoding of a Content-Encoding header, or throws {@code unsupported_encoding}. */
+  public static ContentEncoding fromHeader(@Nullable String header) {
+    String name = header == null ? "" : header.strip().toLowerCase(Locale.ROOT);
+    return switch (name) {
+      case "", "identity" -> IDENTITY;
+      case "gzip", "x-gzip" -> GZIP;
+      case "zstd" -> ZSTD;
+      default ->
+          throw new ServiceException(
+              ErrorCategory.UNSUPPORTED_MEDIA_TYPE,
+              "unsupported_encoding",
+              "Content-Encoding is " + ErrorText.quote(name) + "; expected gzip, zstd or identity");
+    };
+  }
+
+  /** Returns the decompressed form of input. Closing the result frees native memory. */
+  public InputStream decompress(InputStream input) throws IOException {
+    return switch (this) {
+      case IDENTITY -> input;
+      case GZIP -> new GZIPInputStream(input, GZIP_BUFFER_BYTES);
+      case ZSTD -> new ZstdInputStreamNoFinalizer(input, RecyclingBufferPool.INSTANCE);
+    };
+  }
+}

@@ -1,0 +1,102 @@
+package com.caravel.adrollup.ingest;
+
+import com.caravel.adrollup.model.error.ServiceException;
+import de.siegmar.fastcsv.reader.CsvParseException;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecord;
+import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The header row of a CSV text, which also determines the delimiter.
+ *
+ * @param line the header's line number, from 1
+ */
+record CsvHeader(char delimiter, int line, List<Column> columns) {
+  /** The header must be within this many characters and lines of the start. */
+  static final int MAX_PREFIX_CHARS = 32 << 10;
+
+  private static final int MAX_PREFIX_LINES = 100;
+  private static final String DELIMITERS = ",;\t|";
+  private static final int MIN_KNOWN_COLUMNS = 2;
+  private static final Pattern NAME_SEPARATORS = Pattern.compile("[\\h\\v_.\\x{FEFF}-]+");
+  private static final Map<String, EventField> FIELDS_BY_NORMALIZED_NAME =
+      EventField.ALL.stream()
+          .collect(Collectors.toMap(field -> normalizeName(field.getFieldName()), field -> field));
+
+  /** A column, whose field is null if the column is ignored or unknown. */
+  record Column(String name, @Nullable EventField field, boolean isIgnored) {}
+
+  /** Returns the first line of prefix that names event fields, or throws if there is none. */
+  static CsvHeader findHeader(String prefix, ReadOptions options) {
+    Iterator<String> lines = prefix.lines().iterator();
+    for (int line = 1; line <= MAX_PREFIX_LINES && lines.hasNext(); line++) {
+      String text = lines.next();
+      for (int index = 0; index < DELIMITERS.length(); index++) {
+        char delimiter = DELIMITERS.charAt(index);
+        List<Column> columns =
+            splitLine(text, delimiter).stream().map(name -> resolveColumn(name, options)).toList();
+        if (columns.stream().filter(column -> column.field() != null).count()
+            >= MIN_KNOWN_COLUMNS) {
+          return new CsvHeader(delimiter, line, columns);
+        }
+      }
+    }
+    throw ServiceException.invalidRequest(
+        "missing_csv_header",
+        "The first "
+            + MAX_PREFIX_LINES
+            + " lines have no header with event_id, event_time, type and advertiser."
+            + " The text must be UTF-8 unless a charset is stated. It starts with "
+            + ErrorText.quote(prefix));
+  }
+
+  /** Returns the reader settings of the header and of the records. */
+  static CsvReader.CsvReaderBuilder createReaderBuilder(char delimiter) {
+    return CsvReader.builder()
+        .fieldSeparator(delimiter)
+        .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+        .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+        .allowUnclosedQuote(false)
+        .maxBufferSize(IngestLimits.MAX_RECORD_CHARS);
+  }
+
+  private static List<String> splitLine(String text, char delimiter) {
+    if (text.indexOf(delimiter) < 0) {
+      return List.of();
+    }
+    try {
+      CsvRecord record = createReaderBuilder(delimiter).ofSingleCsvRecord(text);
+      return record.getFields();
+    } catch (CsvParseException e) {
+      // A line that is malformed under this delimiter is not the header.
+      return List.of();
+    }
+  }
+
+  private static Column resolveColumn(String name, ReadOptions options) {
+    String normalizedName = normalizeName(name);
+    if (options.ignoredFields().stream()
+        .map(CsvHeader::normalizeName)
+        .anyMatch(normalizedName::equals)) {
+      return new Column(name, null, true);
+    }
+    for (Map.Entry<String, EventField> mapping : options.fieldsBySourceName().entrySet()) {
+      if (normalizeName(mapping.getKey()).equals(normalizedName)) {
+        return new Column(name, mapping.getValue(), false);
+      }
+    }
+    return new Column(name, FIELDS_BY_NORMALIZED_NAME.get(normalizedName), false);
+  }
+
+  /** Maps "Event Id", "event-id" and "eventId" to one key. */
+  static String normalizeName(String name) {
+    return NAME_SEPARATORS.matcher(name).replaceAll("").toLowerCase(Locale.ROOT);
+  }
+}

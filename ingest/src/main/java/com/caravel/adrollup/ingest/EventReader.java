@@ -1,0 +1,71 @@
+package com.caravel.adrollup.ingest;
+
+import com.caravel.adrollup.model.ObjectPool;
+import com.caravel.adrollup.model.error.ServiceException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.PushbackReader;
+import java.io.Reader;
+import java.nio.charset.Charset;
+import java.nio.charset.CodingErrorAction;
+
+/** Streams the records of a text of any size to a sink, in bounded memory. Thread-safe. */
+public final class EventReader {
+  /**
+   * Stands for undecodable bytes. Valid text has no lone surrogate, so {@link EventRecord} rejects
+   * exactly the record that holds it.
+   */
+  private static final String MALFORMED_INPUT_MARKER = String.valueOf(Character.MIN_LOW_SURROGATE);
+
+  private static final int BYTE_ORDER_MARK = 0xFEFF;
+  private static final ObjectPool<EventReader> POOL = new ObjectPool<>(EventReader::new);
+
+  private final EventRecord event = new EventRecord(ReadOptions.DEFAULTS, EventRules.UNRESTRICTED);
+  private final JsonEventParser jsonParser = new JsonEventParser(event);
+  private final NdjsonReader ndjsonReader = new NdjsonReader(jsonParser, event);
+
+  private EventReader() {}
+
+  /**
+   * Reads input to its end, without closing it.
+   *
+   * @throws ServiceException if the boundaries of the remaining records cannot be determined
+   */
+  public static void readEvents(
+      InputStream input,
+      InputFormat format,
+      Charset charset,
+      ReadOptions options,
+      EventRules rules,
+      EventSink sink)
+      throws IOException {
+    Reader text = decodeText(input, charset);
+    EventReader reader = POOL.acquire();
+    reader.event.configure(options, rules, format == InputFormat.CSV);
+    reader.jsonParser.configure(options);
+    switch (format) {
+      case NDJSON -> reader.ndjsonReader.readLines(text, sink);
+      case JSON -> reader.jsonParser.readDocument(text, sink);
+      case CSV -> CsvEventReader.readRecords(text, options, reader.event, sink);
+    }
+    POOL.release(reader);
+  }
+
+  private static Reader decodeText(InputStream input, Charset charset) throws IOException {
+    PushbackReader text =
+        new PushbackReader(
+            new InputStreamReader(
+                input,
+                charset
+                    .newDecoder()
+                    .onMalformedInput(CodingErrorAction.REPLACE)
+                    .onUnmappableCharacter(CodingErrorAction.REPLACE)
+                    .replaceWith(MALFORMED_INPUT_MARKER)));
+    int firstChar = text.read();
+    if (firstChar >= 0 && firstChar != BYTE_ORDER_MARK) {
+      text.unread(firstChar);
+    }
+    return text;
+  }
+}

@@ -1,0 +1,259 @@
+package com.caravel.adrollup.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.caravel.adrollup.ingest.EventField.Kind;
+import com.caravel.adrollup.model.batch.EventBatchBuilder;
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.model.event.EventIds;
+import com.caravel.adrollup.model.event.Tuples;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.util.Arrays;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One reusable input record, and the only implementation of event validation. A format's reader
+ * sets fields, then calls {@link #finishRecord}. The record keeps its first error, so setters never
+ * throw. Not thread-safe.
+ */
+public final class EventRecord {
+  private static final int FIELD_COUNT = EventField.ALL.size();
+  private static final int REQUIRED_BITS =
+      EventField.REQUIRED.stream().mapToInt(field -> 1 << field.index).sum();
+  private static final int SLOT_BYTES = Dimension.MAX_VALUE_BYTES;
+
+  /** By field index: a string's UTF-8 length, a type code, 0 or 1 for a boolean, or the integer. */
+  private final long[] values = new long[FIELD_COUNT];
+
+  /** The UTF-8 of this record's strings, at the offsets in stringStarts. */
+  private final byte[] stringBytes = new byte[FIELD_COUNT * SLOT_BYTES];
+
+  private final int[] stringStarts = new int[FIELD_COUNT];
+  private final byte[] tuple = new byte[Tuples.MAX_TUPLE_BYTES];
+  private int stringByteCount;
+
+  /** One bit per field index: the fields that the record names, and those that are not null. */
+  private int namedBits;
+
+  private int presentBits;
+  private @Nullable Rejection rejection;
+
+  private ReadOptions options;
+  private EventRules rules;
+  private boolean isCsv;
+
+  public EventRecord(ReadOptions options, EventRules rules) {
+    this.options = options;
+    this.rules = rules;
+  }
+
+  /** Prepares for another input. With isCsv, the spellings of {@link CsvValues} are accepted. */
+  void configure(ReadOptions options, EventRules rules, boolean isCsv) {
+    this.options = options;
+    this.rules = rules;
+    this.isCsv = isCsv;
+    clear();
+  }
+
+  /** Sets field from its text form. */
+  public void setText(EventField field, String text) {
+    setText(field, text.toCharArray(), 0, text.length());
+  }
+
+  /** Sets field from its text form, text[start, end). */
+  void setText(EventField field, char[] text, int start, int end) {
+    if (!markPresent(field)) {
+      return;
+    }
+    try {
+      if (field.kind == Kind.STRING) {
+        storeString(field, text, start, end);
+      } else {
+        values[field.index] =
+            isCsv
+                ? CsvValues.parseValue(field.kind, text, start, end, options)
+                : FieldValues.parseValue(field.kind, text, start, end, options);
+      }
+    } catch (InvalidValueException e) {
+      reject(e.toRejection(field, ErrorText.quote(CharBuffer.wrap(text, start, end - start))));
+    }
+  }
+
+  /** Records that field is null, which gives it its default. */
+  void setNull(EventField field) {
+    markPresent(field);
+    presentBits &= ~(1 << field.index);
+  }
+
+  void setVoid(boolean isVoid) {
+    markPresent(EventField.VOID);
+    values[EventField.VOID.index] = isVoid ? 1 : 0;
+  }
+
+  public void rejectUnknownField(String name) {
+    if (isRejected()) {
+      return;
+    }
+    reject(
+        new Rejection(
+            "unknown_field",
+            "Unknown field "
+                + ErrorText.quote(name)
+                + "; correct its name, or list it in ignore_fields to drop it"));
+  }
+
+  /** Marks the record as invalid, unless it already has an error. */
+  void reject(Rejection reason) {
+    if (rejection == null) {
+      rejection = reason;
+    }
+  }
+
+  boolean isRejected() {
+    return rejection != null;
+  }
+
+  /** Validates the record as a whole, passes it or its error to sink, and starts the next. */
+  public void finishRecord(long line, EventSink sink, Supplier<String> recordText) {
+    if (!options.defaultValues().isEmpty()) {
+      options.defaultValues().forEach(this::applyDefault);
+    }
+    Rejection reason = rejection != null ? rejection : validateRecord();
+    if (reason == null) {
+      sink.acceptEvent(line, this);
+    } else {
+      sink.rejectRecord(new LineError(line, reason.code(), reason.detail()), recordText);
+    }
+    clear();
+  }
+
+  /** Discards the fields and the error of the current record. */
+  void clear() {
+    Arrays.fill(values, 0);
+    stringByteCount = 0;
+    namedBits = 0;
+    presentBits = 0;
+    rejection = null;
+  }
+
+  /** Adds this event to builder. Valid only during {@link EventSink#acceptEvent}. */
+  public void appendTo(EventBatchBuilder builder) {
+    int idStart = stringStarts[EventField.EVENT_ID.index];
+    builder.setIdText(stringBytes, idStart, idStart + getInt(EventField.EVENT_ID));
+    // The dimension fields are consecutive, in the order of their groups' tuples.
+    int index = EventField.ADVERTISER.index;
+    for (int groupIndex = 0; groupIndex < DimensionGroup.COUNT; groupIndex++) {
+      DimensionGroup group = DimensionGroup.ALL.get(groupIndex);
+      int tupleEnd = 0;
+      for (int endIndex = index + group.getDimensionCount(); index < endIndex; index++) {
+        tupleEnd =
+            group.isNumeric()
+                ? Tuples.writeLong(values[index], tuple, tupleEnd)
+                : Tuples.writeString(
+                    stringBytes,
+                    stringStarts[index],
+                    stringStarts[index] + (int) values[index],
+                    tuple,
+                    tupleEnd);
+      }
+      builder.setTuple(group, tuple, 0, tupleEnd);
+    }
+    builder.finishRow(
+        getLong(EventField.EVENT_TIME),
+        getInt(EventField.TYPE),
+        getLong(EventField.COST_MICROS),
+        getLong(EventField.REVENUE_MICROS),
+        getInt(EventField.REVISION),
+        getLong(EventField.VOID) != 0);
+  }
+
+  /** Returns an integer field, the time in epoch milliseconds, the type code, or 1 for void. */
+  public long getLong(EventField field) {
+    return values[field.index];
+  }
+
+  /** Returns a string field. */
+  public String getString(EventField field) {
+    return new String(stringBytes, stringStarts[field.index], getInt(field), UTF_8);
+  }
+
+  private int getInt(EventField field) {
+    return (int) values[field.index];
+  }
+
+  /** Returns false if the record has already named field. */
+  private boolean markPresent(EventField field) {
+    int bit = 1 << field.index;
+    if ((namedBits & bit) != 0) {
+      reject(new Rejection("duplicate_field", field.getFieldName() + " occurs more than once"));
+      return false;
+    }
+    namedBits |= bit;
+    presentBits |= bit;
+    return true;
+  }
+
+  private void applyDefault(EventField field, String text) {
+    int bit = 1 << field.index;
+    if ((presentBits & bit) == 0) {
+      namedBits &= ~bit;
+      setText(field, text);
+    }
+  }
+
+  private @Nullable Rejection validateRecord() {
+    int missingBits = REQUIRED_BITS & ~presentBits;
+    if (missingBits != 0) {
+      return new Rejection(
+          "missing_field",
+          EventField.ALL.get(Integer.numberOfTrailingZeros(missingBits)).getFieldName()
+              + " is required, but is absent or null");
+    }
+    if (getLong(EventField.VOID) != 0 && getLong(EventField.REVISION) == 0) {
+      return new Rejection("invalid_value", "void is true, which needs a revision above 0");
+    }
+    return rules.checkEvent(getLong(EventField.EVENT_TIME), getInt(EventField.REVISION));
+  }
+
+  private void storeString(EventField field, char[] text, int start, int end)
+      throws InvalidValueException {
+    int length = end - start;
+    checkLength(field, length);
+    int target = stringByteCount;
+    int charBits = 0;
+    for (int offset = 0; offset < length; offset++) {
+      char value = text[start + offset];
+      charBits |= value;
+      stringBytes[target + offset] = (byte) value;
+    }
+    if (charBits > 0x7F) {
+      ByteBuffer utf8 = FieldValues.encodeUtf8(text, start, end);
+      length = utf8.remaining();
+      checkLength(field, length);
+      utf8.get(stringBytes, target, length);
+    }
+    if (isCsv) {
+      CsvValues.checkString(field, text, start, end);
+    }
+    stringStarts[field.index] = target;
+    values[field.index] = length;
+    stringByteCount += length;
+  }
+
+  private static void checkLength(EventField field, int length) throws InvalidValueException {
+    if (field == EventField.EVENT_ID
+        ? length == 0 || length > EventIds.MAX_TEXT_BYTES
+        : length > SLOT_BYTES) {
+      throw new InvalidValueException(
+          "invalid_value",
+          "expected "
+              + (field == EventField.EVENT_ID
+                  ? "1 to " + EventIds.MAX_TEXT_BYTES
+                  : "at most " + SLOT_BYTES)
+              + " bytes of UTF-8");
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package com.caravel.adrollup.ingest;
+
+import com.caravel.adrollup.model.settings.CommonSettings;
+import com.caravel.adrollup.model.settings.Settings;
+import java.time.Duration;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The checks that depend on the sender and on the current time.
+ *
+ * @param nowMs the site node's wall clock
+ * @param maxLatenessMs the age limit without backfill scope, including the clock tolerance
+ * @param hasBackfillScope whether old events and corrections are allowed
+ * @param retentionFloorMs the event time before which data has expired, or 0
+ */
+public record EventRules(
+    long nowMs, long maxLatenessMs, boolean hasBackfillScope, long retentionFloorMs) {
+  /** Accepts every event that some site could accept, for tools that forward events. */
+  public static final EventRules UNRESTRICTED = new EventRules(Long.MAX_VALUE / 2, 0, true, 0);
+
+  private static final long YEAR_2000_MS = Instant.parse("2000-01-01T00:00:00Z").toEpochMilli();
+  private static final long MAX_FUTURE_MS = Duration.ofHours(1).toMillis();
+
+  public static EventRules create(Settings settings, boolean hasBackfillScope, long nowMs) {
+    return new EventRules(
+        nowMs,
+        settings.get(CommonSettings.MAX_LATENESS).plus(CommonSettings.CLOCK_TOLERANCE).toMillis(),
+        hasBackfillScope,
+        0);
+  }
+
+  public EventRules withRetentionFloor(long floorMs) {
+    return new EventRules(nowMs, maxLatenessMs, hasBackfillScope, floorMs);
+  }
+
+  /** Returns why an otherwise valid event is rejected, or null if it is accepted. */
+  @Nullable Rejection checkEvent(long eventTimeMs, int revision) {
+    if (eventTimeMs < YEAR_2000_MS) {
+      return new Rejection(
+          "invalid_event_time",
+          describeTime(eventTimeMs)
+              + " is before 2000 and looks like epoch seconds; send epoch milliseconds");
+    }
+    if (eventTimeMs > nowMs + MAX_FUTURE_MS) {
+      return new Rejection(
+          "event_in_future",
+          describeTime(eventTimeMs)
+              + " is more than an hour after the current time "
+              + Instant.ofEpochMilli(nowMs));
+    }
+    if (!hasBackfillScope && eventTimeMs < nowMs - maxLatenessMs) {
+      return new Rejection(
+          "event_too_late",
+          describeTime(eventTimeMs)
+              + " is before the max_lateness limit "
+              + Instant.ofEpochMilli(nowMs - maxLatenessMs)
+              + "; it needs a token with the backfill scope");
+    }
+    if (eventTimeMs < retentionFloorMs) {
+      return new Rejection(
+          "event_expired",
+          describeTime(eventTimeMs)
+              + " is before the retention floor "
+              + Instant.ofEpochMilli(retentionFloorMs));
+    }
+    if (!hasBackfillScope && revision > 0) {
+      return new Rejection(
+          "backfill_required",
+          "revision is " + revision + "; above 0 needs a token with the backfill scope");
+    }
+    return null;
+  }
+
+  private static String describeTime(long eventTimeMs) {
+    return "event_time " + eventTimeMs + " (" + Instant.ofEpochMilli(eventTimeMs) + ")";
+  }
+}

@@ -1,0 +1,16 @@
+package com.caravel.adrollup.ingest;
+
+import java.util.function.Supplier;
+
+/** Receives each input record, in order, on the reading thread. */
+public interface EventSink {
+  /** Receives a valid event. The event object is reused after the call returns. */
+  void acceptEvent(long line, EventRecord event);
+
+  /**
+   * Receives an invalid record.
+   *
+   * @param recordText during the call, returns the record's text, or "" if it is not retained
+   */
+  void rejectRecord(LineError error, Supplier<String> recordText);
+}

@@ -1,0 +1,24 @@
+package com.caravel.adrollup.ingest;
+
+/** The fixed limits of input. docs/ingest.md states them. */
+public final class IngestLimits {
+  /** The length limit of an NDJSON line, a JSON string or a CSV field. */
+  public static final int MAX_RECORD_CHARS = 1 << 20;
+
+  /** The nesting limit of JSON. Only ignored fields can hold objects or arrays. */
+  public static final int MAX_NESTING_DEPTH = 64;
+
+  /** The number of errors that a result lists. Further rejected events are only counted. */
+  public static final int MAX_LISTED_ERRORS = 10_000;
+
+  /** The number of rejected records above which a request is refused as a whole. */
+  public static final int MAX_REJECTED_RECORDS = 500_000;
+
+  /** The row count at which an encoded batch is closed. */
+  public static final int MAX_BATCH_ROWS = 8192;
+
+  /** The uncompressed size at which a batch is closed. It exceeds this by at most one event. */
+  public static final int MAX_BATCH_BYTES = 1 << 20;
+
+  private IngestLimits() {}
+}

@@ -1,0 +1,102 @@
+package com.caravel.adrollup.ingest;
+
+import com.caravel.adrollup.model.ObjectPool;
+import com.caravel.adrollup.model.batch.BatchCodec;
+import com.caravel.adrollup.model.batch.BatchCompression;
+import com.caravel.adrollup.model.batch.EventBatchBuilder;
+import com.caravel.adrollup.model.error.ServiceException;
+import com.github.luben.zstd.ZstdIOException;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Supplier;
+import java.util.zip.ZipException;
+
+/** Converts a request body to encoded batches and per-line errors. Thread-safe. */
+public final class IngestParser {
+  private static final ObjectPool<EventBatchBuilder> BUILDER_POOL =
+      new ObjectPool<>(EventBatchBuilder::new);
+
+  private IngestParser() {}
+
+  /**
+   * Reads body to its end on the calling thread, and closes it.
+   *
+   * @throws ServiceException if the request is refused as a whole: it exceeds a limit, or its
+   *     compression or record boundaries are unreadable
+   * @throws IOException if reading body fails
+   */
+  public static IngestResult parse(InputStream body, IngestRequest request) throws IOException {
+    EventBatchBuilder builder = BUILDER_POOL.acquire();
+    BatchingSink sink = new BatchingSink(builder);
+    try (body;
+        InputStream input =
+            new SizeLimitedInputStream(
+                request.encoding().decompress(body), request.maxBodyBytes())) {
+      EventReader.readEvents(
+          input, request.format(), request.charset(), request.options(), request.rules(), sink);
+    } catch (ZipException | EOFException | ZstdIOException e) {
+      throw ServiceException.invalidRequest(
+          "invalid_compression",
+          "The body is truncated or is not valid for Content-Encoding "
+              + request.encoding().name().toLowerCase(Locale.ROOT)
+              + (e.getMessage() == null ? "" : ": " + e.getMessage()));
+    }
+    IngestResult result = sink.createResult();
+    // After an exception the builder holds rows of the failed request, so it is not reused.
+    BUILDER_POOL.release(builder);
+    return result;
+  }
+
+  private static final class BatchingSink implements EventSink {
+    private final EventBatchBuilder builder;
+    private final List<EncodedBatch> batches = new ArrayList<>();
+    private final List<LineError> errors = new ArrayList<>();
+    private int acceptedCount;
+    private int rejectedCount;
+
+    BatchingSink(EventBatchBuilder builder) {
+      this.builder = builder;
+    }
+
+    @Override
+    public void acceptEvent(long line, EventRecord event) {
+      event.appendTo(builder);
+      acceptedCount++;
+      if (builder.getRowCount() == IngestLimits.MAX_BATCH_ROWS
+          || builder.getByteCount() >= IngestLimits.MAX_BATCH_BYTES) {
+        closeBatch();
+      }
+    }
+
+    @Override
+    public void rejectRecord(LineError error, Supplier<String> recordText) {
+      if (++rejectedCount <= IngestLimits.MAX_LISTED_ERRORS) {
+        errors.add(error);
+      } else if (rejectedCount > IngestLimits.MAX_REJECTED_RECORDS) {
+        LineError first = errors.getFirst();
+        throw ServiceException.invalidRequest(
+            "too_many_errors",
+            "More than %d records are invalid, so none was saved. The first is on line %d: %s"
+                .formatted(IngestLimits.MAX_REJECTED_RECORDS, first.line(), first.detail()));
+      }
+    }
+
+    IngestResult createResult() {
+      if (builder.getRowCount() > 0) {
+        closeBatch();
+      }
+      return new IngestResult(batches, acceptedCount, rejectedCount, errors);
+    }
+
+    private void closeBatch() {
+      batches.add(
+          new EncodedBatch(
+              BatchCodec.encode(builder, BatchCompression.LZ4), builder.getRowCount()));
+      builder.clear();
+    }
+  }
+}

@@ -1,0 +1,183 @@
+package com.caravel.adrollup.ingest;
+
+import static com.caravel.adrollup.ingest.IngestFixture.BACKFILL;
+import static com.caravel.adrollup.ingest.IngestFixture.LIVE;
+import static com.caravel.adrollup.ingest.IngestFixture.NOW_MS;
+import static com.caravel.adrollup.ingest.IngestFixture.assertRefused;
+import static com.caravel.adrollup.ingest.IngestFixture.createEvent;
+import static com.caravel.adrollup.ingest.IngestFixture.decodeEvents;
+import static com.caravel.adrollup.ingest.IngestFixture.listErrors;
+import static com.caravel.adrollup.ingest.IngestFixture.parseBody;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.caravel.adrollup.model.event.Event;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CsvInputTest {
+  private static final String HEADER =
+      "event_id,event_time,type,advertiser,publisher,cost_micros\n";
+  private static final String ROW = "a,2027-01-15T08:00:00Z,click,7,\" é\"\"x\",5\n";
+
+  /** Parses one row in which column has value. */
+  private static IngestResult parseCell(String column, String value, Map<String, String> parameters)
+      throws IOException {
+    Map<String, String> cells =
+        new TreeMap<>(
+            Map.of("event_id", "a", "event_time", "" + NOW_MS, "type", "click", "advertiser", "7"));
+    cells.put(column, value);
+    return parseBody(
+        "text/csv",
+        (String.join(";", cells.keySet()) + "\n" + String.join(";", cells.values()))
+            .getBytes(UTF_8),
+        parameters,
+        BACKFILL);
+  }
+
+  @Test
+  void readsLayoutsThatSpreadsheetsSave() throws IOException {
+    String text = HEADER + ROW;
+    List<String> variants =
+        List.of(
+            text,
+            text.strip(),
+            "\uFEFF" + text,
+            text.replace("\n", "\r\n"),
+            text.replace('\n', '\r'),
+            "sep=;\n" + text.replace(',', ';'),
+            text.replace(',', '\t'),
+            text.replace("\n", ",,\n"),
+            "Events by advertiser, January\n\n" + text + "\n,,,,,\n \n" + HEADER,
+            " Event Id ,eventTime,TYPE,Advertiser,\"publisher\",cost-micros\n"
+                + ROW.replace("click,7", " Click , 7 "));
+    for (String variant : variants) {
+      IngestResult result = parseBody("text/csv", variant);
+      assertThat(result.errors()).as(variant).isEmpty();
+      assertThat(decodeEvents(result))
+          .as(variant)
+          .containsExactly(createEvent("a").setPublisher(" é\"x").setCostMicros(5).build());
+    }
+  }
+
+  @Test
+  void reportsPhysicalLinesAcrossQuotedNewlines() throws IOException {
+    IngestResult result =
+        parseBody(
+            "text/csv",
+            ROW
+                + HEADER
+                + ROW.replace("é", "\n")
+                + "\n"
+                + ROW.replace(",5", "")
+                + ROW.replace(",5", ",5,6"));
+    assertThat(listErrors(result))
+        .containsExactly("1 malformed_csv", "6 wrong_column_count", "7 wrong_column_count");
+    assertThat(decodeEvents(result)).extracting(Event::publisher).containsExactly(" \n\"x");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "2027-01-15 09:00",
+        "2027/1/15 9:00:00",
+        "15.01.2027 09:00:00,000",
+        "1/15/2027 9:00 AM",
+        "Jan 15, 2027, 9:00:00\u202FAM",
+        "15-Jan-2027 09:00",
+        "Fri, 15 Jan 2027 08:00:00 GMT",
+        "2027-01-15 08:00:00 UTC",
+        "2027-01-15 08:00:00+00",
+        "January 15th, 2027 1:30 pm +0530",
+        " 1800000000000 "
+      })
+  void readsDateSpellings(String text) throws IOException {
+    assertThat(decodeEvents(parseCell("event_time", text, Map.of("time_zone", "Europe/Berlin"))))
+        .containsExactly(createEvent("a").build());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"dmy, 2026-02-01T00:00:00Z", "mdy, 2026-01-02T00:00:00Z"})
+  void appliesTheStatedDateOrder(String order, Instant expected) throws IOException {
+    assertThat(
+            decodeEvents(
+                parseCell("event_time", "01/02/2026 12:00 AM Z", Map.of("date_order", order))))
+        .extracting(Event::eventTimeMs)
+        .containsExactly(expected.toEpochMilli());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "1340.0|1340",
+        "+5|5",
+        "1,234,567|1234567",
+        "1.234.567,00|1234567",
+        "1,340.00|1340",
+        "-1 340|-1340"
+      })
+  void readsUnambiguousNumbers(String text, long expected) throws IOException {
+    assertThat(decodeEvents(parseCell("cost_micros", text, Map.of())))
+        .extracting(Event::costMicros)
+        .containsExactly(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      advertiser  | 1.2E+17              | scientific_notation
+      event_id    | 1,2E+17              | scientific_notation
+      placement   | 1.50164E+09          | scientific_notation
+      event_time  | 1.8E+12              | scientific_notation
+      campaign    | 120000000000000000.0 | invalid_value
+      cost_micros | 1.000                | ambiguous_number
+      cost_micros | 1.5                  | invalid_value
+      event_time  | 01/02/2026 10:00     | ambiguous_time
+      event_time  | 2026-10-25 02:30:00  | ambiguous_time
+      event_time  | 2026-03-29 02:30:00  | ambiguous_time
+      event_time  | 15/01/27 10:00       | invalid_event_time
+      event_time  | 2027-01-15 08:00 IST | invalid_event_time
+      cost        | 5                    | unknown_field
+      Advertiser  | 8                    | duplicate_field
+      """)
+  void rejectsAmbiguousAndLossyCells(String column, String value, String expectedCode)
+      throws IOException {
+    assertThat(listErrors(parseCell(column, value, Map.of("time_zone", "Europe/Berlin"))))
+        .containsExactly("2 " + expectedCode);
+  }
+
+  @Test
+  void localTimeNeedsAZone() throws IOException {
+    assertThat(listErrors(parseCell("event_time", "2027-01-15 08:00:00", Map.of())))
+        .containsExactly("2 time_zone_required");
+  }
+
+  @Test
+  void otherCharsetsMustBeStated() throws IOException {
+    byte[] body = (HEADER + ROW).getBytes(ISO_8859_1);
+    assertThat(listErrors(parseBody("text/csv", body, Map.of(), LIVE)))
+        .containsExactly("2 invalid_text");
+    assertThat(decodeEvents(parseBody("text/csv; charset=windows-1252", body, Map.of(), LIVE)))
+        .extracting(Event::publisher)
+        .containsExactly(" é\"x");
+  }
+
+  @Test
+  void refusesTextWithoutRecordBoundaries() {
+    assertRefused("missing_csv_header", () -> parseBody("text/csv", ROW));
+    assertRefused("malformed_csv", () -> parseBody("text/csv", HEADER + "\"a,1\nb,2\n"));
+    assertRefused("malformed_csv", () -> parseBody("text/csv", HEADER + "\"a,1\n" + ROW));
+    assertRefused("malformed_csv", () -> parseBody("text/csv", HEADER + ",".repeat(1_000_000)));
+  }
+}

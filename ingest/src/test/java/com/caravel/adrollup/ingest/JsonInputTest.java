@@ -1,0 +1,236 @@
+package com.caravel.adrollup.ingest;
+
+import static com.caravel.adrollup.ingest.IngestFixture.LIVE;
+import static com.caravel.adrollup.ingest.IngestFixture.NDJSON;
+import static com.caravel.adrollup.ingest.IngestFixture.NOW_MS;
+import static com.caravel.adrollup.ingest.IngestFixture.assertRefused;
+import static com.caravel.adrollup.ingest.IngestFixture.createEvent;
+import static com.caravel.adrollup.ingest.IngestFixture.createLine;
+import static com.caravel.adrollup.ingest.IngestFixture.decodeEvents;
+import static com.caravel.adrollup.ingest.IngestFixture.listErrors;
+import static com.caravel.adrollup.ingest.IngestFixture.parseBody;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.event.EventType;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class JsonInputTest {
+  /** Returns a valid line in which field has the JSON text value. */
+  private static String createLineWith(String field, String value) {
+    Map<String, String> fields =
+        new TreeMap<>(
+            Map.of(
+                "event_id",
+                "\"a\"",
+                "event_time",
+                "" + NOW_MS,
+                "type",
+                "\"click\"",
+                "advertiser",
+                "7"));
+    fields.put(field, value);
+    return fields.entrySet().stream()
+        .map(entry -> '"' + entry.getKey() + "\": " + entry.getValue())
+        .collect(Collectors.joining(", ", "{", "}"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      event_id    | null                        | missing_field
+      event_id    | ""                          | invalid_value
+      event_id    | 12                          | invalid_value
+      event_id    | "ééééééééééééééééééééééééééééééééx" | invalid_value
+      event_time  | 1800000000                  | invalid_event_time
+      event_time  | 1799826599999               | event_too_late
+      event_time  | 1800003600001               | event_in_future
+      event_time  | 9223372036854775807         | event_in_future
+      event_time  | "2027-02-30T00:00:00Z"      | invalid_event_time
+      event_time  | "2027-01-15T08:00:00.Z"     | invalid_event_time
+      event_time  | "2027-01-15T08:00:00"       | time_zone_required
+      type        | "Click"                     | invalid_value
+      type        | 1                           | invalid_value
+      advertiser  | -1                          | invalid_value
+      advertiser  | 9223372036854775808         | invalid_value
+      advertiser  | 18446744073709551617        | invalid_value
+      campaign    | ""                          | invalid_value
+      cost_micros | -9223372036854775809        | invalid_value
+      cost_micros | 1.0                         | invalid_value
+      cost_micros | 1e3                         | invalid_value
+      cost_micros | "1 "                        | invalid_value
+      cost_micros | true                        | invalid_value
+      cost_micros | null, "cost_micros": 1      | duplicate_field
+      cost_micro  | {"a": [1]}                  | unknown_field
+      country     | ["IN"]                      | invalid_value
+      country     | "\\ud800"                   | invalid_text
+      revision    | 65536                       | invalid_value
+      revision    | 1                           | backfill_required
+      void        | true                        | invalid_value
+      void        | "false"                     | invalid_value
+      """)
+  void rejectsOnlyTheInvalidEvent(String field, String value, String expectedCode)
+      throws IOException {
+    List<String> lines =
+        List.of(createLine("first"), createLineWith(field, value), createLine("last"));
+    for (Map.Entry<String, String> body :
+        Map.of(NDJSON, String.join("\n", lines), "application/json", lines.toString()).entrySet()) {
+      IngestResult result =
+          parseBody(body.getKey(), body.getValue().getBytes(UTF_8), Map.of(), LIVE);
+      assertThat(listErrors(result)).containsExactly("2 " + expectedCode);
+      assertThat(result.errors().getFirst().detail()).contains(field);
+      assertThat(decodeEvents(result))
+          .containsExactly(createEvent("first").build(), createEvent("last").build());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2027-01-15T08:00:00Z, 0",
+    "2027-01-15t13:45:00.1239999999+05:45, 123",
+    "2027-01-14T22:30:00.5-09:30, 500",
+    "1799826600000, -173400000",
+    "1800003600000, 3600000"
+  })
+  void acceptsTimes(String text, long expectedOffsetMs) throws IOException {
+    byte[] body = createLineWith("event_time", '"' + text + '"').getBytes(UTF_8);
+    assertThat(decodeEvents(parseBody(NDJSON, body, Map.of(), LIVE)))
+        .extracting(Event::eventTimeMs)
+        .containsExactly(NOW_MS + expectedOffsetMs);
+  }
+
+  @Test
+  void preservesEveryFieldAtItsLimit() throws IOException {
+    Event event =
+        new Event(
+            "é".repeat(32),
+            NOW_MS,
+            EventType.CONVERSION,
+            Long.MAX_VALUE,
+            1,
+            2,
+            3,
+            "😀".repeat(256),
+            " \n\"\0 ",
+            "c",
+            "r",
+            "d",
+            "o",
+            "b",
+            "f",
+            Long.MIN_VALUE,
+            Long.MAX_VALUE,
+            65_535,
+            true);
+    String json = Json.MAPPER.writeValueAsString(event);
+    assertThat(
+            decodeEvents(parseBody(NDJSON, json + "\n" + json.replaceAll(":(-?\\d+)", ":\"$1\""))))
+        .containsExactly(event, event);
+  }
+
+  @Test
+  void dropsIgnoredFieldsForOneRequestOnly() throws IOException {
+    String line = createLineWith("extra", "{\"cost_micros\": [5]}");
+    assertThat(
+            decodeEvents(
+                parseBody(NDJSON, line.getBytes(UTF_8), Map.of("ignore_fields", "x, extra"), LIVE)))
+        .containsExactly(createEvent("a").build());
+    assertThat(listErrors(parseBody(NDJSON, line))).containsExactly("1 unknown_field");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ff", "c080", "eda080", "eda0bdedb880", "f4908080", "e282"})
+  void rejectsInvalidUtf8(String hexBytes) throws IOException {
+    String body =
+        createLine(new String(HexFormat.of().parseHex(hexBytes), ISO_8859_1))
+            + "\n"
+            + createLine("b");
+    IngestResult result = parseBody(NDJSON, body.getBytes(ISO_8859_1), Map.of(), LIVE);
+    assertThat(listErrors(result)).containsExactly("1 invalid_text");
+    assertThat(result.acceptedCount()).isEqualTo(1);
+  }
+
+  @Test
+  void malformedLinesNeverAffectOtherLines() throws IOException {
+    String sample = createLine("sample");
+    List<String> malformedLines =
+        List.of(
+            "{\"country\":",
+            "{\"x\":[",
+            "}",
+            "[]",
+            "null",
+            sample + sample,
+            sample + ",",
+            "{\"x\":" + "[".repeat(100_000));
+    for (int seed = 0; seed < 40; seed++) {
+      Random random = new Random(seed);
+      List<String> lines = new ArrayList<>();
+      List<String> expectedIds = new ArrayList<>();
+      List<String> expectedErrors = new ArrayList<>();
+      for (int line = 1; line <= 600; line++) {
+        int choice = random.nextInt(4 + seed);
+        if (choice < 2) {
+          lines.add(
+              choice == 0
+                  ? sample.substring(0, random.nextInt(1, sample.length()))
+                  : malformedLines.get(random.nextInt(malformedLines.size())));
+          expectedErrors.add(line + " malformed_json");
+        } else if (choice == 2) {
+          lines.add(" ".repeat(random.nextInt(2)));
+        } else {
+          expectedIds.add("id" + line);
+          lines.add(
+              choice == 4
+                  ? " " + createLine("id" + line).replace(",", ",\r") + "\t"
+                  : createLine("id" + line));
+        }
+      }
+      IngestResult result =
+          parseBody(NDJSON, String.join(random.nextBoolean() ? "\n" : "\r\n", lines));
+      assertThat(listErrors(result)).as("seed=%d", seed).isEqualTo(expectedErrors);
+      assertThat(decodeEvents(result))
+          .extracting(Event::eventId)
+          .as("seed=%d", seed)
+          .isEqualTo(expectedIds);
+    }
+  }
+
+  @Test
+  void skipsAnOversizedLine() throws IOException {
+    IngestResult result =
+        parseBody(
+            NDJSON,
+            String.join(
+                "\n",
+                createLine("a"),
+                createLine("x".repeat(3 * IngestLimits.MAX_RECORD_CHARS)),
+                createLine("b"),
+                "?"));
+    assertThat(listErrors(result)).containsExactly("2 line_too_long", "4 malformed_json");
+    assertThat(decodeEvents(result)).extracting(Event::eventId).containsExactly("a", "b");
+  }
+
+  @Test
+  void refusesATruncatedArrayWithoutLeakingItsEvents() throws IOException {
+    assertRefused("malformed_json", () -> parseBody("application/json", "[" + createLine("a")));
+    assertThat(decodeEvents(parseBody("application/json", createLine("b"))))
+        .containsExactly(createEvent("b").build());
+  }
+}
