@@ -55,17 +55,21 @@ public final class Scheduler {
     return task;
   }
 
+  void skipTime(long durationMs) {
+    timeMs += durationMs;
+  }
+
   /** Runs the next task due by deadlineMs, or else advances to deadlineMs and returns false. */
   boolean runNextTask(long deadlineMs) {
     while (!tasks.isEmpty() && tasks.element().timeMs <= deadlineMs) {
       Task task = tasks.remove();
       if (task.action != null) {
-        timeMs = task.timeMs;
+        timeMs = Math.max(timeMs, task.timeMs);
         task.action.run();
         return true;
       }
     }
-    timeMs = deadlineMs;
+    timeMs = Math.max(timeMs, deadlineMs);
     return false;
   }
 }

@@ -19,6 +19,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** An in-memory disk that keeps no more than {@link Disk} promises. Thread-safe. */
 public final class SimulatedDisk implements Disk {
@@ -37,6 +38,9 @@ public final class SimulatedDisk implements Disk {
   private final List<EntryChange> unsyncedChanges = new ArrayList<>();
   private long totalBytes = 1L << 40;
   private boolean failNextSync;
+  private @Nullable Runnable crashAction;
+  private int operationsBeforeCrash;
+  private boolean crashed;
 
   public SimulatedDisk(long seed) {
     random = new SplittableRandom(seed);
@@ -74,8 +78,36 @@ public final class SimulatedDisk implements Disk {
     this.failNextSync = failNextSync;
   }
 
+  /**
+   * Lets operationCount more writes, syncs or directory changes succeed, and runs action, which
+   * must end the process, in place of the next one. This interrupts a worker task in the middle.
+   */
+  public synchronized void scheduleCrash(int operationCount, Runnable action) {
+    operationsBeforeCrash = operationCount;
+    crashAction = action;
+  }
+
+  public synchronized void cancelCrash() {
+    crashAction = null;
+  }
+
+  /** Returns, for each file that is certain to survive a power cut, its synced bytes. */
+  public synchronized Map<String, ByteBuffer> getDurableContents() {
+    Map<String, ByteBuffer> contents = new TreeMap<>();
+    durableFiles.forEach((path, file) -> contents.put(path, file.getSyncedBytes()));
+    return contents;
+  }
+
   public synchronized void flipBit(String path, long bitIndex) throws IOException {
     getFile(path).flipBit(bitIndex);
+  }
+
+  /** Returns the paths of the files that still contain a bit that {@link #flipBit} changed. */
+  public synchronized List<String> listCorruptFiles() {
+    return files.entrySet().stream()
+        .filter(entry -> entry.getValue().hasFlippedBit())
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** Returns the size of every file, by path in ascending order. */
@@ -151,7 +183,8 @@ public final class SimulatedDisk implements Disk {
   }
 
   @Override
-  public synchronized void syncDirectory(String directory) {
+  public synchronized void syncDirectory(String directory) throws IOException {
+    checkForCrash();
     Predicate<EntryChange> inDirectory = change -> change.directory().equals(directory);
     unsyncedChanges.stream()
         .filter(inDirectory)
@@ -170,7 +203,27 @@ public final class SimulatedDisk implements Disk {
     return totalBytes;
   }
 
-  private void changeEntries(String path, Consumer<Map<String, SimulatedFile>> action) {
+  synchronized void resetAfterCrash() {
+    crashed = false;
+    crashAction = null;
+  }
+
+  /** Precedes every modification, so that the rest of an interrupted task changes nothing. */
+  private void checkForCrash() throws IOException {
+    Runnable action = crashAction;
+    if (action != null && operationsBeforeCrash-- == 0) {
+      crashAction = null;
+      crashed = true;
+      action.run();
+    }
+    if (crashed) {
+      throw new IOException("The process has crashed");
+    }
+  }
+
+  private void changeEntries(String path, Consumer<Map<String, SimulatedFile>> action)
+      throws IOException {
+    checkForCrash();
     action.accept(files);
     unsyncedChanges.add(new EntryChange(Disk.getParent(path), action));
   }
@@ -193,6 +246,7 @@ public final class SimulatedDisk implements Disk {
     @Override
     public void append(ByteBuffer source) throws IOException {
       synchronized (SimulatedDisk.this) {
+        checkForCrash();
         file.append(source, (int) Math.min(source.remaining(), getUsableBytes()));
       }
       if (source.hasRemaining()) {
@@ -217,6 +271,7 @@ public final class SimulatedDisk implements Disk {
     @Override
     public void sync() throws IOException {
       synchronized (SimulatedDisk.this) {
+        checkForCrash();
         if (failNextSync) {
           failNextSync = false;
           file.dropUnsyncedBytes();
@@ -227,8 +282,9 @@ public final class SimulatedDisk implements Disk {
     }
 
     @Override
-    public void truncate(long size) {
+    public void truncate(long size) throws IOException {
       synchronized (SimulatedDisk.this) {
+        checkForCrash();
         file.truncate(size);
       }
     }

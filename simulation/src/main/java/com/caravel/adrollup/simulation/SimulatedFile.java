@@ -14,9 +14,14 @@ final class SimulatedFile {
   private byte[] syncedBytes = bytes;
   private int syncedSize;
   private boolean truncatedSinceSync;
+  private int firstFlippedIndex = Integer.MAX_VALUE;
 
   int getSize() {
     return size;
+  }
+
+  ByteBuffer getSyncedBytes() {
+    return ByteBuffer.wrap(syncedBytes, 0, syncedSize);
   }
 
   MemorySegment asSegment() {
@@ -42,6 +47,9 @@ final class SimulatedFile {
   void sync() {
     syncedBytes = bytes;
     syncedSize = size;
+    if (firstFlippedIndex >= size) {
+      firstFlippedIndex = Integer.MAX_VALUE;
+    }
     truncatedSinceSync = false;
   }
 
@@ -73,8 +81,13 @@ final class SimulatedFile {
     sync();
   }
 
+  boolean hasFlippedBit() {
+    return firstFlippedIndex != Integer.MAX_VALUE;
+  }
+
   void flipBit(long bitIndex) {
     int index = (int) (bitIndex / Byte.SIZE);
+    firstFlippedIndex = Math.min(firstFlippedIndex, index);
     bytes[index] = (byte) (bytes[index] ^ (1 << (bitIndex % Byte.SIZE)));
   }
 
@@ -82,6 +95,7 @@ final class SimulatedFile {
     SimulatedFile copy = new SimulatedFile();
     copy.append(ByteBuffer.wrap(bytes), size);
     copy.sync();
+    copy.firstFlippedIndex = firstFlippedIndex;
     return copy;
   }
 }

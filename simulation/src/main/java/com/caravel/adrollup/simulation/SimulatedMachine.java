@@ -44,6 +44,7 @@ public final class SimulatedMachine implements Clock {
   /** Kills any running process and starts one on which the caller creates the components. */
   public NodeEnvironment start() {
     kill();
+    disk.resetAfterCrash();
     SimulatedProcess started =
         new SimulatedProcess(scheduler, random.split(), cause -> haltListener.accept(cause));
     try {
@@ -80,6 +81,13 @@ public final class SimulatedMachine implements Clock {
   public void setPaused(boolean paused) {
     if (process != null) {
       process.setPaused(paused);
+    }
+  }
+
+  /** Holds or resumes the tasks of the process's DISK pool, while its event loop keeps running. */
+  public void setDiskStalled(boolean stalled) {
+    if (process != null) {
+      process.setDiskStalled(stalled);
     }
   }
 

@@ -68,6 +68,11 @@ public final class SimulatedNetwork {
     latenciesMs.put(new Link(right, left), latencyMs);
   }
 
+  /** Adds to the latency from source to target only; a negative delayMs undoes an addition. */
+  public void addLatencyMs(String source, String target, long delayMs) {
+    latenciesMs.merge(new Link(source, target), delayMs, Long::sum);
+  }
+
   /** Sets the probability with which a message is dropped, and likewise delayed or repeated. */
   public void setFaultProbability(double faultProbability) {
     this.faultProbability = faultProbability;

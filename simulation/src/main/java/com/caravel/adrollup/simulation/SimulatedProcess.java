@@ -5,6 +5,8 @@ import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Timer;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
@@ -24,6 +26,8 @@ final class SimulatedProcess implements EventLoop {
   private final Queue<Runnable> readyTasks = new ArrayDeque<>();
   private boolean alive = true;
   private boolean paused;
+  private final List<Runnable> stalledDiskTasks = new ArrayList<>();
+  private boolean diskStalled;
 
   SimulatedProcess(Scheduler scheduler, SplittableRandom random, Consumer<Throwable> haltListener) {
     this.scheduler = scheduler;
@@ -57,7 +61,7 @@ final class SimulatedProcess implements EventLoop {
   public <T extends @Nullable Object> CompletableFuture<T> offload(
       WorkerPool pool, Callable<T> task) {
     CompletableFuture<T> result = new CompletableFuture<>();
-    schedule(drawDelayMs(), () -> schedule(drawDelayMs(), Futures.callDeferred(task, result)));
+    startWorkerTask(pool, () -> schedule(drawDelayMs(), Futures.callDeferred(task, result)));
     return result;
   }
 
@@ -89,6 +93,24 @@ final class SimulatedProcess implements EventLoop {
     if (!paused) {
       readyTasks.forEach(_ -> scheduler.schedule(0, this::runReadyTask));
     }
+  }
+
+  void setDiskStalled(boolean diskStalled) {
+    this.diskStalled = diskStalled;
+    stalledDiskTasks.forEach(task -> startWorkerTask(WorkerPool.DISK, task));
+    stalledDiskTasks.clear();
+  }
+
+  private void startWorkerTask(WorkerPool pool, Runnable task) {
+    schedule(
+        drawDelayMs(),
+        () -> {
+          if (diskStalled && pool == WorkerPool.DISK) {
+            stalledDiskTasks.add(task);
+          } else {
+            task.run();
+          }
+        });
   }
 
   private int drawDelayMs() {

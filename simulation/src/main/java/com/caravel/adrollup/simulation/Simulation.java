@@ -110,6 +110,14 @@ public final class Simulation {
     }
   }
 
+  /**
+   * Advances every clock without running a task, as if all machines and the network were suspended
+   * together. Overdue timers then fire once, so hours of idle polling cost nothing.
+   */
+  public void skipTime(long durationMs) {
+    scheduler.skipTime(durationMs);
+  }
+
   /** Runs until condition holds, or throws an AssertionError after timeoutMs of simulated time. */
   public void runUntil(BooleanSupplier condition, long timeoutMs) {
     long deadlineMs = getTimeMs() + timeoutMs;

@@ -1,0 +1,128 @@
+package com.caravel.adrollup.log;
+
+import static com.caravel.adrollup.log.SimulatedGroup.FIRST_PEER;
+import static com.caravel.adrollup.log.SimulatedGroup.NODES;
+import static com.caravel.adrollup.log.SimulatedGroup.TIMEOUT_MS;
+import static com.caravel.adrollup.log.SimulatedGroup.WRITER;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.caravel.adrollup.log.LogProtocol.ReleaseRequest;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.coverage.StreamId;
+import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.simulation.SimulatedDisk;
+import com.caravel.adrollup.simulation.Simulation;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class RetentionTest {
+  private final SimulatedGroup group =
+      new SimulatedGroup(
+          Settings.DEFAULTS.with("log_segment_size", "400B").with("log_disk_reserve", "2000B"));
+  private final Simulation simulation = group.simulation;
+  private final StreamId stream = group.getStream();
+
+  @Test
+  void retainsReleasedBatchesFor24HoursAndUnreleasedOnesIndefinitely() {
+    group.appendBatches(10);
+    skipTime(Duration.ofHours(20));
+    group.releaseBatches(Coverage.of(stream, 0, 9));
+    skipTime(Duration.ofHours(23));
+    NODES.forEach(nodeName -> assertThat(group.readBatchNumbers(nodeName, stream)).hasSize(10));
+
+    skipTime(Duration.ofDays(100));
+    for (String nodeName : NODES) {
+      assertThat(group.readBatchNumbers(nodeName, stream)).contains(9L).doesNotContain(0L);
+      assertThat(group.getInventory(nodeName).getCoverage()).isEqualTo(Coverage.of(stream, 0, 10));
+    }
+  }
+
+  @Test
+  void refusesWritesAfterMaxOutageAcrossRestartsUntilTheNextRelease() {
+    skipTime(Duration.ofHours(30));
+    group.appendBatches(1);
+    skipTime(Duration.ofHours(24).minusMinutes(1));
+    group.startNode(WRITER);
+    group.appendBatches(1);
+    skipTime(Duration.ofMinutes(1));
+    group.assertAppendRefused("max_outage_exceeded");
+    group.startNode(WRITER);
+    group.assertAppendRefused("max_outage_exceeded");
+
+    group.releaseBatches(Coverage.of(stream, 0, 1));
+    assertThat(simulation.await(group.startAppend(0))).isZero();
+  }
+
+  @Test
+  void extensionAtOneNodeReachesTheGroupAndSurvivesRestarts() {
+    group.appendBatches(1);
+    skipTime(Duration.ofHours(25));
+    group.assertAppendRefused("max_outage_exceeded");
+    simulation.await(
+        group
+            .getLog(FIRST_PEER)
+            .extendOutage(simulation.getTimeMs() + Duration.ofHours(2).toMillis()));
+    skipTime(Duration.ofHours(1));
+    NODES.forEach(nodeName -> group.getMachine(nodeName).cutPower());
+    NODES.forEach(group::startNode);
+    group.appendBatches(1);
+    skipTime(Duration.ofHours(1));
+    group.assertAppendRefused("max_outage_exceeded");
+  }
+
+  @Test
+  void refusesWritesAtTheDiskReserveAndEvictsOnlyReleasedBatches() {
+    group.appendBatches(100);
+    SimulatedDisk disk = group.getMachine(WRITER).getDisk();
+    disk.setTotalBytes(disk.getTotalBytes() - disk.getUsableBytes() + 1_500);
+    simulation.runFor(2_000);
+    group.assertAppendRefused("disk_full");
+    assertThat(group.readBatchNumbers(WRITER, stream)).hasSize(100);
+
+    group.releaseBatches(Coverage.of(stream, 0, 60));
+    simulation.runFor(10_000);
+    group.appendBatches(1);
+    assertThat(group.getInventory(WRITER).stored().getRanges(stream))
+        .singleElement()
+        .satisfies(
+            range -> {
+              assertThat(range.start()).isBetween(24L, 36L);
+              assertThat(range.end()).isEqualTo(101);
+            });
+  }
+
+  @Test
+  void refusesAReleaseFromAnOlderTopology() {
+    ReleaseRequest request = new ReleaseRequest(Coverage.of(stream, 0, 1), 0);
+    assertThatThrownBy(
+            () -> simulation.await(group.client.releaseBatches(WRITER, request, TIMEOUT_MS)))
+        .hasMessageContaining("topology_version=0");
+  }
+
+  @Test
+  void retiredStreamsStayInTheInventoryButNotInItsMessages() {
+    for (int restartCount = 0; restartCount < 100; restartCount++) {
+      group.startNode(WRITER);
+      group.appendBatches(1);
+      group.releaseBatches(Coverage.of(group.getStream(), 0, 1));
+    }
+    skipTime(Duration.ofHours(26));
+    long initialByteCount = simulation.getNetwork().getByteCount();
+    long initialMessageCount = simulation.getNetwork().getMessageCount();
+    simulation.runFor(10_000);
+    long messageCount = simulation.getNetwork().getMessageCount() - initialMessageCount;
+    assertThat((simulation.getNetwork().getByteCount() - initialByteCount) / messageCount)
+        .isLessThan(300);
+    assertThat(group.getInventory(FIRST_PEER).getCoverage().getStreams()).hasSize(100);
+    assertThat(group.getInventory(FIRST_PEER).getCoverage().getStreams())
+        .as("from the client's cache")
+        .hasSize(100);
+  }
+
+  private void skipTime(Duration duration) {
+    simulation.runFor(5_000);
+    simulation.skipTime(duration.toMillis());
+    simulation.runFor(5_000);
+  }
+}
