@@ -1,0 +1,116 @@
+package com.caravel.adrollup.model.query;
+
+import com.caravel.adrollup.model.event.Dimension;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** An immutable predicate over an event's dimensions. {@code not_in} is {@code Not(In)}. */
+public sealed interface Filter {
+  /** Returns the filter that matches every event. */
+  static Filter matchAll() {
+    return new All(List.of());
+  }
+
+  /** Returns the dimensions that this filter reads, in declaration order. */
+  default Set<Dimension> getDimensions() {
+    Set<Dimension> dimensions = EnumSet.noneOf(Dimension.class);
+    switch (this) {
+      case Leaf leaf -> dimensions.add(leaf.dimension());
+      case Not not -> dimensions.addAll(not.operand().getDimensions());
+      case All all -> all.operands().forEach(operand -> dimensions.addAll(operand.getDimensions()));
+      case Any any -> any.operands().forEach(operand -> dimensions.addAll(operand.getDimensions()));
+    }
+    return dimensions;
+  }
+
+  /** Returns the filters whose conjunction this is. */
+  default List<Filter> getConjuncts() {
+    return this instanceof All all ? all.operands() : List.of(this);
+  }
+
+  /**
+   * Returns the conjunction of this filter and {@code other}, without adding a level of nesting.
+   */
+  default Filter and(Filter other) {
+    return new All(Stream.concat(getConjuncts().stream(), other.getConjuncts().stream()).toList());
+  }
+
+  /** Conjunction. Without operands it matches every event. */
+  record All(List<Filter> operands) implements Filter {
+    public All {
+      operands = List.copyOf(operands);
+    }
+  }
+
+  /** Disjunction. Without operands it matches no event. */
+  record Any(List<Filter> operands) implements Filter {
+    public Any {
+      operands = List.copyOf(operands);
+    }
+  }
+
+  /** Negation. */
+  record Not(Filter operand) implements Filter {}
+
+  /** A predicate over one dimension. */
+  sealed interface Leaf extends Filter {
+    Dimension dimension();
+  }
+
+  /** An integer dimension equals one of {@code values}, which are sorted and distinct. */
+  record IdIn(Dimension dimension, List<Long> values) implements Leaf {
+    public IdIn {
+      values = values.stream().sorted().distinct().toList();
+    }
+
+    public boolean matchesId(long id) {
+      return Collections.binarySearch(values, id) >= 0;
+    }
+  }
+
+  /** A case-sensitive predicate over a string dimension that holds for any of its values. */
+  sealed interface TextLeaf extends Leaf {
+    List<String> values();
+
+    boolean matchesText(String text);
+  }
+
+  /** A string dimension equals one of {@code values}, which are sorted and distinct. */
+  record TextIn(Dimension dimension, List<String> values) implements TextLeaf {
+    public TextIn {
+      values = values.stream().sorted().distinct().toList();
+    }
+
+    @Override
+    public boolean matchesText(String text) {
+      return Collections.binarySearch(values, text) >= 0;
+    }
+  }
+
+  /** A string dimension starts with one of {@code values}. */
+  record StartsWith(Dimension dimension, List<String> values) implements TextLeaf {
+    public StartsWith {
+      values = List.copyOf(values);
+    }
+
+    @Override
+    public boolean matchesText(String text) {
+      return values.stream().anyMatch(text::startsWith);
+    }
+  }
+
+  /** A string dimension contains one of {@code values}. */
+  record Contains(Dimension dimension, List<String> values) implements TextLeaf {
+    public Contains {
+      values = List.copyOf(values);
+    }
+
+    @Override
+    public boolean matchesText(String text) {
+      return values.stream().anyMatch(text::contains);
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package com.caravel.adrollup.model.query;
+
+import com.caravel.adrollup.model.event.Dimension;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable report request.
+ *
+ * @param advertiser null selects all advertisers
+ * @param fromMs inclusive start of the event time range, in epoch milliseconds
+ * @param toMs exclusive end of the event time range
+ * @param groupBy distinct keys. At most one is a {@link TimeGrain}, except that the two cyclic
+ *     grains may be combined. Without keys the result has one row, of zeros if nothing matches.
+ * @param metrics the output metrics; {@code having} and {@code orderBy} may name others
+ * @param having conditions that must all hold
+ * @param orderBy the requested order; {@link #getTotalOrder} adds the tie-breakers
+ * @param limit the maximum row count, or {@link #NO_LIMIT}
+ * @param rawOnly recounts from raw rows, without rollups or caches
+ */
+public record ReportQuery(
+    @Nullable Long advertiser,
+    long fromMs,
+    long toMs,
+    ZoneId timeZone,
+    List<GroupKey> groupBy,
+    Filter filter,
+    List<Metric> metrics,
+    List<MetricCondition> having,
+    List<SortKey> orderBy,
+    int limit,
+    boolean rawOnly,
+    ReportOptions options) {
+  public static final int NO_LIMIT = Integer.MAX_VALUE;
+  public static final ZoneId DEFAULT_TIME_ZONE = ZoneId.of("UTC");
+
+  public ReportQuery {
+    groupBy = List.copyOf(groupBy);
+    metrics = List.copyOf(metrics);
+    having = List.copyOf(having);
+    orderBy = List.copyOf(orderBy);
+  }
+
+  /** Starts a query over [{@code fromMs}, {@code toMs}) with every other field at its default. */
+  public static ReportQueryBuilder builder(long fromMs, long toMs) {
+    return new ReportQueryBuilder().range(fromMs, toMs);
+  }
+
+  public ReportQueryBuilder toBuilder() {
+    return builder(fromMs, toMs)
+        .advertiser(advertiser)
+        .timeZone(timeZone)
+        .groupBy(groupBy)
+        .filter(filter)
+        .metrics(metrics)
+        .having(having)
+        .orderBy(orderBy)
+        .limit(limit)
+        .rawOnly(rawOnly)
+        .options(options);
+  }
+
+  public boolean hasLimit() {
+    return limit != NO_LIMIT;
+  }
+
+  /** Returns the dimensions of {@code groupBy}, in its order. */
+  public List<Dimension> getGroupDimensions() {
+    List<Dimension> dimensions = new ArrayList<>();
+    for (GroupKey key : groupBy) {
+      if (key instanceof DimensionKey dimensionKey) {
+        dimensions.add(dimensionKey.dimension());
+      }
+    }
+    return dimensions;
+  }
+
+  /** Returns the time grains of {@code groupBy}, in its order. */
+  public List<TimeGrain> getTimeGrains() {
+    return groupBy.stream().filter(TimeGrain.class::isInstance).map(TimeGrain.class::cast).toList();
+  }
+
+  /** Returns the dimensions that {@code groupBy} or {@code filter} reads. */
+  public Set<Dimension> getRequiredDimensions() {
+    Set<Dimension> dimensions = filter.getDimensions();
+    dimensions.addAll(getGroupDimensions());
+    return dimensions;
+  }
+
+  /** Returns the sums that {@code metrics}, {@code having} or {@code orderBy} depends on. */
+  public Set<Metric> getRequiredSums() {
+    List<ReportField> fields = new ArrayList<>(metrics);
+    having.forEach(condition -> fields.add(condition.metric()));
+    orderBy.forEach(sortKey -> fields.add(sortKey.field()));
+    Set<Metric> sums = EnumSet.noneOf(Metric.class);
+    for (ReportField field : fields) {
+      if (field instanceof Metric metric) {
+        sums.add(metric.getNumerator());
+        if (metric.isRatio()) {
+          sums.add(metric.getDenominator());
+        }
+      }
+    }
+    return sums;
+  }
+
+  /** Returns {@code orderBy}, followed by the remaining keys ascending in {@code groupBy} order. */
+  public List<SortKey> getTotalOrder() {
+    List<SortKey> order = new ArrayList<>(orderBy);
+    for (GroupKey key : groupBy) {
+      if (orderBy.stream().noneMatch(sortKey -> sortKey.field().equals(key))) {
+        order.add(new SortKey(key, false));
+      }
+    }
+    return order;
+  }
+}

@@ -1,0 +1,95 @@
+package com.caravel.adrollup.model.query;
+
+import java.time.ZoneId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Builds a {@link ReportQuery} in code. Only {@link ReportQueryParser} validates user input. */
+public final class ReportQueryBuilder {
+  private long fromMs;
+  private long toMs;
+  private @Nullable Long advertiser;
+  private ZoneId timeZone = ReportQuery.DEFAULT_TIME_ZONE;
+  private List<GroupKey> groupBy = List.of();
+  private Filter filter = Filter.matchAll();
+  private List<Metric> metrics = Metric.SUMS;
+  private List<MetricCondition> having = List.of();
+  private List<SortKey> orderBy = List.of();
+  private int limit = ReportQuery.NO_LIMIT;
+  private boolean rawOnly;
+  private ReportOptions options = ReportOptions.DEFAULT;
+
+  ReportQueryBuilder() {}
+
+  public ReportQueryBuilder range(long fromMs, long toMs) {
+    this.fromMs = fromMs;
+    this.toMs = toMs;
+    return this;
+  }
+
+  public ReportQueryBuilder advertiser(@Nullable Long advertiser) {
+    this.advertiser = advertiser;
+    return this;
+  }
+
+  public ReportQueryBuilder timeZone(ZoneId timeZone) {
+    this.timeZone = timeZone;
+    return this;
+  }
+
+  public ReportQueryBuilder groupBy(List<GroupKey> groupBy) {
+    this.groupBy = groupBy;
+    return this;
+  }
+
+  public ReportQueryBuilder filter(Filter filter) {
+    this.filter = filter;
+    return this;
+  }
+
+  public ReportQueryBuilder metrics(List<Metric> metrics) {
+    this.metrics = metrics;
+    return this;
+  }
+
+  public ReportQueryBuilder having(List<MetricCondition> having) {
+    this.having = having;
+    return this;
+  }
+
+  public ReportQueryBuilder orderBy(List<SortKey> orderBy) {
+    this.orderBy = orderBy;
+    return this;
+  }
+
+  public ReportQueryBuilder limit(int limit) {
+    this.limit = limit;
+    return this;
+  }
+
+  public ReportQueryBuilder rawOnly(boolean rawOnly) {
+    this.rawOnly = rawOnly;
+    return this;
+  }
+
+  public ReportQueryBuilder options(ReportOptions options) {
+    this.options = options;
+    return this;
+  }
+
+  public ReportQuery build() {
+    return new ReportQuery(
+        advertiser,
+        fromMs,
+        toMs,
+        timeZone,
+        groupBy,
+        filter,
+        metrics,
+        having,
+        orderBy,
+        limit,
+        rawOnly,
+        options);
+  }
+}

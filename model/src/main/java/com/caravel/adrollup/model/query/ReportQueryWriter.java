@@ -1,0 +1,100 @@
+package com.caravel.adrollup.model.query;
+
+import com.caravel.adrollup.model.Json;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+
+/** Writes the JSON form of a {@link ReportQuery}, which {@link ReportQueryParser} reads. */
+public final class ReportQueryWriter {
+  private ReportQueryWriter() {}
+
+  public static ObjectNode writeQuery(ReportQuery query) {
+    ObjectNode request = Json.MAPPER.createObjectNode();
+    request.put("advertiser", query.advertiser());
+    request.put("from", query.fromMs()).put("to", query.toMs());
+    request.put("time_zone", query.timeZone().getId());
+    writeNames(query.groupBy(), request.putArray("group_by"));
+    writeFilters(query.filter().getConjuncts(), request.putArray("filters"));
+    writeNames(query.metrics(), request.putArray("metrics"));
+    for (MetricCondition condition : query.having()) {
+      request
+          .withArrayProperty("having")
+          .addObject()
+          .put("metric", condition.metric().getFieldName())
+          .put("op", condition.operator().getOperatorName())
+          .put("value", condition.value().toString());
+    }
+    for (SortKey sortKey : query.orderBy()) {
+      request
+          .withArrayProperty("order_by")
+          .addObject()
+          .put("field", sortKey.field().getFieldName())
+          .put("direction", sortKey.descending() ? "desc" : "asc");
+    }
+    if (query.hasLimit()) {
+      request.put("limit", query.limit());
+    }
+    if (query.rawOnly()) {
+      request.put("source", "raw");
+    }
+    writeOptions(query.options(), request);
+    return request;
+  }
+
+  private static void writeOptions(ReportOptions options, ObjectNode request) {
+    writeFlag("require_complete", options.requirement().requireComplete(), request);
+    writeFlag("require_closed", options.requirement().requireClosed(), request);
+    writeFlag("totals", options.totals(), request);
+    writeFlag("integers_as_strings", options.integersAsStrings(), request);
+    if (options.requirement().minWatermarkMs() != null) {
+      request.put("min_watermark", options.requirement().minWatermarkMs());
+    }
+    TimeRange comparisonRange = options.comparisonRange();
+    if (comparisonRange != null) {
+      request
+          .putObject("compare")
+          .put("from", comparisonRange.fromMs())
+          .put("to", comparisonRange.toMs());
+    }
+  }
+
+  private static void writeFlag(String name, boolean value, ObjectNode request) {
+    if (value) {
+      request.put(name, true);
+    }
+  }
+
+  private static void writeNames(List<? extends ReportField> fields, ArrayNode target) {
+    fields.forEach(field -> target.add(field.getFieldName()));
+  }
+
+  private static void writeFilters(List<Filter> filters, ArrayNode target) {
+    filters.forEach(filter -> writeFilter(filter, target.addObject()));
+  }
+
+  private static void writeFilter(Filter filter, ObjectNode target) {
+    switch (filter) {
+      case Filter.All all -> writeFilters(all.operands(), target.putArray("all"));
+      case Filter.Any any -> writeFilters(any.operands(), target.putArray("any"));
+      case Filter.Not(Filter.IdIn leaf) -> writeLeaf(leaf, "not_in", target);
+      case Filter.Not(Filter.TextIn leaf) -> writeLeaf(leaf, "not_in", target);
+      case Filter.Not not -> writeFilter(not.operand(), target.putObject("not"));
+      case Filter.StartsWith leaf -> writeLeaf(leaf, "starts_with", target);
+      case Filter.Contains leaf -> writeLeaf(leaf, "contains", target);
+      case Filter.Leaf leaf -> writeLeaf(leaf, "in", target);
+    }
+  }
+
+  private static void writeLeaf(Filter.Leaf leaf, String operator, ObjectNode target) {
+    ArrayNode values =
+        target
+            .put("dimension", leaf.dimension().getFieldName())
+            .put("op", operator)
+            .putArray("values");
+    switch (leaf) {
+      case Filter.IdIn ids -> ids.values().forEach(values::add);
+      case Filter.TextLeaf texts -> texts.values().forEach(values::add);
+    }
+  }
+}
