@@ -1,0 +1,10 @@
+package com.caravel.adrollup.store;
+
+/** A file of the store is corrupt or missing, so this replica must not answer. */
+public final class CorruptStoreException extends RuntimeException {
+  private static final long serialVersionUID = 1L;
+
+  public CorruptStoreException(String message) {
+    super(message);
+  }
+}

@@ -1,0 +1,10 @@
+package com.caravel.adrollup.store;
+
+/**
+ * A summary of the winning bodies in one UTC hour. It depends on their values alone, not on arrival
+ * order, dictionary codes or file layout, so replicas with equal events have equal digests.
+ *
+ * @param rowCount number of identities, void ones included
+ * @param digest wrapping sum of a 64-bit hash of each body
+ */
+public record HourDigest(long hourStartMs, long rowCount, long digest) {}

@@ -1,0 +1,7 @@
+package com.caravel.adrollup.store;
+
+/**
+ * One thread's cache of the last verified block of each column. Create one per task and use it for
+ * any number of scans. It allocates on demand, up to about 100 KB.
+ */
+public final class ReadBuffers {}

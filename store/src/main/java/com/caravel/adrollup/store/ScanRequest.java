@@ -1,0 +1,29 @@
+package com.caravel.adrollup.store;
+
+import com.caravel.adrollup.model.event.Dimension;
+import java.util.Set;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The events that a query reads, and the detail that it needs of them.
+ *
+ * @param advertiser null selects all advertisers
+ * @param fromMs inclusive event time
+ * @param toMs exclusive event time
+ * @param dimensions every dimension that the query groups or filters by; ADVERTISER is ignored,
+ *     because each scan has one advertiser
+ * @param bucketEnd maps a time in [fromMs, toMs) to the exclusive end of its time bucket. No
+ *     selected rollup cell crosses such an end
+ * @param rawOnly whether rollups must not be used
+ */
+public record ScanRequest(
+    @Nullable Long advertiser,
+    long fromMs,
+    long toMs,
+    Set<Dimension> dimensions,
+    LongUnaryOperator bucketEnd,
+    boolean rawOnly) {
+  /** The bucketEnd of a query that does not group by time. */
+  public static final LongUnaryOperator SINGLE_BUCKET = _ -> Long.MAX_VALUE;
+}

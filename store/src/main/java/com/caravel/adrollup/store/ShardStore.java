@@ -1,0 +1,87 @@
+package com.caravel.adrollup.store;
+
+import com.caravel.adrollup.model.batch.EventBatch;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The events of one shard replica: each identity once, with the coverage and watermarks that they
+ * correspond to. The store flushes, compacts and builds rollups by itself.
+ *
+ * <p>Call methods on the event loop unless they are marked thread-safe. Futures complete on the
+ * loop. Once {@link #getCorruption} is set, folds, flushes and pins fail with {@link
+ * CorruptStoreException} until {@link #installImport} succeeds.
+ */
+public interface ShardStore extends AutoCloseable {
+  /**
+   * Opens or creates the store in the directory {@code store}. A corrupt or missing file does not
+   * fail the result: the store opens with {@link #getCorruption} set, and with the coverage that it
+   * had, if its manifest is readable.
+   */
+  static CompletableFuture<ShardStore> open(NodeEnvironment environment) {
+    return CompletableFuture.failedFuture(
+        new UnsupportedOperationException("The store is not implemented yet"));
+  }
+
+  /**
+   * Adds the events of batches, unites coverage with the store's, and raises each group's watermark
+   * to its value in watermarksMs, all in one atomic step. The result completes once snapshots show
+   * that step; it is durable after the next flush.
+   *
+   * <p>Calls take effect in call order. Outstanding calls are processed together, with their
+   * batches in parallel, and wait while flushing lags. The caller bounds the outstanding rows.
+   */
+  CompletableFuture<FoldResult> fold(
+      List<EventBatch> batches, Coverage coverage, Map<String, Long> watermarksMs);
+
+  /** Makes every completed fold durable, and returns the durable coverage. */
+  CompletableFuture<Coverage> flush();
+
+  /** Flushes, then completes once no compaction or rollup is left to do, even for an idle store. */
+  CompletableFuture<StoreStatus> compact();
+
+  /** Returns the coverage of all completed folds. Thread-safe. */
+  Coverage getCoverage();
+
+  /** Returns the coverage that survives a power loss. Thread-safe. */
+  Coverage getDurableCoverage();
+
+  /** Returns the watermarks by site group, in epoch milliseconds. Thread-safe. */
+  Map<String, Long> getWatermarksMs();
+
+  /** Describes the first corrupt or missing file found, or returns null. Thread-safe. */
+  @Nullable String getCorruption();
+
+  /** Thread-safe. */
+  StoreStatus getStatus();
+
+  /** Pins the result of all completed folds, in constant time. Thread-safe. */
+  StoreSnapshot pinSnapshot();
+
+  /** Pins the files of the last flush, to copy them to a peer or a backup. Thread-safe. */
+  FileSnapshot pinFiles();
+
+  /** Prepares to receive the files of another store's {@link FileSnapshot}. Does not block. */
+  SnapshotImport beginImport(SnapshotDescriptor descriptor);
+
+  /**
+   * Verifies a completely received import and durably replaces the store's contents with it, which
+   * clears any corruption. Folds wait meanwhile. Closes snapshotImport in every case.
+   *
+   * @return false, with nothing changed, unless the import's coverage contains the store's at the
+   *     moment of the swap; fails, with nothing changed, if a received file is incomplete or
+   *     corrupt
+   */
+  CompletableFuture<Boolean> installImport(SnapshotImport snapshotImport);
+
+  /** Verifies every file's checksum, one file at a time. Returns false if the store is corrupt. */
+  CompletableFuture<Boolean> scrub();
+
+  /** Stops background work without flushing. Pinned snapshots stay readable. */
+  @Override
+  void close();
+}

@@ -1,0 +1,19 @@
+package com.caravel.adrollup.store;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/** Receives the files of a {@link SnapshotDescriptor}, for {@link ShardStore#installImport}. */
+public interface SnapshotImport extends AutoCloseable {
+  /**
+   * Appends the remaining bytes of contents to the file called name in the descriptor. Blocks.
+   * Different files may be written concurrently.
+   *
+   * @param offset must equal the number of bytes of that file written so far
+   */
+  void writeFile(String name, long offset, ByteBuffer contents) throws IOException;
+
+  /** Deletes the received files in the background, unless they were installed. Idempotent. */
+  @Override
+  void close();
+}

@@ -1,0 +1,33 @@
+package com.caravel.adrollup.store;
+
+import com.caravel.adrollup.model.coverage.Coverage;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * An immutable view of a store, readable by any number of threads until it is closed. Methods that
+ * read rows may block on the disk, and throw {@link CorruptStoreException} on a checksum mismatch,
+ * which also marks the store as corrupt.
+ */
+public interface StoreSnapshot extends AutoCloseable {
+  Coverage getCoverage();
+
+  /** Returns the watermarks by site group, in epoch milliseconds, sorted by group. */
+  Map<String, Long> getWatermarksMs();
+
+  /**
+   * Returns non-empty scans that together count each event of request exactly once, from the
+   * smallest tables that can answer it. Reads indexes, so call it on a worker.
+   */
+  List<Scan> planScans(ScanRequest request);
+
+  /** Returns the digests of all non-empty hours, ascending. Call it on a worker. */
+  List<HourDigest> computeHourDigests();
+
+  /** Opens a cursor over the winning bodies that request selects, void ones included. */
+  RowExport exportRows(ExportRequest request);
+
+  /** Releases the files. No read may be running or follow. Idempotent. */
+  @Override
+  void close();
+}

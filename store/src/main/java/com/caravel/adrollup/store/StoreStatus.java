@@ -1,0 +1,34 @@
+package com.caravel.adrollup.store;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sizes and counters of a store. Counters start at 0 when the store opens.
+ *
+ * @param eventCount stored identities whose winning body is not void, flushed or not
+ * @param memtableRowCount rows that are not flushed yet
+ * @param rawBytes size of the segment files without their deduplication filters
+ * @param filterBytes size of the deduplication filters
+ * @param runningJobCount compactions and rollup builds in progress
+ * @param foldTotals the sum of all fold results
+ * @param recentConflicts the latest conflicts, oldest first
+ */
+public record StoreStatus(
+    long eventCount,
+    long memtableRowCount,
+    int segmentCount,
+    long rawBytes,
+    long filterBytes,
+    long rollupBytes,
+    long dictionaryBytes,
+    long flushCount,
+    long compactionCount,
+    int runningJobCount,
+    FoldResult foldTotals,
+    List<Conflict> recentConflicts,
+    @Nullable String corruption) {
+  public long getDiskBytes() {
+    return rawBytes + filterBytes + rollupBytes + dictionaryBytes;
+  }
+}
