@@ -21,6 +21,10 @@ public record HashRange(long start, long end) {
     return start <= position && position < end;
   }
 
+  public boolean isProperSupersetOf(HashRange other) {
+    return start <= other.start && other.end <= end && !equals(other);
+  }
+
   /** Divides this range into partCount adjacent ranges whose sizes differ by at most one. */
   public List<HashRange> split(int partCount) {
     long size = end - start;

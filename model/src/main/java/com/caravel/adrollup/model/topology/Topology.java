@@ -1,5 +1,6 @@
 package com.caravel.adrollup.model.topology;
 
+import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.settings.Settings;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,7 +17,8 @@ public record Topology(
     List<NodeSpec> nodes,
     List<SiteGroup> groups,
     List<Shard> shards,
-    Settings settings) {
+    Settings settings,
+    List<DataLoss> dataLosses) {
   /** The number of nodes in a site group and of replicas in a shard. */
   public static final int REPLICATION_FACTOR = 3;
 
@@ -24,6 +26,18 @@ public record Topology(
     nodes = nodes.stream().sorted(Comparator.comparing(NodeSpec::name)).toList();
     groups = List.copyOf(groups);
     shards = List.copyOf(shards);
+    dataLosses = List.copyOf(dataLosses);
+  }
+
+  /** Creates a topology without declared losses. */
+  public Topology(
+      String clusterId,
+      long version,
+      List<NodeSpec> nodes,
+      List<SiteGroup> groups,
+      List<Shard> shards,
+      Settings settings) {
+    this(clusterId, version, nodes, groups, shards, settings, List.of());
   }
 
   /**
@@ -59,7 +73,50 @@ public record Topology(
 
   /** Returns the next version, in which newSettings replace the settings. */
   public Topology withSettings(Settings newSettings) {
-    return new Topology(clusterId, version + 1, nodes, groups, shards, newSettings);
+    return new Topology(clusterId, version + 1, nodes, groups, shards, newSettings, dataLosses);
+  }
+
+  /** Returns this version with newSettings. Only for a version that is not published yet. */
+  public Topology amendSettings(Settings newSettings) {
+    return new Topology(clusterId, version, nodes, groups, shards, newSettings, dataLosses);
+  }
+
+  /** Returns the shards that answer queries. Their ranges partition the hash space. */
+  public List<Shard> getActiveShards() {
+    return shards.stream().filter(shard -> shard.state() == ShardState.ACTIVE).toList();
+  }
+
+  /** Returns the groups whose minimum watermark, by site, is that site's watermark. */
+  public List<SiteGroup> getReportedGroups() {
+    return groups.stream().filter(group -> group.state() != GroupState.PROVISIONING).toList();
+  }
+
+  /** Returns the batches that an operator has declared lost. */
+  public Coverage getLostCoverage() {
+    return dataLosses.stream().map(DataLoss::ranges).reduce(Coverage.EMPTY, Coverage::union);
+  }
+
+  /** Returns the shard from which child is being split, or null. */
+  public @Nullable Shard findParent(Shard child) {
+    return shards.stream()
+        .filter(shard -> shard.range().isProperSupersetOf(child.range()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the shards into which parent is being split. */
+  public List<Shard> getChildren(Shard parent) {
+    return shards.stream()
+        .filter(shard -> parent.range().isProperSupersetOf(shard.range()))
+        .toList();
+  }
+
+  public @Nullable SiteGroup findGroup(String name) {
+    return groups.stream().filter(group -> group.name().equals(name)).findFirst().orElse(null);
+  }
+
+  public @Nullable Shard findShard(int id) {
+    return shards.stream().filter(shard -> shard.id() == id).findFirst().orElse(null);
   }
 
   public @Nullable NodeSpec findNode(String name) {
@@ -102,9 +159,9 @@ public record Topology(
         shards.stream().filter(shard -> shard.replicas().contains(nodeName)), "replica", nodeName);
   }
 
-  /** Returns the distinct site names, in the order of their first groups. */
+  /** Returns the sites that answers list, in the order of their first groups. */
   public List<String> getSites() {
-    return groups.stream().map(SiteGroup::site).distinct().toList();
+    return getReportedGroups().stream().map(SiteGroup::site).distinct().toList();
   }
 
   public List<NodeSpec> getCentralNodes() {
