@@ -1,0 +1,190 @@
+package com.caravel.adrollup.engine;
+
+import com.caravel.adrollup.engine.aggregate.Aggregation;
+import com.caravel.adrollup.engine.aggregate.Resources;
+import com.caravel.adrollup.engine.aggregate.Tuning;
+import com.caravel.adrollup.engine.gather.ReportGatherer;
+import com.caravel.adrollup.engine.gather.ShardFetcher;
+import com.caravel.adrollup.engine.result.GroupHash;
+import com.caravel.adrollup.engine.result.GroupSelection;
+import com.caravel.adrollup.engine.result.PartialResult;
+import com.caravel.adrollup.engine.result.ResultFinisher;
+import com.caravel.adrollup.engine.result.ResultMerger;
+import com.caravel.adrollup.engine.schedule.Cancellation;
+import com.caravel.adrollup.engine.schedule.Job;
+import com.caravel.adrollup.engine.schedule.MorselScheduler;
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.model.query.ReportQueryBuilder;
+import com.caravel.adrollup.store.StoreSnapshot;
+import com.caravel.adrollup.transport.EventLoop;
+import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.WorkerPool;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Executes report queries on store snapshots, and merges the shards' results. One instance serves a
+ * node. All methods are thread-safe and return at once. Their futures complete on the event loop,
+ * after the last task that reads the snapshot has ended.
+ */
+public final class ShardEngine {
+  private final EventLoop loop;
+  private final MorselScheduler scheduler;
+  private final Resources resources;
+  private final ReportGatherer gatherer;
+
+  /**
+   * Creates an engine.
+   *
+   * @param memoryBudgetBytes the memory for the hash tables and buffers of all running queries. A
+   *     query waits for its share, and makes several passes if that is too small.
+   */
+  public ShardEngine(EventLoop loop, long memoryBudgetBytes) {
+    this(loop, new Resources(memoryBudgetBytes, Tuning.DEFAULT), new ReportGatherer(loop));
+  }
+
+  ShardEngine(EventLoop loop, Resources resources, ReportGatherer gatherer) {
+    this.loop = loop;
+    this.scheduler = new MorselScheduler(loop);
+    this.resources = resources;
+    this.gatherer = gatherer;
+  }
+
+  /** Selects the rows that {@code query} reads, from which its cost is known. */
+  public CompletableFuture<ShardPlan> planQuery(ReportQuery query, StoreSnapshot snapshot) {
+    return runTask(() -> new ShardPlan(query, snapshot));
+  }
+
+  /** Runs a short {@code task} on the query pool, ahead of the tasks of running queries. */
+  public <T> CompletableFuture<T> runTask(Supplier<T> task) {
+    return completeOnLoop(scheduler.createJob(new Cancellation()).runTask(task));
+  }
+
+  /**
+   * Computes {@code selection} of the plan's groups. A plan may be executed any number of times.
+   */
+  public CompletableFuture<PartialResult> execute(
+      ShardPlan plan, GroupSelection selection, Cancellation cancellation) {
+    return execute(plan, selection, cancellation, Integer.MAX_VALUE);
+  }
+
+  /**
+   * Like {@link #execute(ShardPlan, GroupSelection, Cancellation)}, on at most {@code
+   * maxParallelism} threads.
+   */
+  public CompletableFuture<PartialResult> execute(
+      ShardPlan plan, GroupSelection selection, Cancellation cancellation, int maxParallelism) {
+    Job job = scheduler.createJob(cancellation);
+    int parallelism = Math.clamp(maxParallelism, 1, loop.getParallelism(WorkerPool.QUERY));
+    ShardFetcher generations =
+        (index, part) ->
+            new Aggregation(
+                    adaptQuery(plan.query, part),
+                    part,
+                    plan.scanSets.get(index),
+                    job,
+                    resources,
+                    parallelism)
+                .run();
+    return completeOnLoop(
+        combineGenerations(plan, selection, generations, job)
+            .thenApply(result -> result.withStats(plan.getStats())));
+  }
+
+  /**
+   * Computes the rows of a report from {@code shardCount} shards, with {@code having}, order and
+   * {@code limit} applied. Fails with {@code result_too_large} beyond {@code maxRowCount} rows.
+   */
+  public CompletableFuture<PartialResult> gatherReport(
+      ReportQuery query,
+      int maxRowCount,
+      int shardCount,
+      ShardFetcher fetcher,
+      Cancellation cancellation) {
+    CompletableFuture<PartialResult> report =
+        shardCount == 1
+            ? CompletableFuture.completedFuture(GroupSelection.ofReport(maxRowCount))
+                .thenComposeAsync(selection -> fetcher.fetchGroups(0, selection), loop)
+            : gatherer.gatherReport(
+                query, maxRowCount, shardCount, fetcher, scheduler.createJob(cancellation));
+    return completeOnLoop(report);
+  }
+
+  /** Returns the memory that running queries have reserved. */
+  public long getReservedBytes() {
+    return resources.getReservedBytes();
+  }
+
+  /**
+   * Codes of different dictionaries are unrelated, so generations are merged by value, like shards.
+   */
+  private CompletableFuture<PartialResult> combineGenerations(
+      ShardPlan plan, GroupSelection selection, ShardFetcher generations, Job job) {
+    ReportQuery query = adaptQuery(plan.query, selection);
+    int generationCount = plan.scanSets.size();
+    if (query.groupBy().isEmpty() || generationCount == 0) {
+      // The row of zeros is merged in before having is applied, which may then remove it.
+      return mergeGenerations(
+              query,
+              generationCount,
+              GroupSelection.ofHashRange(0, GroupHash.LIMIT, 1),
+              generations,
+              job)
+          .thenApply(total -> ResultFinisher.finishReport(query, total));
+    }
+    if (generationCount == 1) {
+      return generations.fetchGroups(0, selection);
+    }
+    return selection.kind() == GroupSelection.Kind.UNORDERED
+        ? mergeGenerations(query, generationCount, selection, generations, job)
+        : gatherer.gatherReport(query, selection.maxRowCount(), generationCount, generations, job);
+  }
+
+  private static CompletableFuture<PartialResult> mergeGenerations(
+      ReportQuery query,
+      int generationCount,
+      GroupSelection selection,
+      ShardFetcher generations,
+      Job job) {
+    PartialResult empty = PartialResult.createEmpty(query);
+    return Futures.collectAll(
+            IntStream.range(0, generationCount)
+                .mapToObj(index -> generations.fetchGroups(index, selection))
+                .toList())
+        .thenCompose(
+            results ->
+                job.runTask(
+                    () -> {
+                      PartialResult merged =
+                          ResultMerger.mergeResults(
+                              Stream.concat(Stream.of(empty), results.stream()).toList());
+                      long groupCount =
+                          results.stream()
+                              .mapToLong(PartialResult::getOmittedGroupCount)
+                              .reduce(merged.getRowCount(), Math::max);
+                      return groupCount > selection.maxRowCount()
+                          ? empty.withOmittedGroupCount(groupCount)
+                          : merged;
+                    }));
+  }
+
+  /** Returns the query whose report is {@code selection}, apart from its hash restriction. */
+  private static ReportQuery adaptQuery(ReportQuery query, GroupSelection selection) {
+    return switch (selection.kind()) {
+      case REPORT -> query;
+      case LEADING -> keepSumsWithoutHaving(query).limit(selection.maxRowCount()).build();
+      case UNORDERED -> keepSumsWithoutHaving(query).limit(ReportQuery.NO_LIMIT).build();
+    };
+  }
+
+  private static ReportQueryBuilder keepSumsWithoutHaving(ReportQuery query) {
+    return query.toBuilder().metrics(List.copyOf(query.getRequiredSums())).having(List.of());
+  }
+
+  private <T> CompletableFuture<T> completeOnLoop(CompletableFuture<T> future) {
+    return future.whenCompleteAsync((_, _) -> {}, loop);
+  }
+}

@@ -1,0 +1,64 @@
+package com.caravel.adrollup.engine.aggregate;
+
+import com.caravel.adrollup.engine.result.GroupSelection;
+import com.caravel.adrollup.engine.result.PartialResult;
+import com.caravel.adrollup.engine.scan.ScanSet;
+import com.caravel.adrollup.engine.schedule.Job;
+import com.caravel.adrollup.model.query.Metric;
+import com.caravel.adrollup.model.query.MetricCondition;
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.transport.Futures;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Computes a query's groups over the rows of one dictionary generation.
+ *
+ * @param query its {@code having} and {@code limit} are applied, so the caller removes them unless
+ *     {@code scans} hold all events
+ */
+public record Aggregation(
+    ReportQuery query,
+    GroupSelection selection,
+    ScanSet scans,
+    Job job,
+    Resources resources,
+    int maxParallelism) {
+  /** Sums in 64 bits first, and starts again with wide sums if the values could overflow that. */
+  public CompletableFuture<PartialResult> run() {
+    return runWithLayout(false)
+        .exceptionallyCompose(
+            failure ->
+                Futures.unwrap(failure) instanceof ScanPass.SumOverflowException
+                    ? runWithLayout(true)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<PartialResult> runWithLayout(boolean wide) {
+    return job.runTask(() -> new QueryContext(this, wide))
+        .thenCompose(
+            context ->
+                collectGroups(context)
+                    .thenCompose(_ -> job.runTask(context.collector::buildResult)));
+  }
+
+  private CompletableFuture<?> collectGroups(QueryContext context) {
+    if (!context.layout.wide
+        && Math.min(scans.getRowCount(), context.encoder.getKeySpace())
+            >= resources.tuning.minPruningRowCount()) {
+      SumPruning sumPruning = new SumPruning(context);
+      Metric rankedSum = sumPruning.findRankedSum();
+      if (rankedSum != null) {
+        return sumPruning.collectTopGroups(rankedSum);
+      }
+      MetricCondition minimum = sumPruning.findMinimumCondition();
+      if (minimum != null) {
+        return sumPruning.collectGroupsAboveMinimum(minimum);
+      }
+      KeyPruning keyPruning = new KeyPruning(context);
+      if (keyPruning.isApplicable()) {
+        return keyPruning.collectTopGroups();
+      }
+    }
+    return context.collectGroups(context.predicates, null);
+  }
+}

@@ -1,0 +1,78 @@
+package com.caravel.adrollup.engine.aggregate;
+
+import com.caravel.adrollup.engine.scan.RowBatch;
+import com.caravel.adrollup.engine.schedule.Job;
+import com.caravel.adrollup.model.query.Metric;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * For each of the {@link Cells}, the sum of the positive contributions to one metric. No group in a
+ * cell can exceed it.
+ */
+final class CellBounds {
+  private static final int CELLS_PER_TASK = 8192;
+
+  private final int sumIndex;
+  private final int cellCount;
+  private final WorkerArrays arrays;
+  private long[] totals = new long[0];
+
+  CellBounds(Metric metric, int cellCount, int workerCount) {
+    this.sumIndex = Metric.SUMS.indexOf(metric);
+    this.cellCount = cellCount;
+    arrays = new WorkerArrays(workerCount, cellCount);
+  }
+
+  long getRequiredBytes() {
+    return arrays.getMaxBytes();
+  }
+
+  void addBatch(int workerIndex, RowBatch batch, int[] cells) {
+    long[] bounds = arrays.getArray(workerIndex);
+    long[] values = batch.readMeasure(sumIndex);
+    long sign = batch.getScan().isRetraction() ? -1 : 1;
+    int count = batch.getSelectedCount();
+    for (int row = 0; row < count; row++) {
+      long value = values[row] * sign;
+      bounds[cells[row]] += value & ~(value >> (Long.SIZE - 1));
+    }
+  }
+
+  /** Adds up the workers' bounds, after which they can be read. */
+  CompletableFuture<?> combineWorkers(Job job, int workerCount) {
+    totals = arrays.getArray(0);
+    return job.runStage(
+        Math.ceilDiv(cellCount, CELLS_PER_TASK),
+        workerCount,
+        (_, task) ->
+            arrays.addToFirst(
+                task * CELLS_PER_TASK, Math.min(cellCount, (task + 1) * CELLS_PER_TASK)));
+  }
+
+  long getBound(int cell) {
+    return totals[cell];
+  }
+
+  /** Returns at most {@code maxCount} cells, whose bounds exceed those of all others. */
+  Cells selectHighest(int maxCount) {
+    // The buffer keeps the maxCount + 1 highest bounds seen, in its upper half after each sort.
+    int keptCount = maxCount + 1;
+    long[] buffer = new long[2 * keptCount];
+    long threshold = 0;
+    int addedCount = 0;
+    for (long bound : totals) {
+      if (bound > threshold) {
+        buffer[addedCount++] = bound;
+        if (addedCount == keptCount) {
+          Arrays.sort(buffer);
+          threshold = buffer[keptCount];
+          addedCount = 0;
+        }
+      }
+    }
+    Arrays.sort(buffer);
+    long cutoff = buffer[keptCount];
+    return new Cells(cellCount, cell -> totals[cell] > cutoff);
+  }
+}

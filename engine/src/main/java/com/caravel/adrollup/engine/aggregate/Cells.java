@@ -1,0 +1,59 @@
+package com.caravel.adrollup.engine.aggregate;
+
+import com.caravel.adrollup.engine.scan.Kernels;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntPredicate;
+
+/**
+ * A set of cells. A cell is a class of keys with the same hash, so a pass that is restricted to
+ * some cells sees all rows of their groups and no others. Immutable.
+ */
+final class Cells {
+  /** 1 for each member. The length is a power of two, at least 2. */
+  private final byte[] flags;
+
+  private final int memberCount;
+
+  /** Creates the set of those of {@code cellCount} cells that satisfy {@code predicate}. */
+  Cells(int cellCount, IntPredicate predicate) {
+    flags = new byte[cellCount];
+    int count = 0;
+    for (int cell = 0; cell < cellCount; cell++) {
+      if (predicate.test(cell)) {
+        flags[cell] = 1;
+        count++;
+      }
+    }
+    memberCount = count;
+  }
+
+  static void computeCells(long[] keys, int count, int cellCount, int[] cells) {
+    int shift = Long.SIZE - Integer.numberOfTrailingZeros(cellCount);
+    for (int row = 0; row < count; row++) {
+      cells[row] = (int) ((keys[row] * 0x9E3779B97F4A7C15L) >>> shift);
+    }
+  }
+
+  int getMemberCount() {
+    return memberCount;
+  }
+
+  boolean contains(int cell) {
+    return flags[cell] != 0;
+  }
+
+  /**
+   * Writes the positions of the members among {@code cells[0, count)}, and returns their number.
+   */
+  int findMembers(int[] cells, int count, int[] positions) {
+    return Kernels.selectByTable(flags, cells, count, positions);
+  }
+
+  /** Returns one of {@code partCount} disjoint subsets of nearly equal size. */
+  Cells selectPart(int partIndex, int partCount) {
+    AtomicInteger memberIndex = new AtomicInteger();
+    return new Cells(
+        flags.length,
+        cell -> contains(cell) && memberIndex.getAndIncrement() % partCount == partIndex);
+  }
+}

@@ -1,0 +1,59 @@
+package com.caravel.adrollup.engine.aggregate;
+
+import com.caravel.adrollup.engine.result.KeyColumn;
+import com.caravel.adrollup.engine.result.PartialResult;
+import com.caravel.adrollup.engine.scan.KeyEncoder;
+import com.caravel.adrollup.engine.scan.KeyField;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** A list of complete groups, as packed keys and sums. Not thread-safe. */
+final class GroupBuffer {
+  private final SumLayout layout;
+  private final KeyEncoder encoder;
+  long[] keys = new long[0];
+  long[] sums = new long[0];
+  int size;
+
+  GroupBuffer(SumLayout layout, KeyEncoder encoder) {
+    this.layout = layout;
+    this.encoder = encoder;
+  }
+
+  void addGroup(long key, long[] sourceSums, int offset) {
+    if (size == keys.length) {
+      keys = Arrays.copyOf(keys, Math.max(64, 2 * size));
+      sums = Arrays.copyOf(sums, keys.length * layout.stride);
+    }
+    System.arraycopy(sourceSums, offset, sums, size * layout.stride, layout.stride);
+    keys[size++] = key;
+  }
+
+  void addGroups(GroupBuffer source, IntStream rows) {
+    rows.forEach(row -> addGroup(source.keys[row], source.sums, row * layout.stride));
+  }
+
+  GroupBuffer selectRows(IntStream rows) {
+    GroupBuffer selected = new GroupBuffer(layout, encoder);
+    selected.addGroups(this, rows);
+    return selected;
+  }
+
+  /** Returns the sums without the keys. */
+  PartialResult materializeSums() {
+    return new PartialResult(size, List.of(), layout.materializeSums(sums, size));
+  }
+
+  PartialResult materializeGroups() {
+    List<KeyColumn> columns = new ArrayList<>();
+    for (KeyField field : encoder.getFields()) {
+      int keyIndex = columns.size();
+      int[] codes = new int[size];
+      Arrays.setAll(codes, row -> encoder.decodeField(keys[row], keyIndex));
+      columns.add(field.materializeCodes(codes));
+    }
+    return new PartialResult(size, columns, layout.materializeSums(sums, size));
+  }
+}

@@ -1,0 +1,221 @@
+package com.caravel.adrollup.engine.aggregate;
+
+import com.caravel.adrollup.engine.result.LongIndex;
+import com.caravel.adrollup.engine.scan.RowBatch;
+import com.caravel.adrollup.engine.schedule.Job;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Aggregates any number of groups. Each worker first sums rows in a cache-sized hash table. When
+ * that fills up, its groups are spilled to in-memory runs that are partitioned by key, and while
+ * the table reduces too little, rows bypass it. Each partition is then aggregated on its own.
+ */
+final class HashAggregator implements Aggregator {
+  private static final int MAX_PARTITION_COUNT = 1024;
+  private static final int MIN_ROWS_PER_GROUP = 3;
+  private static final int BYPASSED_TABLE_FILLS = 32;
+
+  /** Thrown when the runs would exceed their reservation. The pass is then repeated in parts. */
+  static final class SpillLimitException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    SpillLimitException() {
+      super("The spilled records exceed the reservation", null, false, false);
+    }
+  }
+
+  private final SumLayout layout;
+  private final Resources resources;
+  private final Tuning tuning;
+  private final @Nullable Worker[] workers;
+  private final int partitionCount;
+  private final long maxRunCount;
+  private final long requiredBytes;
+  private final List<SpillRun> runs = new ArrayList<>();
+  private volatile boolean exceedsLimit;
+
+  /** Creates an aggregator for about {@code recordCount} spilled records at most. */
+  HashAggregator(SumLayout layout, Resources resources, int workerCount, long recordCount) {
+    this.layout = layout;
+    this.resources = resources;
+    tuning = resources.tuning;
+    workers = new Worker[workerCount];
+    long runBytes = (long) tuning.runRecordCount() * SpillRun.RECORD_BYTES;
+    // A quarter of the limit is left for the tables of the partitions.
+    long usableBytes =
+        Math.min(recordCount * SpillRun.RECORD_BYTES * 5 / 4, resources.maxPassBytes * 3 / 4);
+    maxRunCount = usableBytes / runBytes + workerCount;
+    long recordsPerPass = Math.min(recordCount, maxRunCount * tuning.runRecordCount());
+    partitionCount =
+        Integer.highestOneBit(
+            Math.clamp(2 * recordsPerPass / tuning.localGroupCount(), 4, MAX_PARTITION_COUNT));
+    long tableBytes =
+        Math.min(recordCount, tuning.localGroupCount())
+            * (LongIndex.BYTES_PER_KEY + (long) layout.stride * Long.BYTES);
+    long bufferBytes = recordCount < tuning.localGroupCount() ? 0 : 2 * runBytes;
+    requiredBytes =
+        Math.min(
+            resources.maxPassBytes, usableBytes * 4 / 3 + workerCount * (tableBytes + bufferBytes));
+  }
+
+  @Override
+  public long getRequiredBytes() {
+    return requiredBytes;
+  }
+
+  @Override
+  public void addBatch(int workerIndex, RowBatch batch, long[] keys, int[] scratch) {
+    getWorker(workerIndex).addBatch(batch, keys, scratch);
+  }
+
+  @Override
+  public CompletableFuture<?> emitGroups(Job job, GroupCollector collector) {
+    List<Worker> usedWorkers = Arrays.stream(workers).filter(Objects::nonNull).toList();
+    if (usedWorkers.stream().allMatch(worker -> worker.writer == null)
+        && usedWorkers.stream().mapToInt(worker -> worker.table.size()).sum()
+            <= 2 * tuning.localGroupCount()) {
+      return job.runStage(
+          Math.min(1, usedWorkers.size()),
+          1,
+          (_, _) -> {
+            GroupTable total = usedWorkers.getFirst().table;
+            usedWorkers.stream().skip(1).forEach(worker -> total.addTable(worker.table));
+            collector.offerGroups(0, total::getKey, total.getSums(), 0, total.size());
+          });
+    }
+    return job.runStage(
+            usedWorkers.size(), workers.length, (_, index) -> usedWorkers.get(index).spillAll())
+        .thenCompose(
+            _ ->
+                job.runStage(
+                    partitionCount,
+                    Math.min(workers.length, collector.getWorkerCount()),
+                    (workerIndex, partition) -> {
+                      GroupTable table = getWorker(workerIndex).table;
+                      aggregatePartition(partition, table);
+                      collector.offerGroups(
+                          workerIndex, table::getKey, table.getSums(), 0, table.size());
+                      table.clear();
+                    }));
+  }
+
+  @Override
+  public synchronized void releaseMemory() {
+    runs.forEach(run -> resources.pages.releasePage(run.page));
+    runs.clear();
+  }
+
+  private Worker getWorker(int workerIndex) {
+    Worker worker = workers[workerIndex];
+    if (worker == null) {
+      worker = new Worker();
+      workers[workerIndex] = worker;
+    }
+    return worker;
+  }
+
+  private void addRun(long[] keys, long[] increments, int count) {
+    SpillRun run =
+        new SpillRun(resources.pages.acquirePage(), keys, increments, count, partitionCount);
+    synchronized (this) {
+      runs.add(run);
+      exceedsLimit = runs.size() > maxRunCount;
+    }
+  }
+
+  private void checkRunCount() {
+    if (exceedsLimit) {
+      throw new SpillLimitException();
+    }
+  }
+
+  private void aggregatePartition(int partition, GroupTable table) {
+    long[] records = new long[2 * RowBatch.MAX_CAPACITY];
+    long[] keys = new long[RowBatch.MAX_CAPACITY];
+    int[] groups = new int[RowBatch.MAX_CAPACITY];
+    int bufferedCount = 0;
+    for (SpillRun run : runs) {
+      int start = run.getStart(partition);
+      while (start < run.getEnd(partition)) {
+        int count = Math.min(run.getEnd(partition) - start, keys.length - bufferedCount);
+        MemorySegment.copy(
+            run.page,
+            ValueLayout.JAVA_LONG_UNALIGNED,
+            (long) start * SpillRun.RECORD_BYTES,
+            records,
+            2 * bufferedCount,
+            2 * count);
+        start += count;
+        bufferedCount += count;
+        if (bufferedCount == keys.length) {
+          addRecords(records, bufferedCount, keys, groups, table);
+          bufferedCount = 0;
+        }
+      }
+    }
+    addRecords(records, bufferedCount, keys, groups, table);
+  }
+
+  private void addRecords(long[] records, int count, long[] keys, int[] groups, GroupTable table) {
+    for (int record = 0; record < count; record++) {
+      keys[record] = records[2 * record];
+    }
+    long[] sums = table.findGroups(keys, count, groups);
+    int stride = layout.stride;
+    for (int record = 0; record < count; record++) {
+      SpillRun.applyIncrement(records[2 * record + 1], sums, groups[record] * stride);
+    }
+  }
+
+  private final class Worker {
+    final GroupTable table = new GroupTable(layout);
+    @Nullable SpillWriter writer;
+    private long tableRowCount;
+    private long remainingBypassRowCount;
+
+    void addBatch(RowBatch batch, long[] keys, int[] scratch) {
+      int count = batch.getSelectedCount();
+      if (remainingBypassRowCount > 0 && layout.addsPlainEvents(batch)) {
+        getWriter().writeEvents(batch, keys);
+        remainingBypassRowCount -= count;
+        checkRunCount();
+        return;
+      }
+      layout.accumulateBatch(batch, scratch, table.findGroups(keys, count, scratch));
+      tableRowCount += count;
+      if (table.size() >= tuning.localGroupCount()) {
+        if (tableRowCount < (long) MIN_ROWS_PER_GROUP * table.size()) {
+          remainingBypassRowCount = BYPASSED_TABLE_FILLS * tableRowCount;
+        }
+        spillTable();
+        checkRunCount();
+      }
+    }
+
+    void spillAll() {
+      spillTable();
+      getWriter().flush();
+      writer = null;
+    }
+
+    private void spillTable() {
+      getWriter().writeTable(table);
+      table.clear();
+      tableRowCount = 0;
+    }
+
+    private SpillWriter getWriter() {
+      if (writer == null) {
+        writer = new SpillWriter(layout, tuning.runRecordCount(), HashAggregator.this::addRun);
+      }
+      return writer;
+    }
+  }
+}

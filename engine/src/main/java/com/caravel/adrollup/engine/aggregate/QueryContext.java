@@ -1,0 +1,124 @@
+package com.caravel.adrollup.engine.aggregate;
+
+import com.caravel.adrollup.engine.scan.FilterCompiler;
+import com.caravel.adrollup.engine.scan.KeyEncoder;
+import com.caravel.adrollup.engine.scan.KeyPredicates;
+import com.caravel.adrollup.engine.scan.RowPredicate;
+import com.caravel.adrollup.engine.scan.ScanSet;
+import com.caravel.adrollup.engine.schedule.Job;
+import com.caravel.adrollup.model.error.ErrorCategory;
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.transport.Futures;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One query compiled for one {@link ScanSet}, and the passes that aggregate it. */
+final class QueryContext {
+  private static final int ROWS_PER_CELL = 64;
+  private static final int MIN_CELL_COUNT = 1 << 8;
+  private static final int MAX_CELL_COUNT = 1 << 18;
+  private static final int ALWAYS_DENSE_KEY_SPACE = 256;
+
+  final ReportQuery query;
+  final ScanSet scans;
+  final Job job;
+  final Resources resources;
+  final SumLayout layout;
+  final KeyEncoder encoder;
+  final List<RowPredicate> predicates;
+  final GroupCollector collector;
+  final int morselCount;
+  final int workerCount;
+  final int cellCount;
+
+  QueryContext(Aggregation aggregation, boolean wide) {
+    query = aggregation.query();
+    scans = aggregation.scans();
+    job = aggregation.job();
+    resources = aggregation.resources();
+    layout = new SumLayout(query, wide);
+    encoder = new KeyEncoder(query, scans, resources.maxPassBytes);
+    predicates = new ArrayList<>(FilterCompiler.compileConjuncts(query.filter(), scans));
+    if (aggregation.selection().restrictsHashes()) {
+      predicates.add(KeyPredicates.matchHashes(encoder.getFields(), aggregation.selection()));
+    }
+    morselCount =
+        Math.toIntExact(Math.ceilDiv(scans.getWorkUnits(), resources.tuning.morselUnits()));
+    workerCount = Math.min(morselCount, aggregation.maxParallelism());
+    cellCount =
+        Integer.highestOneBit(
+            Math.clamp(scans.getRowCount() / ROWS_PER_CELL, MIN_CELL_COUNT, MAX_CELL_COUNT));
+    collector = new GroupCollector(query, aggregation.selection(), layout, encoder, workerCount);
+  }
+
+  /** Returns an aggregator for about {@code share} of the groups. */
+  Aggregator createAggregator(double share) {
+    long keySpace = encoder.getKeySpace();
+    long rowCount = (long) Math.ceil(scans.getRowCount() * Math.min(1, share));
+    // Each worker clears and merges a whole array, which must cost less than hashing its rows.
+    if (keySpace <= resources.tuning.maxDenseKeySpace()
+        && keySpace <= Math.max(ALWAYS_DENSE_KEY_SPACE, rowCount / workerCount)) {
+      Aggregator dense = new DenseAggregator(layout, (int) keySpace, workerCount);
+      if (dense.getRequiredBytes() <= resources.maxPassBytes) {
+        return dense;
+      }
+    }
+    return new HashAggregator(layout, resources, workerCount, rowCount);
+  }
+
+  /**
+   * Offers the groups of {@code cells}, or all groups if null, to the collector. If they do not fit
+   * in memory, the cells are split and each part is a pass of its own.
+   */
+  CompletableFuture<?> collectGroups(List<RowPredicate> rowPredicates, @Nullable Cells cells) {
+    if (cells != null && cells.getMemberCount() == 0) {
+      return CompletableFuture.completedFuture(cells);
+    }
+    ScanPass pass = new ScanPass(this, rowPredicates).aggregateCells(cells, createAggregator(1));
+    return runWithinMemory(pass)
+        .thenCompose(
+            fitted ->
+                fitted
+                    ? CompletableFuture.completedFuture(true)
+                    : collectInParts(
+                            rowPredicates,
+                            cells == null ? new Cells(cellCount, _ -> true) : cells,
+                            pass.getProgress())
+                        .thenApply(_ -> true));
+  }
+
+  /** Runs {@code pass}. Completes with false, having collected nothing, if it ran out of memory. */
+  CompletableFuture<Boolean> runWithinMemory(ScanPass pass) {
+    return pass.run()
+        .thenApply(_ -> true)
+        .exceptionallyCompose(
+            failure ->
+                Futures.unwrap(failure) instanceof HashAggregator.SpillLimitException
+                    ? CompletableFuture.completedFuture(false)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<?> collectInParts(
+      List<RowPredicate> rowPredicates, Cells cells, double fittingShare) {
+    if (cells.getMemberCount() == 1) {
+      throw new ServiceException(
+          ErrorCategory.TOO_LARGE,
+          "query_memory_exceeded",
+          "The query needs more than "
+              + resources.maxPassBytes
+              + " bytes for one part of its groups. Remove group_by keys, add filters or shorten the range.");
+    }
+    int partCount = Math.clamp((long) Math.ceil(1.2 / fittingShare), 2, cells.getMemberCount());
+    CompletableFuture<?> parts = CompletableFuture.completedFuture(cells);
+    for (int index = 0; index < partCount; index++) {
+      int partIndex = index;
+      parts =
+          parts.thenCompose(
+              _ -> collectGroups(rowPredicates, cells.selectPart(partIndex, partCount)));
+    }
+    return parts;
+  }
+}

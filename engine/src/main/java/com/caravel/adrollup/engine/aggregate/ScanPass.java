@@ -1,0 +1,151 @@
+package com.caravel.adrollup.engine.aggregate;
+
+import com.caravel.adrollup.engine.scan.Kernels;
+import com.caravel.adrollup.engine.scan.RowBatch;
+import com.caravel.adrollup.engine.scan.RowPredicate;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One parallel pass over a query's rows: filter, encode keys, add to cell bounds, restrict to
+ * cells, and aggregate. The last three steps are optional.
+ */
+final class ScanPass {
+  /** Below this total magnitude no sum, in any order of addition, overflows a long. */
+  private static final double MAX_NARROW_MAGNITUDE = 0x1p62;
+
+  /** Thrown when a sum might overflow a long. The query is then repeated with a wide layout. */
+  static final class SumOverflowException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    SumOverflowException() {
+      super("The sums may exceed 64 bits", null, false, false);
+    }
+  }
+
+  private final QueryContext context;
+  private final List<RowPredicate> predicates;
+  private final @Nullable Worker[] workers;
+  private int sampleDivisor = 1;
+  private @Nullable CellBounds bounds;
+  private @Nullable Cells cells;
+  private @Nullable Aggregator aggregator;
+  private double magnitudeBound;
+  private int finishedMorselCount;
+
+  ScanPass(QueryContext context, List<RowPredicate> predicates) {
+    this.context = context;
+    this.predicates = predicates;
+    workers = new Worker[context.workerCount];
+  }
+
+  /** Reads only one in {@code divisor} rows, in evenly spaced intervals. */
+  ScanPass sampleRows(int divisor) {
+    sampleDivisor = divisor;
+    return this;
+  }
+
+  ScanPass computeBounds(CellBounds target) {
+    bounds = target;
+    return this;
+  }
+
+  /**
+   * Offers the groups of {@code selectedCells}, or all groups if null, to the context's collector.
+   */
+  ScanPass aggregateCells(@Nullable Cells selectedCells, Aggregator target) {
+    cells = selectedCells;
+    aggregator = target;
+    return this;
+  }
+
+  CompletableFuture<?> run() {
+    long requiredBytes =
+        (bounds == null ? 0 : bounds.getRequiredBytes())
+            + (aggregator == null ? 0 : aggregator.getRequiredBytes());
+    return context.resources.memory.runWithReservation(
+        requiredBytes, () -> runStages().thenApply(_ -> this));
+  }
+
+  /** Returns the share of the rows that the pass has read. */
+  synchronized double getProgress() {
+    return Math.max(1.0, finishedMorselCount) / context.morselCount;
+  }
+
+  private CompletableFuture<?> runStages() {
+    CompletableFuture<?> stages =
+        context.job.runStage(context.morselCount, workers.length, this::scanMorsel);
+    CellBounds usedBounds = bounds;
+    if (usedBounds != null) {
+      stages = stages.thenCompose(_ -> usedBounds.combineWorkers(context.job, workers.length));
+    }
+    Aggregator usedAggregator = aggregator;
+    if (usedAggregator == null) {
+      return stages;
+    }
+    return stages
+        .thenCompose(_ -> usedAggregator.emitGroups(context.job, context.collector))
+        .whenComplete((_, _) -> usedAggregator.releaseMemory());
+  }
+
+  private void scanMorsel(int workerIndex, int morselIndex) {
+    Worker worker = workers[workerIndex];
+    if (worker == null) {
+      worker = new Worker(workerIndex);
+      workers[workerIndex] = worker;
+    }
+    long morselUnits = context.resources.tuning.morselUnits();
+    long startUnit = morselIndex * morselUnits;
+    context.scans.forEachBatch(
+        startUnit,
+        startUnit + Math.ceilDiv(morselUnits, sampleDivisor),
+        worker.batch,
+        worker::processBatch);
+    finishMorsel(worker.batch.takeMagnitudeBound());
+  }
+
+  private synchronized void finishMorsel(double morselMagnitudeBound) {
+    finishedMorselCount++;
+    magnitudeBound += morselMagnitudeBound;
+    if (magnitudeBound > MAX_NARROW_MAGNITUDE && !context.layout.wide) {
+      throw new SumOverflowException();
+    }
+  }
+
+  private final class Worker {
+    final RowBatch batch = new RowBatch(context.scans);
+    private final int workerIndex;
+    private final long[] keys = new long[batch.getCapacity()];
+    private final int[] scratch = new int[batch.getCapacity()];
+    private final int[] positions = new int[batch.getCapacity()];
+
+    Worker(int workerIndex) {
+      this.workerIndex = workerIndex;
+    }
+
+    void processBatch() {
+      for (RowPredicate predicate : predicates) {
+        batch.retainPositions(positions, predicate.findMatches(batch, positions));
+        if (batch.getSelectedCount() == 0) {
+          return;
+        }
+      }
+      context.encoder.encodeKeys(batch, scratch, keys);
+      if (bounds != null || cells != null) {
+        Cells.computeCells(keys, batch.getSelectedCount(), context.cellCount, scratch);
+      }
+      if (bounds != null) {
+        bounds.addBatch(workerIndex, batch, scratch);
+      }
+      if (cells != null) {
+        batch.retainPositions(
+            positions, cells.findMembers(scratch, batch.getSelectedCount(), positions));
+        Kernels.gatherLongs(keys, positions, batch.getSelectedCount(), keys);
+      }
+      if (aggregator != null && batch.getSelectedCount() > 0) {
+        aggregator.addBatch(workerIndex, batch, keys, scratch);
+      }
+    }
+  }
+}

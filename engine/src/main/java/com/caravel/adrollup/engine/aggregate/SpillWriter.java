@@ -1,0 +1,89 @@
+package com.caravel.adrollup.engine.aggregate;
+
+import com.caravel.adrollup.engine.scan.RowBatch;
+
+/** One worker's buffer of the records that {@link SpillRun} defines. Not thread-safe. */
+final class SpillWriter {
+  private static final long MAX_VALUE = Long.MAX_VALUE >> SpillRun.TAG_BITS;
+
+  /** Receives full buffers. */
+  @FunctionalInterface
+  interface Sink {
+    void addRun(long[] keys, long[] increments, int count);
+  }
+
+  private final SumLayout layout;
+  private final Sink sink;
+  private final long[] keys;
+  private final long[] increments;
+  private int size;
+
+  SpillWriter(SumLayout layout, int capacity, Sink sink) {
+    this.layout = layout;
+    this.sink = sink;
+    keys = new long[capacity];
+    increments = new long[capacity];
+  }
+
+  /** Writes a batch for which {@link SumLayout#addsPlainEvents} holds. */
+  void writeEvents(RowBatch batch, long[] batchKeys) {
+    int count = batch.getSelectedCount();
+    int[] types = batch.readTypeCodes();
+    long[] amounts = layout.readAmount(batch, 0);
+    long[] secondAmounts = layout.readAmount(batch, 1);
+    for (int row = 0; row < count; row++) {
+      writeCountAndAmount(batchKeys[row], types[row], 1, amounts[row]);
+      if (secondAmounts[row] != 0) {
+        writeValue(batchKeys[row], SumLayout.FIRST_AMOUNT_COLUMN + 1, secondAmounts[row]);
+      }
+    }
+  }
+
+  void writeTable(GroupTable table) {
+    long[] sums = table.getSums();
+    for (int group = 0; group < table.size(); group++) {
+      long key = table.getKey(group);
+      int offset = group * layout.stride;
+      writeCountAndAmount(key, 0, sums[offset], sums[offset + SumLayout.FIRST_AMOUNT_COLUMN]);
+      for (int column = 1; column < layout.stride; column++) {
+        if (column != SumLayout.FIRST_AMOUNT_COLUMN && sums[offset + column] != 0) {
+          writeValue(key, column, sums[offset + column]);
+        }
+      }
+    }
+  }
+
+  void flush() {
+    if (size > 0) {
+      sink.addRun(keys, increments, size);
+      size = 0;
+    }
+  }
+
+  private void writeCountAndAmount(long key, int countColumn, long count, long amount) {
+    long shiftedAmount = amount << SpillRun.AMOUNT_SHIFT;
+    if ((count & ~SpillRun.MAX_COUNT) == 0 && shiftedAmount >> SpillRun.AMOUNT_SHIFT == amount) {
+      appendRecord(key, shiftedAmount | (count << SpillRun.TAG_BITS) | countColumn);
+    } else {
+      writeValue(key, countColumn, count);
+      writeValue(key, SumLayout.FIRST_AMOUNT_COLUMN, amount);
+    }
+  }
+
+  private void writeValue(long key, int column, long value) {
+    long remaining = value;
+    while (remaining != 0) {
+      long part = Math.clamp(remaining, -MAX_VALUE, MAX_VALUE);
+      appendRecord(key, (part << SpillRun.TAG_BITS) | (column + SumLayout.COUNT_COLUMNS));
+      remaining -= part;
+    }
+  }
+
+  private void appendRecord(long key, long increment) {
+    if (size == keys.length) {
+      flush();
+    }
+    keys[size] = key;
+    increments[size++] = increment;
+  }
+}

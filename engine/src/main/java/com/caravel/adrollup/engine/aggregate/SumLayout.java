@@ -1,0 +1,164 @@
+package com.caravel.adrollup.engine.aggregate;
+
+import com.caravel.adrollup.engine.result.SumColumn;
+import com.caravel.adrollup.engine.scan.RowBatch;
+import com.caravel.adrollup.model.query.Metric;
+import com.caravel.adrollup.model.query.ReportQuery;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The columns of a group's running sums, which are stored row by row in a {@code long[]}: three
+ * counts, indexed by event type, then the amounts that the query needs. In a wide layout an amount
+ * is three limbs of 21, 21 and 22 bits that are summed separately, so plain additions stay exact
+ * for 2^41 rows. Immutable.
+ */
+final class SumLayout {
+  static final int COUNT_COLUMNS = 3;
+
+  /** Always present, so that kernels can add to it unconditionally. */
+  static final int FIRST_AMOUNT_COLUMN = COUNT_COLUMNS;
+
+  private static final int LIMB_COUNT = 3;
+  private static final int LIMB_BITS = 21;
+  private static final long[] ZEROS = new long[RowBatch.MAX_CAPACITY];
+
+  final int stride;
+  final boolean wide;
+  private final Set<Metric> requiredSums;
+
+  /** The index in {@link Metric#SUMS} of each amount. */
+  private final int[] amountSumIndexes;
+
+  SumLayout(ReportQuery query, boolean wide) {
+    this.wide = wide;
+    requiredSums = query.getRequiredSums();
+    amountSumIndexes =
+        requiredSums.stream()
+            .mapToInt(Metric.SUMS::indexOf)
+            .filter(index -> index >= COUNT_COLUMNS)
+            .sorted()
+            .toArray();
+    stride = COUNT_COLUMNS + Math.max(1, amountSumIndexes.length * (wide ? LIMB_COUNT : 1));
+  }
+
+  /** Returns the column of a required sum, or of its lowest limb. */
+  int getColumn(Metric sum) {
+    int sumIndex = Metric.SUMS.indexOf(sum);
+    return sumIndex < COUNT_COLUMNS
+        ? sumIndex
+        : FIRST_AMOUNT_COLUMN
+            + Arrays.binarySearch(amountSumIndexes, sumIndex) * (wide ? LIMB_COUNT : 1);
+  }
+
+  int getAmountCount() {
+    return amountSumIndexes.length;
+  }
+
+  /** Reads the amount at {@code amountIndex}, or zeros if the layout has no such amount. */
+  long[] readAmount(RowBatch batch, int amountIndex) {
+    return amountIndex < amountSumIndexes.length
+        ? batch.readMeasure(amountSumIndexes[amountIndex])
+        : ZEROS;
+  }
+
+  /** Returns true if each row of {@code batch} adds one event and whole amounts. */
+  boolean addsPlainEvents(RowBatch batch) {
+    return !wide && !batch.getScan().isRollup() && !batch.getScan().isRetraction();
+  }
+
+  static boolean hasEvents(long[] sums, int offset) {
+    return (sums[offset] | sums[offset + 1] | sums[offset + 2]) != 0;
+  }
+
+  /**
+   * Adds each selected row i of {@code batch} to group {@code groups[i]}. Overwrites {@code
+   * groups}.
+   */
+  void accumulateBatch(RowBatch batch, int[] groups, long[] sums) {
+    int count = batch.getSelectedCount();
+    int[] offsets = groups;
+    for (int row = 0; row < count; row++) {
+      offsets[row] *= stride;
+    }
+    if (addsPlainEvents(batch)) {
+      addEvents(sums, offsets, batch.readTypeCodes(), readAmount(batch, 0), count);
+      if (getAmountCount() > 1) {
+        addSparseColumn(sums, offsets, FIRST_AMOUNT_COLUMN + 1, readAmount(batch, 1), count);
+      }
+      return;
+    }
+    long sign = batch.getScan().isRetraction() ? -1 : 1;
+    int column = 0;
+    for (; column < COUNT_COLUMNS; column++) {
+      addColumn(sums, offsets, column, batch.readMeasure(column), count, sign);
+    }
+    for (int sumIndex : amountSumIndexes) {
+      long[] amounts = batch.readMeasure(sumIndex);
+      for (int limb = 0; limb < (wide ? LIMB_COUNT : 1); limb++) {
+        addColumn(
+            sums,
+            offsets,
+            column++,
+            wide ? extractLimbs(amounts, count, limb) : amounts,
+            count,
+            sign);
+      }
+    }
+  }
+
+  /** Converts the first {@code groupCount} groups of {@code sums} to result columns. */
+  Map<Metric, SumColumn> materializeSums(long[] sums, int groupCount) {
+    Map<Metric, SumColumn> columns = new EnumMap<>(Metric.class);
+    for (Metric metric : requiredSums) {
+      int column = getColumn(metric);
+      long[] values = new long[groupCount];
+      for (int group = 0; group < groupCount; group++) {
+        values[group] = sums[group * stride + column];
+      }
+      SumColumn result = new SumColumn(values);
+      int limbCount = wide && column >= FIRST_AMOUNT_COLUMN ? LIMB_COUNT : 1;
+      for (int limb = 1; limb < limbCount; limb++) {
+        for (int group = 0; group < groupCount; group++) {
+          result.addShifted(group, sums[group * stride + column + limb], limb * LIMB_BITS);
+        }
+      }
+      columns.put(metric, result);
+    }
+    return columns;
+  }
+
+  private static long[] extractLimbs(long[] amounts, int count, int limb) {
+    long mask = limb == LIMB_COUNT - 1 ? -1 : (1L << LIMB_BITS) - 1;
+    return Arrays.stream(amounts, 0, count)
+        .map(amount -> (amount >> (limb * LIMB_BITS)) & mask)
+        .toArray();
+  }
+
+  private static void addEvents(
+      long[] sums, int[] offsets, int[] types, long[] amounts, int count) {
+    for (int row = 0; row < count; row++) {
+      int offset = offsets[row];
+      sums[offset + types[row]]++;
+      sums[offset + FIRST_AMOUNT_COLUMN] += amounts[row];
+    }
+  }
+
+  private static void addSparseColumn(
+      long[] sums, int[] offsets, int column, long[] values, int count) {
+    for (int row = 0; row < count; row++) {
+      if (values[row] != 0) {
+        sums[offsets[row] + column] += values[row];
+      }
+    }
+  }
+
+  private static void addColumn(
+      long[] sums, int[] offsets, int column, long[] values, int count, long sign) {
+    for (int row = 0; row < count; row++) {
+      sums[offsets[row] + column] += values[row] * sign;
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package com.caravel.adrollup.engine.aggregate;
+
+import com.caravel.adrollup.engine.result.CompiledCondition;
+import com.caravel.adrollup.model.query.ComparisonOperator;
+import com.caravel.adrollup.model.query.Metric;
+import com.caravel.adrollup.model.query.MetricCondition;
+import com.caravel.adrollup.model.query.SortKey;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Avoids aggregating groups whose sum is too small to be in the result. Adding a row to its cell's
+ * {@link CellBounds} costs a fraction of adding it to its group, and with skewed data few cells
+ * have a high bound.
+ */
+final class SumPruning {
+  private static final int SAMPLE_DIVISOR = 16;
+  private static final int CANDIDATE_CELLS_PER_ROW = 3;
+  private static final int EXTRA_CANDIDATE_CELLS = 32;
+
+  /** Pruning is not attempted if the candidates would be more than this share of the cells. */
+  private static final double MAX_CANDIDATE_SHARE = 0.25;
+
+  private final QueryContext context;
+
+  SumPruning(QueryContext context) {
+    this.context = context;
+  }
+
+  /** Returns the sum by which a top-N is ordered descending, or null. */
+  @Nullable Metric findRankedSum() {
+    SortKey first = context.query.getTotalOrder().getFirst();
+    boolean hasFewCandidates =
+        context.collector.isTopN()
+            && getCandidateCellCount() <= MAX_CANDIDATE_SHARE * context.cellCount;
+    return hasFewCandidates
+            && first.descending()
+            && first.field() instanceof Metric metric
+            && !metric.isRatio()
+        ? metric
+        : null;
+  }
+
+  /**
+   * Returns a {@code having} condition that requires a sum to reach a positive minimum, or null.
+   */
+  @Nullable MetricCondition findMinimumCondition() {
+    return context.query.having().stream()
+        .filter(condition -> !condition.metric().isRatio() && !condition.acceptsSum(0))
+        .filter(
+            condition ->
+                condition.operator() == ComparisonOperator.GT
+                    || condition.operator() == ComparisonOperator.GTE)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * Collects a top-N by {@code metric}. A sample nominates cells. One pass aggregates those and
+   * bounds all others. Another pass follows only if some other cell's bound reaches the N-th sum.
+   */
+  CompletableFuture<?> collectTopGroups(Metric metric) {
+    return computeBounds(metric, SAMPLE_DIVISOR)
+        .thenCompose(
+            sample ->
+                context.job.runTask(() -> sample.selectHighest((int) getCandidateCellCount())))
+        .thenCompose(
+            candidates -> {
+              CellBounds bounds = createBounds(metric);
+              ScanPass pass =
+                  new ScanPass(context, context.predicates)
+                      .computeBounds(bounds)
+                      .aggregateCells(
+                          candidates,
+                          context.createAggregator(
+                              4.0 * getCandidateCellCount() / context.cellCount));
+              return context
+                  .runWithinMemory(pass)
+                  .thenCompose(
+                      fitted ->
+                          context.job.runTask(
+                              () ->
+                                  fitted
+                                      ? findRemainingCells(metric, bounds, candidates)
+                                      : new Cells(context.cellCount, _ -> true)));
+            })
+        .thenCompose(cells -> context.collectGroups(context.predicates, cells));
+  }
+
+  /** Collects the groups of the cells whose bound satisfies {@code condition}. */
+  CompletableFuture<?> collectGroupsAboveMinimum(MetricCondition condition) {
+    CompiledCondition minimum = new CompiledCondition(condition);
+    return computeBounds(condition.metric(), 1)
+        .thenCompose(
+            bounds ->
+                context.collectGroups(
+                    context.predicates,
+                    new Cells(
+                        context.cellCount, cell -> minimum.acceptsSum(bounds.getBound(cell)))));
+  }
+
+  private Cells findRemainingCells(Metric metric, CellBounds bounds, Cells candidates) {
+    GroupBuffer top = context.collector.combineWorkers();
+    int limit = context.query.limit();
+    long threshold =
+        top.size > limit
+            ? top.sums[
+                Math.max(0, limit - 1) * context.layout.stride + context.layout.getColumn(metric)]
+            : Long.MIN_VALUE;
+    return new Cells(
+        context.cellCount,
+        cell -> bounds.getBound(cell) >= threshold && !candidates.contains(cell));
+  }
+
+  private CompletableFuture<CellBounds> computeBounds(Metric metric, int sampleDivisor) {
+    CellBounds bounds = createBounds(metric);
+    return new ScanPass(context, context.predicates)
+        .sampleRows(sampleDivisor)
+        .computeBounds(bounds)
+        .run()
+        .thenApply(_ -> bounds);
+  }
+
+  private CellBounds createBounds(Metric metric) {
+    return new CellBounds(metric, context.cellCount, context.workerCount);
+  }
+
+  private long getCandidateCellCount() {
+    return (long) CANDIDATE_CELLS_PER_ROW * context.query.limit() + EXTRA_CANDIDATE_CELLS;
+  }
+}

@@ -1,0 +1,20 @@
+package com.caravel.adrollup.engine.aggregate;
+
+/**
+ * The sizes that fit aggregation to the CPU caches. They never affect results; tests shrink them to
+ * reach every path with little data.
+ *
+ * @param morselUnits the work units, about rows, of one task
+ * @param maxDenseKeySpace the largest key space that is aggregated in arrays indexed by key
+ * @param localGroupCount the number of groups at which a thread spills its hash table
+ * @param runRecordCount the number of records that a thread sorts into partitions at a time
+ * @param minPruningRowCount the smallest scan, and key space, for which a top-N is pruned
+ */
+public record Tuning(
+    int morselUnits,
+    int maxDenseKeySpace,
+    int localGroupCount,
+    int runRecordCount,
+    int minPruningRowCount) {
+  public static final Tuning DEFAULT = new Tuning(1 << 17, 1 << 20, 31 << 10, 1 << 16, 1 << 17);
+}

@@ -1,0 +1,54 @@
+package com.caravel.adrollup.engine.gather;
+
+import com.caravel.adrollup.engine.result.PartialResult;
+import com.caravel.adrollup.engine.schedule.Job;
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.transport.EventLoop;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Chooses how the shards' groups become one report.
+ *
+ * @param maxRoundRowCount the number of rows that all shards together return in one round
+ * @param extraLeadingRowCount how many rows beyond twice the {@code limit} a shard first returns
+ *     for a top-N; with more, a second round is rarer
+ */
+public record ReportGatherer(EventLoop loop, int maxRoundRowCount, int extraLeadingRowCount) {
+  private static final int MAX_SHARE_DIVISOR = 64;
+
+  public ReportGatherer(EventLoop loop) {
+    this(loop, 1 << 20, 500);
+  }
+
+  /**
+   * Returns the report's rows, or fails with {@code result_too_large} beyond {@code maxRowCount}.
+   */
+  public CompletableFuture<PartialResult> gatherReport(
+      ReportQuery query, int maxRowCount, int shardCount, ShardFetcher fetcher, Job job) {
+    ShardRounds rounds = new ShardRounds(loop, job, shardCount, fetcher);
+    int maxFetchRowCount = maxRoundRowCount / Math.min(shardCount, MAX_SHARE_DIVISOR);
+    long leadingRowCount = 2L * query.limit() + extraLeadingRowCount;
+    boolean isTopN =
+        query.limit() > 0
+            && query.limit() <= maxRowCount
+            && leadingRowCount <= maxFetchRowCount
+            && OmittedGroupBounds.supportsOrder(query);
+    CompletableFuture<Optional<PartialResult>> topN =
+        isTopN
+            ? new ThresholdTopN(query, rounds, maxFetchRowCount / 4)
+                .findReport((int) leadingRowCount)
+            : CompletableFuture.completedFuture(Optional.empty());
+    PartitionedMerge merge = new PartitionedMerge(query, rounds, maxRowCount, maxFetchRowCount);
+    return topN.thenCompose(
+            report ->
+                report
+                    .map(CompletableFuture::completedFuture)
+                    .orElseGet(
+                        () ->
+                            merge
+                                .mergeAllRanges()
+                                .thenCompose(_ -> job.runTask(merge::buildReport))))
+        .thenApply(report -> report.withStats(rounds.getStats()));
+  }
+}

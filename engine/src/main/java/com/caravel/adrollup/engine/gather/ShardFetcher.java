@@ -1,0 +1,16 @@
+package com.caravel.adrollup.engine.gather;
+
+import com.caravel.adrollup.engine.result.GroupSelection;
+import com.caravel.adrollup.engine.result.PartialResult;
+import java.util.concurrent.CompletableFuture;
+
+/** Runs one query on the shards that together hold every event once. */
+@FunctionalInterface
+public interface ShardFetcher {
+  /**
+   * Returns the {@code selection} of the groups of shard {@code shardIndex}. Called on the event
+   * loop. A shard is asked again only if its first result was truncated; such calls may overlap,
+   * and must use the same snapshot as the first.
+   */
+  CompletableFuture<PartialResult> fetchGroups(int shardIndex, GroupSelection selection);
+}

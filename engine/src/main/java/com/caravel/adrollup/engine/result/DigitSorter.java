@@ -1,0 +1,99 @@
+package com.caravel.adrollup.engine.result;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
+
+/**
+ * Sorts items lexicographically by 32-bit digits, most significant first. Each level is one
+ * primitive sort of (digit, item) pairs, and only runs of equal digits go on to the next level, so
+ * no comparator is called.
+ */
+public final class DigitSorter {
+  private static final int TEXT_BYTES_PER_DIGIT = 3;
+
+  private final List<IntUnaryOperator> digits;
+  private final long[] entries;
+  private final int limit;
+
+  private DigitSorter(int itemCount, List<IntUnaryOperator> digits, int limit) {
+    this.digits = digits;
+    this.limit = Math.min(limit, itemCount);
+    entries = new long[itemCount];
+    for (int item = 0; item < itemCount; item++) {
+      entries[item] = item;
+    }
+  }
+
+  /**
+   * Returns the first {@code limit} of the items [0, {@code itemCount}) in order.
+   *
+   * @param digits functions from an item to a signed digit
+   */
+  public static int[] sortItems(int itemCount, List<IntUnaryOperator> digits, int limit) {
+    DigitSorter sorter = new DigitSorter(itemCount, digits, limit);
+    sorter.sortRange(0, itemCount, 0);
+    int[] items = new int[sorter.limit];
+    for (int index = 0; index < items.length; index++) {
+      items[index] = (int) sorter.entries[index];
+    }
+    return items;
+  }
+
+  /** Returns the digits that order items by a signed long. */
+  public static List<IntUnaryOperator> createLongDigits(IntToLongFunction values) {
+    return List.of(
+        item -> (int) (values.applyAsLong(item) >> Integer.SIZE),
+        item -> (int) values.applyAsLong(item) ^ Integer.MIN_VALUE);
+  }
+
+  /** Returns the indexes of UTF-8 {@code values} in code point order. */
+  public static int[] sortTexts(byte[][] values) {
+    int maxLength = 0;
+    for (byte[] value : values) {
+      maxLength = Math.max(maxLength, value.length);
+    }
+    List<IntUnaryOperator> digits = new ArrayList<>();
+    for (int start = 0; start < maxLength; start += TEXT_BYTES_PER_DIGIT) {
+      int offset = start;
+      digits.add(item -> readTextDigit(values[item], offset));
+    }
+    return sortItems(values.length, digits, values.length);
+  }
+
+  /** Uses 9 bits per byte, so that the end of a string sorts before a zero byte. */
+  private static int readTextDigit(byte[] value, int offset) {
+    int digit = 0;
+    for (int index = offset; index < offset + TEXT_BYTES_PER_DIGIT; index++) {
+      digit = (digit << 9) | (index < value.length ? Byte.toUnsignedInt(value[index]) + 1 : 0);
+    }
+    return digit;
+  }
+
+  private void sortRange(int start, int end, int level) {
+    if (end - start < 2 || level == digits.size()) {
+      return;
+    }
+    IntUnaryOperator digit = digits.get(level);
+    long differingBits = 0;
+    for (int index = start; index < end; index++) {
+      int item = (int) entries[index];
+      entries[index] = ((long) digit.applyAsInt(item) << Integer.SIZE) | item;
+      differingBits |= entries[index] ^ entries[start];
+    }
+    if (differingBits >>> Integer.SIZE != 0) {
+      Arrays.sort(entries, start, end);
+    }
+    int runStart = start;
+    while (runStart < Math.min(end, limit)) {
+      int runEnd = runStart + 1;
+      while (runEnd < end && (entries[runEnd] ^ entries[runStart]) >>> Integer.SIZE == 0) {
+        runEnd++;
+      }
+      sortRange(runStart, runEnd, level + 1);
+      runStart = runEnd;
+    }
+  }
+}

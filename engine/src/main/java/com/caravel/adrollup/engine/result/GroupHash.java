@@ -1,0 +1,44 @@
+package com.caravel.adrollup.engine.result;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+
+/**
+ * A hash of a group's key values that is equal on every shard, whatever its dictionaries. It is
+ * part of the node-to-node protocol. The terms are combined by addition, so a scan can precompute
+ * them per dictionary code.
+ */
+public final class GroupHash {
+  /** Hashes are in [0, LIMIT). */
+  public static final int LIMIT = 1 << 30;
+
+  private static final Hasher64 HASHER = Hashing.wyhashFinal4();
+
+  private GroupHash() {}
+
+  public static int hashLong(long value) {
+    return (int) HASHER.hashLongToLong(value);
+  }
+
+  public static int hashText(byte[] value) {
+    return (int) HASHER.hashBytesToLong(value);
+  }
+
+  /** Returns the odd factor of the value hash at {@code keyIndex} of {@code group_by}. */
+  public static int getMultiplier(int keyIndex) {
+    return 2 * keyIndex + 1;
+  }
+
+  /** Converts the sum of the multiplied value hashes to the group's hash. */
+  public static int finishHash(int sum) {
+    return sum >>> 2;
+  }
+
+  public static int hashRow(PartialResult result, int row) {
+    int sum = 0;
+    for (int keyIndex = 0; keyIndex < result.keys.size(); keyIndex++) {
+      sum += result.keys.get(keyIndex).hashValue(row) * getMultiplier(keyIndex);
+    }
+    return finishHash(sum);
+  }
+}

@@ -1,0 +1,145 @@
+package com.caravel.adrollup.engine.result;
+
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.query.DimensionKey;
+import com.caravel.adrollup.model.query.GroupKey;
+import com.caravel.adrollup.model.query.Metric;
+import com.caravel.adrollup.model.query.ReportQuery;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * Distinct groups with their key values and exact sums, in columns. It refers to no snapshot or
+ * store dictionary. Immutable.
+ */
+public final class PartialResult {
+  private static final int ARRAY_OVERHEAD_BYTES = 24;
+
+  final List<KeyColumn> keys;
+  final Map<Metric, SumColumn> sums;
+  private final int rowCount;
+  private final long omittedGroupCount;
+  private final ScanStats stats;
+
+  /**
+   * Creates a result that is not truncated.
+   *
+   * @param keys one column for each element of {@code group_by}
+   * @param sums one column for each of {@link ReportQuery#getRequiredSums}
+   */
+  public PartialResult(int rowCount, List<KeyColumn> keys, Map<Metric, SumColumn> sums) {
+    this(rowCount, keys, sums, 0, ScanStats.NONE);
+  }
+
+  private PartialResult(
+      int rowCount,
+      List<KeyColumn> keys,
+      Map<Metric, SumColumn> sums,
+      long omittedGroupCount,
+      ScanStats stats) {
+    this.rowCount = rowCount;
+    this.keys = List.copyOf(keys);
+    this.sums = new EnumMap<>(Metric.class);
+    this.sums.putAll(sums);
+    this.omittedGroupCount = omittedGroupCount;
+    this.stats = stats;
+  }
+
+  /** Returns the groups of no events: none, or one row of zeros if there is no {@code group_by}. */
+  public static PartialResult createEmpty(ReportQuery query) {
+    int rowCount = query.groupBy().isEmpty() ? 1 : 0;
+    List<KeyColumn> keys = new ArrayList<>();
+    for (GroupKey key : query.groupBy()) {
+      boolean isText = key instanceof DimensionKey(Dimension dimension) && !dimension.isNumeric();
+      keys.add(isText ? new TextColumn(new int[0], new byte[0][]) : new LongColumn(new long[0]));
+    }
+    Map<Metric, SumColumn> sums = new EnumMap<>(Metric.class);
+    query.getRequiredSums().forEach(metric -> sums.put(metric, new SumColumn(new long[rowCount])));
+    return new PartialResult(rowCount, keys, sums);
+  }
+
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  /** Returns true if a limit left groups out. */
+  public boolean isTruncated() {
+    return omittedGroupCount > 0;
+  }
+
+  /** Returns a lower bound of the number of groups that a limit left out. */
+  public long getOmittedGroupCount() {
+    return omittedGroupCount;
+  }
+
+  public ScanStats getStats() {
+    return stats;
+  }
+
+  public KeyColumn getKeyColumn(int keyIndex) {
+    return keys.get(keyIndex);
+  }
+
+  /** Returns an id, or a time grain's value, of the key at {@code keyIndex} of {@code group_by}. */
+  public long getLongKey(int keyIndex, int row) {
+    return ((LongColumn) keys.get(keyIndex)).values[row];
+  }
+
+  /** Returns a string key's UTF-8 bytes, which the caller must not modify. */
+  public byte[] getTextKey(int keyIndex, int row) {
+    return ((TextColumn) keys.get(keyIndex)).getValue(row);
+  }
+
+  /** Returns the column of one of the query's {@link ReportQuery#getRequiredSums}. */
+  public SumColumn getSums(Metric metric) {
+    SumColumn column = sums.get(metric);
+    if (column == null) {
+      throw new IllegalArgumentException(
+          "metric=%s is not among the computed sums %s".formatted(metric, sums.keySet()));
+    }
+    return column;
+  }
+
+  /** Returns a ratio metric's value, or NaN for null. */
+  public double getRatio(Metric metric, int row) {
+    return metric.computeRatio(
+        getSums(metric.getNumerator()).getDouble(row),
+        getSums(metric.getDenominator()).getDouble(row));
+  }
+
+  /** Returns the approximate heap size, in time proportional to the number of distinct strings. */
+  public long estimateByteSize() {
+    long bytes = (long) rowCount * Long.BYTES * (keys.size() + sums.size());
+    for (KeyColumn key : keys) {
+      if (key instanceof TextColumn text) {
+        bytes += text.countValueBytes() + (long) text.values.length * ARRAY_OVERHEAD_BYTES;
+      }
+    }
+    return bytes;
+  }
+
+  /** Returns the distinct {@code rows}, in that order. */
+  public PartialResult selectRows(int[] rows) {
+    Map<Metric, SumColumn> selectedSums = new EnumMap<>(Metric.class);
+    sums.forEach((metric, column) -> selectedSums.put(metric, column.selectRows(rows)));
+    List<KeyColumn> selectedKeys = keys.stream().map(key -> key.selectRows(rows)).toList();
+    return new PartialResult(rows.length, selectedKeys, selectedSums, omittedGroupCount, stats);
+  }
+
+  /** Returns the rows that satisfy {@code predicate}. */
+  public PartialResult filterRows(IntPredicate predicate) {
+    return selectRows(IntStream.range(0, rowCount).filter(predicate).toArray());
+  }
+
+  public PartialResult withOmittedGroupCount(long count) {
+    return new PartialResult(rowCount, keys, sums, count, stats);
+  }
+
+  public PartialResult withStats(ScanStats newStats) {
+    return new PartialResult(rowCount, keys, sums, omittedGroupCount, newStats);
+  }
+}

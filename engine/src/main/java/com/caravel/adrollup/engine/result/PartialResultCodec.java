@@ -1,0 +1,169 @@
+package com.caravel.adrollup.engine.result;
+
+import com.caravel.adrollup.model.query.Metric;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.CRC32C;
+
+/**
+ * The wire format of a {@link PartialResult}. Numbers are little-endian.
+ *
+ * <pre>
+ * result   = magic:i32 version:i8 rowCount:i32 omittedGroups:i64 rawRows:i64 rollupRows:i64
+ *            keyCount:i8 key* sumCount:i8 sum* crc32c:i32
+ * key      = 0:i8 longs | 1:i8 code:i32[rowCount] valueCount:i32 (length:i16 utf8)*
+ * sum      = metric:i8 longs (0:i8 | 1:i8 longs)     the optional part holds the carries
+ * longs    = 4:i8 i32[rowCount] | 8:i8 i64[rowCount]
+ * </pre>
+ *
+ * A metric is its index in {@link Metric#SUMS}. The checksum covers all preceding bytes.
+ */
+public final class PartialResultCodec {
+  private static final int MAGIC = 0x52504441; // "ADPR"
+  private static final byte VERSION = 1;
+  private static final int FIXED_BYTES = 39;
+  private static final int COLUMN_HEADER_BYTES = 8;
+  private static final byte LONG_KEY = 0;
+  private static final byte TEXT_KEY = 1;
+
+  private PartialResultCodec() {}
+
+  /** Returns a heap buffer that is ready to be read. */
+  public static ByteBuffer encodeResult(PartialResult result) {
+    long capacity =
+        FIXED_BYTES
+            + result.estimateByteSize()
+            + (long) COLUMN_HEADER_BYTES * (result.keys.size() + result.sums.size());
+    for (SumColumn column : result.sums.values()) {
+      capacity += column.carries == null ? 0 : (long) Long.BYTES * result.getRowCount();
+    }
+    ByteBuffer target =
+        ByteBuffer.allocate(Math.toIntExact(capacity)).order(ByteOrder.LITTLE_ENDIAN);
+    target
+        .putInt(MAGIC)
+        .put(VERSION)
+        .putInt(result.getRowCount())
+        .putLong(result.getOmittedGroupCount());
+    target.putLong(result.getStats().rawRowCount()).putLong(result.getStats().rollupRowCount());
+    target.put((byte) result.keys.size());
+    result.keys.forEach(key -> writeKey(key, target));
+    target.put((byte) result.sums.size());
+    result.sums.forEach(
+        (metric, column) -> {
+          writeLongs(column.lows, target.put((byte) Metric.SUMS.indexOf(metric)));
+          target.put((byte) (column.carries == null ? 0 : 1));
+          if (column.carries != null) {
+            writeLongs(column.carries, target);
+          }
+        });
+    return target.putInt(computeChecksum(target, target.position())).flip();
+  }
+
+  /**
+   * Decodes the remaining bytes of {@code encoded}, without changing its position.
+   *
+   * @throws IllegalArgumentException if the magic number, version or checksum is wrong
+   */
+  public static PartialResult decodeResult(ByteBuffer encoded) {
+    ByteBuffer source = encoded.slice().order(ByteOrder.LITTLE_ENDIAN);
+    if (source.remaining() < FIXED_BYTES) {
+      throw new IllegalArgumentException(
+          "Partial result has length=%d, expected at least %d"
+              .formatted(source.remaining(), FIXED_BYTES));
+    }
+    checkField("magic", MAGIC, source.getInt());
+    checkField("version", VERSION, source.get());
+    int checksumOffset = source.limit() - Integer.BYTES;
+    checkField("checksum", computeChecksum(source, checksumOffset), source.getInt(checksumOffset));
+    int rowCount = source.getInt();
+    long omittedGroupCount = source.getLong();
+    ScanStats stats = new ScanStats(source.getLong(), source.getLong());
+    List<KeyColumn> keys = new ArrayList<>();
+    for (int remaining = source.get(); remaining > 0; remaining--) {
+      keys.add(
+          source.get() == LONG_KEY
+              ? new LongColumn(readLongs(source, rowCount))
+              : readText(source, rowCount));
+    }
+    Map<Metric, SumColumn> sums = new EnumMap<>(Metric.class);
+    for (int remaining = source.get(); remaining > 0; remaining--) {
+      Metric metric = Metric.SUMS.get(source.get());
+      SumColumn column = new SumColumn(readLongs(source, rowCount));
+      column.carries = source.get() == 0 ? null : readLongs(source, rowCount);
+      sums.put(metric, column);
+    }
+    return new PartialResult(rowCount, keys, sums)
+        .withOmittedGroupCount(omittedGroupCount)
+        .withStats(stats);
+  }
+
+  private static void writeKey(KeyColumn key, ByteBuffer target) {
+    switch (key) {
+      case LongColumn longs -> writeLongs(longs.values, target.put(LONG_KEY));
+      case TextColumn text -> {
+        target.put(TEXT_KEY);
+        for (int code : text.codes) {
+          target.putInt(code);
+        }
+        target.putInt(text.values.length);
+        for (byte[] value : text.values) {
+          target.putShort((short) value.length).put(value);
+        }
+      }
+    }
+  }
+
+  private static TextColumn readText(ByteBuffer source, int rowCount) {
+    int[] codes = new int[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      codes[row] = source.getInt();
+    }
+    byte[][] values = new byte[source.getInt()][];
+    for (int code = 0; code < values.length; code++) {
+      values[code] = new byte[source.getShort()];
+      source.get(values[code]);
+    }
+    return new TextColumn(codes, values);
+  }
+
+  private static void writeLongs(long[] values, ByteBuffer target) {
+    boolean fitsInInt = true;
+    for (long value : values) {
+      fitsInInt &= value == (int) value;
+    }
+    target.put((byte) (fitsInInt ? Integer.BYTES : Long.BYTES));
+    for (long value : values) {
+      if (fitsInInt) {
+        target.putInt((int) value);
+      } else {
+        target.putLong(value);
+      }
+    }
+  }
+
+  private static long[] readLongs(ByteBuffer source, int rowCount) {
+    boolean fitsInInt = source.get() == Integer.BYTES;
+    long[] values = new long[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      values[row] = fitsInInt ? source.getInt() : source.getLong();
+    }
+    return values;
+  }
+
+  private static int computeChecksum(ByteBuffer buffer, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(buffer.slice(0, length));
+    return (int) checksum.getValue();
+  }
+
+  private static void checkField(String name, int expected, int actual) {
+    if (expected != actual) {
+      throw new IllegalArgumentException(
+          "Partial result has %s=0x%x, expected 0x%x".formatted(name, actual, expected));
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package com.caravel.adrollup.engine.result;
+
+import com.caravel.adrollup.model.error.ErrorCategory;
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.query.GroupKey;
+import com.caravel.adrollup.model.query.Metric;
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.model.query.SortKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Applies a query's {@code having}, order and {@code limit} to completely merged groups. */
+public final class ResultFinisher {
+  private ResultFinisher() {}
+
+  /** Returns the rows of the report. */
+  public static PartialResult finishReport(ReportQuery query, PartialResult groups) {
+    return sortRows(query, applyHaving(query, groups), query.limit());
+  }
+
+  public static PartialResult applyHaving(ReportQuery query, PartialResult groups) {
+    return query.having().isEmpty()
+        ? groups
+        : groups.filterRows(createHavingPredicate(query, groups));
+  }
+
+  /** Returns a test of whether a row of {@code groups} satisfies {@code having}. */
+  public static IntPredicate createHavingPredicate(ReportQuery query, PartialResult groups) {
+    return query.having().stream()
+        .map(condition -> createPredicate(new CompiledCondition(condition), groups))
+        .reduce(_ -> true, IntPredicate::and);
+  }
+
+  /**
+   * Returns the first {@code limit} rows in the query's total order, and counts the rest as
+   * omitted.
+   */
+  public static PartialResult sortRows(ReportQuery query, PartialResult groups, int limit) {
+    int[] rows = findLeadingRows(query, groups, limit);
+    return groups
+        .selectRows(rows)
+        .withOmittedGroupCount(groups.getOmittedGroupCount() + groups.getRowCount() - rows.length);
+  }
+
+  /** Returns the indexes of the first {@code limit} rows in the query's total order. */
+  public static int[] findLeadingRows(ReportQuery query, PartialResult groups, int limit) {
+    List<IntUnaryOperator> digits = new ArrayList<>();
+    for (SortKey sortKey : query.getTotalOrder()) {
+      for (IntUnaryOperator digit : createAscendingDigits(query, groups, sortKey)) {
+        digits.add(sortKey.descending() ? row -> ~digit.applyAsInt(row) : digit);
+      }
+    }
+    return DigitSorter.sortItems(groups.getRowCount(), digits, limit);
+  }
+
+  /** Maps a ratio to a long with the same order, in which null (NaN) is last in that direction. */
+  public static long encodeRatio(double ratio, boolean descending) {
+    if (Double.isNaN(ratio)) {
+      return descending ? Long.MIN_VALUE : Long.MAX_VALUE;
+    }
+    long bits = Double.doubleToRawLongBits(ratio);
+    return bits ^ ((bits >> (Long.SIZE - 1)) & Long.MAX_VALUE);
+  }
+
+  /** Returns the refusal of a report with more than {@code maxRowCount} rows. */
+  public static ServiceException createTooLargeError(int maxRowCount) {
+    return new ServiceException(
+        ErrorCategory.TOO_LARGE,
+        "result_too_large",
+        "The result has more than "
+            + maxRowCount
+            + " rows. Set limit, add filters, remove group_by keys, or request an asynchronous report.");
+  }
+
+  private static IntPredicate createPredicate(CompiledCondition condition, PartialResult groups) {
+    Metric metric = condition.getMetric();
+    if (metric.isRatio()) {
+      return row -> condition.acceptsRatio(groups.getRatio(metric, row));
+    }
+    SumColumn sums = groups.getSums(metric);
+    return row ->
+        sums.fitsInLong(row)
+            ? condition.acceptsSum(sums.getLong(row))
+            : condition.acceptsSum(sums.getBigInteger(row));
+  }
+
+  private static List<IntUnaryOperator> createAscendingDigits(
+      ReportQuery query, PartialResult groups, SortKey sortKey) {
+    return switch (sortKey.field()) {
+      case Metric metric when metric.isRatio() ->
+          DigitSorter.createLongDigits(
+              row -> encodeRatio(groups.getRatio(metric, row), sortKey.descending()));
+      case Metric metric -> createSumDigits(groups.getSums(metric));
+      case GroupKey key ->
+          switch (groups.keys.get(query.groupBy().indexOf(key))) {
+            case LongColumn longs -> DigitSorter.createLongDigits(row -> longs.values[row]);
+            case TextColumn text -> List.of(new TextRanks(text));
+          };
+    };
+  }
+
+  private static List<IntUnaryOperator> createSumDigits(SumColumn sums) {
+    List<IntUnaryOperator> digits = new ArrayList<>();
+    if (sums.carries != null) {
+      digits.addAll(DigitSorter.createLongDigits(sums::getCarry));
+    }
+    digits.addAll(DigitSorter.createLongDigits(sums::getLong));
+    return digits;
+  }
+
+  /** Maps a row to its string's rank. The strings are sorted only if the order depends on them. */
+  private static final class TextRanks implements IntUnaryOperator {
+    private final TextColumn column;
+    private int @Nullable [] ranks;
+
+    TextRanks(TextColumn column) {
+      this.column = column;
+    }
+
+    @Override
+    public int applyAsInt(int row) {
+      if (ranks == null) {
+        int[] sortedCodes = DigitSorter.sortTexts(column.values);
+        ranks = new int[sortedCodes.length];
+        for (int rank = 0; rank < sortedCodes.length; rank++) {
+          ranks[sortedCodes[rank]] = rank;
+        }
+      }
+      return ranks[column.codes[row]];
+    }
+  }
+}

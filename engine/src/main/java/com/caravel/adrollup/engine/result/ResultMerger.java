@@ -1,0 +1,140 @@
+package com.caravel.adrollup.engine.result;
+
+import com.caravel.adrollup.model.query.Metric;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Adds up results of one query by key value. The inputs' rows are numbered consecutively. */
+public final class ResultMerger {
+  private final List<PartialResult> inputs;
+  private final int inputRowCount;
+  private final List<KeyColumn> concatenatedKeys = new ArrayList<>();
+
+  /** The merged row of each input row. */
+  private final int[] mergedRows;
+
+  private int mergedRowCount;
+
+  /** Matches the groups of {@code inputs}, of which there must be at least one. */
+  public ResultMerger(List<PartialResult> inputs) {
+    this.inputs = inputs;
+    inputRowCount = Math.toIntExact(inputs.stream().mapToLong(PartialResult::getRowCount).sum());
+    mergedRows = new int[inputRowCount];
+    for (int keyIndex = 0; keyIndex < inputs.getFirst().keys.size(); keyIndex++) {
+      concatenatedKeys.add(
+          inputs.getFirst().keys.get(keyIndex) instanceof TextColumn
+              ? concatenateTexts(keyIndex)
+              : concatenateLongs(keyIndex));
+    }
+    assignMergedRows();
+  }
+
+  /** Returns the sum of {@code inputs}, in no particular order. */
+  public static PartialResult mergeResults(List<PartialResult> inputs) {
+    return new ResultMerger(inputs).buildResult();
+  }
+
+  /** Returns the row of {@link #buildResult} to which {@code inputRow} contributes. */
+  public int getMergedRow(int inputRow) {
+    return mergedRows[inputRow];
+  }
+
+  /** Returns the merged groups, without the inputs' statistics and omitted group counts. */
+  public PartialResult buildResult() {
+    int[] representativeRows = new int[mergedRowCount];
+    for (int row = 0; row < inputRowCount; row++) {
+      representativeRows[mergedRows[row]] = row;
+    }
+    Map<Metric, SumColumn> sums = new EnumMap<>(Metric.class);
+    inputs.getFirst().sums.keySet().forEach(metric -> sums.put(metric, addSums(metric)));
+    return new PartialResult(
+        mergedRowCount,
+        concatenatedKeys.stream().map(key -> key.selectRows(representativeRows)).toList(),
+        sums);
+  }
+
+  /**
+   * Packs each row's codes into a long, and renumbers the longs whenever another code would not
+   * fit.
+   */
+  private void assignMergedRows() {
+    long[] packedKeys = new long[inputRowCount];
+    long keySpace = 1;
+    for (KeyColumn key : concatenatedKeys) {
+      int[] codes = key instanceof TextColumn text ? text.codes : new int[inputRowCount];
+      int codeCount =
+          switch (key) {
+            case TextColumn text -> text.values.length;
+            case LongColumn longs -> numberKeys(longs.values, codes);
+          };
+      if (keySpace > Long.MAX_VALUE / Math.max(1, codeCount)) {
+        keySpace = numberKeys(packedKeys, mergedRows);
+        Arrays.setAll(packedKeys, row -> mergedRows[row]);
+      }
+      keySpace *= codeCount;
+      for (int row = 0; row < inputRowCount; row++) {
+        packedKeys[row] = packedKeys[row] * codeCount + codes[row];
+      }
+    }
+    mergedRowCount = numberKeys(packedKeys, mergedRows);
+  }
+
+  /** Writes a dense code for each of {@code keys}, and returns the number of distinct keys. */
+  private static int numberKeys(long[] keys, int[] codes) {
+    LongIndex index = new LongIndex();
+    for (int row = 0; row < keys.length; row++) {
+      codes[row] = index.internKey(keys[row]);
+    }
+    return index.size();
+  }
+
+  private SumColumn addSums(Metric metric) {
+    SumColumn total = new SumColumn(new long[mergedRowCount]);
+    int inputRow = 0;
+    for (PartialResult input : inputs) {
+      SumColumn column = input.getSums(metric);
+      for (int row = 0; row < input.getRowCount(); row++) {
+        total.addValue(mergedRows[inputRow++], column.getLong(row), column.getCarry(row));
+      }
+    }
+    return total;
+  }
+
+  private LongColumn concatenateLongs(int keyIndex) {
+    long[] values = new long[inputRowCount];
+    int offset = 0;
+    for (PartialResult input : inputs) {
+      System.arraycopy(
+          ((LongColumn) input.keys.get(keyIndex)).values, 0, values, offset, input.getRowCount());
+      offset += input.getRowCount();
+    }
+    return new LongColumn(values);
+  }
+
+  private TextColumn concatenateTexts(int keyIndex) {
+    Map<ByteBuffer, Integer> codesByValue = new HashMap<>();
+    List<byte[]> values = new ArrayList<>();
+    int[] codes = new int[inputRowCount];
+    int inputRow = 0;
+    for (PartialResult input : inputs) {
+      TextColumn column = (TextColumn) input.keys.get(keyIndex);
+      int[] mergedCodes = new int[column.values.length];
+      for (int code = 0; code < mergedCodes.length; code++) {
+        mergedCodes[code] =
+            codesByValue.computeIfAbsent(ByteBuffer.wrap(column.values[code]), _ -> values.size());
+        if (mergedCodes[code] == values.size()) {
+          values.add(column.values[code]);
+        }
+      }
+      for (int code : column.codes) {
+        codes[inputRow++] = mergedCodes[code];
+      }
+    }
+    return new TextColumn(codes, values.toArray(byte[][]::new));
+  }
+}

@@ -1,0 +1,69 @@
+package com.caravel.adrollup.engine.result;
+
+import java.math.BigInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Exact 128-bit sums. A value is {@code low + carry * 2^64} with a signed {@code low}, so it fits
+ * in a long exactly when its carry is 0, and the carries are allocated only after an overflow. It
+ * must not be modified once it is part of a result.
+ */
+public final class SumColumn {
+  final long[] lows;
+  long @Nullable [] carries;
+
+  /** Takes ownership of {@code values}. */
+  public SumColumn(long[] values) {
+    this.lows = values;
+  }
+
+  /** Adds {@code value * 2^shift} to the sum at {@code row}, for a {@code shift} in [1, 63]. */
+  public void addShifted(int row, long value, int shift) {
+    long low = value << shift;
+    addValue(row, low, (value >> (Long.SIZE - shift)) + (low >>> (Long.SIZE - 1)));
+  }
+
+  void addValue(int row, long low, long carry) {
+    long previous = lows[row];
+    long sum = previous + low;
+    lows[row] = sum;
+    boolean overflowed = ((previous ^ sum) & (low ^ sum)) < 0;
+    long totalCarry = overflowed ? carry + Long.signum(low) : carry;
+    if (totalCarry != 0) {
+      if (carries == null) {
+        carries = new long[lows.length];
+      }
+      carries[row] += totalCarry;
+    }
+  }
+
+  long getCarry(int row) {
+    return carries == null ? 0 : carries[row];
+  }
+
+  public boolean fitsInLong(int row) {
+    return getCarry(row) == 0;
+  }
+
+  /** Returns the sum's low 64 bits, which are the sum if {@link #fitsInLong}. */
+  public long getLong(int row) {
+    return lows[row];
+  }
+
+  public BigInteger getBigInteger(int row) {
+    return BigInteger.valueOf(getCarry(row))
+        .shiftLeft(Long.SIZE)
+        .add(BigInteger.valueOf(lows[row]));
+  }
+
+  /** Returns the double nearest to the sum. */
+  public double getDouble(int row) {
+    return fitsInLong(row) ? (double) lows[row] : getBigInteger(row).doubleValue();
+  }
+
+  SumColumn selectRows(int[] rows) {
+    SumColumn selected = new SumColumn(LongColumn.gatherValues(lows, rows));
+    selected.carries = carries == null ? null : LongColumn.gatherValues(carries, rows);
+    return selected;
+  }
+}

@@ -1,0 +1,76 @@
+package com.caravel.adrollup.engine.scan;
+
+import java.util.Arrays;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A predicate over one dimension's codes, or over time codes, that is evaluated at most about once
+ * per code. Thread-safe: racing threads write the same value.
+ */
+final class CodePredicate implements RowPredicate {
+  private static final byte UNKNOWN = 2;
+
+  /** Evaluating this many codes in advance is cheaper than checking each batch for unknown ones. */
+  private static final int MAX_EAGER_CODE_COUNT = 256;
+
+  private final Function<RowBatch, int[]> codeReader;
+  private final byte[] results;
+  private final @Nullable IntPredicate lazyEvaluator;
+
+  private CodePredicate(
+      Function<RowBatch, int[]> codeReader, byte[] results, @Nullable IntPredicate lazyEvaluator) {
+    this.codeReader = codeReader;
+    this.results = results;
+    this.lazyEvaluator = lazyEvaluator;
+  }
+
+  /**
+   * Matches {@code codes}, or all others if {@code negated}. Ignores codes outside [0, codeCount).
+   */
+  static CodePredicate ofCodes(
+      Function<RowBatch, int[]> codeReader, int codeCount, IntStream codes, boolean negated) {
+    byte[] results = new byte[codeCount];
+    if (negated) {
+      Arrays.fill(results, (byte) 1);
+    }
+    codes
+        .filter(code -> code >= 0 && code < codeCount)
+        .forEach(code -> results[code] = (byte) (negated ? 0 : 1));
+    return new CodePredicate(codeReader, results, null);
+  }
+
+  static CodePredicate ofEvaluator(
+      Function<RowBatch, int[]> codeReader, int codeCount, IntPredicate evaluator) {
+    if (codeCount <= MAX_EAGER_CODE_COUNT) {
+      return ofCodes(codeReader, codeCount, IntStream.range(0, codeCount).filter(evaluator), false);
+    }
+    byte[] results = new byte[codeCount];
+    Arrays.fill(results, UNKNOWN);
+    return new CodePredicate(codeReader, results, evaluator);
+  }
+
+  @Override
+  public int findMatches(RowBatch batch, int[] positions) {
+    int[] codes = codeReader.apply(batch);
+    int count = batch.getSelectedCount();
+    if (lazyEvaluator != null) {
+      for (int row = findUnknownRow(codes, 0, count);
+          row < count;
+          row = findUnknownRow(codes, row + 1, count)) {
+        results[codes[row]] = (byte) (lazyEvaluator.test(codes[row]) ? 1 : 0);
+      }
+    }
+    return Kernels.selectByTable(results, codes, count, positions);
+  }
+
+  private int findUnknownRow(int[] codes, int startRow, int count) {
+    int row = startRow;
+    while (row < count && results[codes[row]] != UNKNOWN) {
+      row++;
+    }
+    return row;
+  }
+}

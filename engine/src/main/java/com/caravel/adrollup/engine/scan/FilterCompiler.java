@@ -1,0 +1,92 @@
+package com.caravel.adrollup.engine.scan;
+
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.query.Filter;
+import com.caravel.adrollup.store.StoreDictionary;
+import java.nio.charset.StandardCharsets;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+
+/** Translates a {@link Filter} to predicates over one dictionary's codes. */
+public final class FilterCompiler {
+  private final StoreDictionary dictionary;
+
+  private FilterCompiler(StoreDictionary dictionary) {
+    this.dictionary = dictionary;
+  }
+
+  /** Returns predicates that must all hold, those likely to reject the most rows first. */
+  public static List<RowPredicate> compileConjuncts(Filter filter, ScanSet scans) {
+    return new FilterCompiler(scans.getDictionary()).compileFilter(filter, false);
+  }
+
+  /** Pushes negation down to the leaves by De Morgan's laws, and returns a conjunction. */
+  private List<RowPredicate> compileFilter(Filter filter, boolean negated) {
+    return switch (filter) {
+      case Filter.Not not -> compileFilter(not.operand(), !negated);
+      case Filter.All all ->
+          negated
+              ? compileDisjunction(all.operands(), true)
+              : compileConjunction(all.operands(), false);
+      case Filter.Any any ->
+          negated
+              ? compileConjunction(any.operands(), true)
+              : compileDisjunction(any.operands(), false);
+      case Filter.Leaf leaf -> List.of(compileLeaf(leaf, negated));
+    };
+  }
+
+  private List<RowPredicate> compileConjunction(List<Filter> operands, boolean negated) {
+    return operands.stream()
+        .sorted(Comparator.comparingDouble(operand -> negated ? 1 : estimateSelectivity(operand)))
+        .flatMap(operand -> compileFilter(operand, negated).stream())
+        .toList();
+  }
+
+  private List<RowPredicate> compileDisjunction(List<Filter> operands, boolean negated) {
+    List<RowPredicate> alternatives =
+        operands.stream()
+            .map(operand -> RowPredicate.allOf(compileFilter(operand, negated)))
+            .toList();
+    return List.of(RowPredicate.anyOf(alternatives));
+  }
+
+  private RowPredicate compileLeaf(Filter.Leaf leaf, boolean negated) {
+    Dimension dimension = leaf.dimension();
+    Function<RowBatch, int[]> reader = batch -> batch.readValueCodes(dimension);
+    int codeCount = dictionary.getValueCount(dimension);
+    return switch (leaf) {
+      case Filter.IdIn ids ->
+          CodePredicate.ofCodes(
+              reader,
+              codeCount,
+              ids.values().stream().mapToInt(id -> dictionary.findValueCode(dimension, id)),
+              negated);
+      case Filter.TextIn texts ->
+          CodePredicate.ofCodes(
+              reader,
+              codeCount,
+              texts.values().stream().mapToInt(text -> dictionary.findValueCode(dimension, text)),
+              negated);
+      case Filter.TextLeaf pattern ->
+          CodePredicate.ofEvaluator(
+              reader,
+              codeCount,
+              code ->
+                  pattern.matchesText(
+                          new String(dictionary.getUtf8(dimension, code), StandardCharsets.UTF_8))
+                      != negated);
+    };
+  }
+
+  private double estimateSelectivity(Filter filter) {
+    return switch (filter) {
+      case Filter.IdIn ids ->
+          ids.values().size() / (1.0 + dictionary.getValueCount(ids.dimension()));
+      case Filter.TextIn texts ->
+          texts.values().size() / (1.0 + dictionary.getValueCount(texts.dimension()));
+      default -> 1;
+    };
+  }
+}

@@ -1,0 +1,113 @@
+package com.caravel.adrollup.engine.scan;
+
+import com.caravel.adrollup.engine.result.LongIndex;
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.store.StoreDictionary;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One digit of a packed group key: a dense code for the time, or for dimensions of one group. */
+sealed interface KeyComponent {
+  int codeCount();
+
+  int[] readCodes(RowBatch batch, int[] scratch);
+
+  /** Returns the dictionary's value code of one of this component's dimensions. */
+  default int getValueCode(Dimension dimension, int code) {
+    return code;
+  }
+
+  /** The codes of {@link TimeIndex}. */
+  record Time(int codeCount) implements KeyComponent {
+    @Override
+    public int[] readCodes(RowBatch batch, int[] scratch) {
+      return batch.readTimeCodes();
+    }
+  }
+
+  /** The value codes of one dimension. */
+  record Value(Dimension dimension, int codeCount) implements KeyComponent {
+    @Override
+    public int[] readCodes(RowBatch batch, int[] scratch) {
+      return batch.readValueCodes(dimension);
+    }
+  }
+
+  /** The tuple codes of a group whose dimensions are all keys. */
+  record Tuple(StoreDictionary dictionary, DimensionGroup group, int codeCount)
+      implements KeyComponent {
+    @Override
+    public int[] readCodes(RowBatch batch, int[] scratch) {
+      return batch.readTupleCodes(group);
+    }
+
+    @Override
+    public int getValueCode(Dimension dimension, int code) {
+      return dictionary.getValueCode(dimension, code);
+    }
+  }
+
+  /**
+   * Codes for the combinations of some of a group's dimensions that exist, and for {@link
+   * DimensionGroup#AD} only those of one advertiser. They are far fewer than the product of the
+   * value counts, which often makes dense aggregation possible. Building them reads every tuple.
+   */
+  final class Compact implements KeyComponent {
+    private final StoreDictionary dictionary;
+    private final DimensionGroup group;
+    private final int[] codesByTuple;
+    private final int[] tuplesByCode;
+
+    Compact(StoreDictionary dictionary, List<Dimension> dimensions, @Nullable Long advertiser) {
+      this.dictionary = dictionary;
+      group = dimensions.getFirst().getGroup();
+      codesByTuple = new int[dictionary.getTupleCount(group)];
+      int[] tuples = listTuples(group == DimensionGroup.AD ? advertiser : null);
+      int codeCount = 0;
+      for (Dimension dimension : dimensions) {
+        LongIndex combinations = new LongIndex();
+        for (int tuple : tuples) {
+          codesByTuple[tuple] =
+              combinations.internKey(
+                  ((long) codesByTuple[tuple] << Integer.SIZE)
+                      | dictionary.getValueCode(dimension, tuple));
+        }
+        codeCount = combinations.size();
+      }
+      tuplesByCode = new int[codeCount];
+      for (int tuple : tuples) {
+        tuplesByCode[codesByTuple[tuple]] = tuple;
+      }
+    }
+
+    private int[] listTuples(@Nullable Long advertiser) {
+      IntStream tuples = IntStream.range(0, codesByTuple.length);
+      if (advertiser == null) {
+        return tuples.toArray();
+      }
+      int advertiserCode = dictionary.findValueCode(Dimension.ADVERTISER, advertiser);
+      return tuples
+          .filter(tuple -> dictionary.getValueCode(Dimension.ADVERTISER, tuple) == advertiserCode)
+          .toArray();
+    }
+
+    @Override
+    public int codeCount() {
+      return tuplesByCode.length;
+    }
+
+    @Override
+    public int[] readCodes(RowBatch batch, int[] scratch) {
+      Kernels.gatherInts(
+          codesByTuple, batch.readTupleCodes(group), batch.getSelectedCount(), scratch);
+      return scratch;
+    }
+
+    @Override
+    public int getValueCode(Dimension dimension, int code) {
+      return dictionary.getValueCode(dimension, tuplesByCode[code]);
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package com.caravel.adrollup.engine.scan;
+
+import com.caravel.adrollup.engine.result.GroupHash;
+import com.caravel.adrollup.engine.result.KeyColumn;
+import com.caravel.adrollup.engine.result.LongColumn;
+import com.caravel.adrollup.engine.result.TextColumn;
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.query.DimensionKey;
+import com.caravel.adrollup.model.query.GroupKey;
+import com.caravel.adrollup.model.query.TimeGrain;
+import com.caravel.adrollup.store.StoreDictionary;
+import java.util.Arrays;
+import java.util.function.Function;
+import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
+
+/** The codes and values of one {@code group_by} key within one dictionary. Immutable. */
+public sealed interface KeyField {
+  int getCodeCount();
+
+  int[] readCodes(RowBatch batch);
+
+  KeyColumn materializeCodes(int[] codes);
+
+  /** Returns a function that compares a code's value with the value of {@code referenceCode}. */
+  IntUnaryOperator createComparator(int referenceCode);
+
+  /** Returns the value's term of {@link GroupHash}. */
+  int hashValue(int code);
+
+  static KeyField of(GroupKey key, ScanSet scans) {
+    StoreDictionary dictionary = scans.getDictionary();
+    TimeIndex timeIndex = scans.getTimeIndex();
+    return switch (key) {
+      case TimeGrain grain ->
+          new Numeric(
+              timeIndex.getCodeCount(),
+              RowBatch::readTimeCodes,
+              code -> timeIndex.getKeyValue(grain, code));
+      case DimensionKey(Dimension dimension) when dimension.isNumeric() ->
+          new Numeric(
+              dictionary.getValueCount(dimension),
+              batch -> batch.readValueCodes(dimension),
+              code -> dictionary.getLong(dimension, code));
+      case DimensionKey(Dimension dimension) -> new Text(dictionary, dimension);
+    };
+  }
+
+  /** An id dimension or a time grain. */
+  record Numeric(int codeCount, Function<RowBatch, int[]> reader, IntToLongFunction values)
+      implements KeyField {
+    @Override
+    public int getCodeCount() {
+      return codeCount;
+    }
+
+    @Override
+    public int[] readCodes(RowBatch batch) {
+      return reader.apply(batch);
+    }
+
+    @Override
+    public KeyColumn materializeCodes(int[] codes) {
+      return new LongColumn(Arrays.stream(codes).mapToLong(values).toArray());
+    }
+
+    @Override
+    public IntUnaryOperator createComparator(int referenceCode) {
+      long reference = values.applyAsLong(referenceCode);
+      return code -> Long.compare(values.applyAsLong(code), reference);
+    }
+
+    @Override
+    public int hashValue(int code) {
+      return GroupHash.hashLong(values.applyAsLong(code));
+    }
+  }
+
+  /** A string dimension. */
+  record Text(StoreDictionary dictionary, Dimension dimension) implements KeyField {
+    @Override
+    public int getCodeCount() {
+      return dictionary.getValueCount(dimension);
+    }
+
+    @Override
+    public int[] readCodes(RowBatch batch) {
+      return batch.readValueCodes(dimension);
+    }
+
+    @Override
+    public KeyColumn materializeCodes(int[] codes) {
+      return TextColumn.fromCodes(codes, code -> dictionary.getUtf8(dimension, code));
+    }
+
+    @Override
+    public IntUnaryOperator createComparator(int referenceCode) {
+      byte[] reference = dictionary.getUtf8(dimension, referenceCode);
+      return code -> Arrays.compareUnsigned(dictionary.getUtf8(dimension, code), reference);
+    }
+
+    @Override
+    public int hashValue(int code) {
+      return GroupHash.hashText(dictionary.getUtf8(dimension, code));
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package com.caravel.adrollup.engine.scan;
+
+import com.caravel.adrollup.engine.result.GroupHash;
+import com.caravel.adrollup.engine.result.GroupSelection;
+import com.caravel.adrollup.engine.result.HashPredicate;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+
+/** Row predicates that keep or drop whole groups. */
+public final class KeyPredicates {
+  private KeyPredicates() {}
+
+  /** A sort key's field and direction, and the code of a reference group in it. */
+  public record Bound(KeyField field, boolean descending, int code) {}
+
+  /**
+   * Returns conjuncts that match the rows whose keys do not follow {@code bounds}
+   * lexicographically.
+   */
+  public static List<RowPredicate> matchKeysUpTo(List<Bound> bounds) {
+    List<RowPredicate> conjuncts = new ArrayList<>();
+    List<RowPredicate> earlierKeyPrecedes = new ArrayList<>();
+    for (Bound bound : bounds) {
+      List<RowPredicate> alternatives = new ArrayList<>(earlierKeyPrecedes);
+      alternatives.add(compareWithBound(bound, true));
+      conjuncts.add(RowPredicate.anyOf(alternatives));
+      earlierKeyPrecedes.add(compareWithBound(bound, false));
+    }
+    return conjuncts;
+  }
+
+  /** Matches the rows whose {@link GroupHash} over {@code fields} is in {@code selection}. */
+  public static RowPredicate matchHashes(List<KeyField> fields, GroupSelection selection) {
+    HashPredicate predicate = new HashPredicate(selection);
+    // 0 means not yet computed. Racing threads write the same value.
+    int[][] hashesByCode =
+        fields.stream().map(field -> new int[field.getCodeCount()]).toArray(int[][]::new);
+    return (batch, positions) -> {
+      int count = batch.getSelectedCount();
+      Arrays.fill(positions, 0, count, 0);
+      for (int keyIndex = 0; keyIndex < fields.size(); keyIndex++) {
+        addHashTerms(
+            batch,
+            fields.get(keyIndex),
+            hashesByCode[keyIndex],
+            GroupHash.getMultiplier(keyIndex),
+            positions);
+      }
+      int matchCount = 0;
+      for (int row = 0; row < count; row++) {
+        if (predicate.acceptsHash(GroupHash.finishHash(positions[row]))) {
+          positions[matchCount++] = row;
+        }
+      }
+      return matchCount;
+    };
+  }
+
+  private static void addHashTerms(
+      RowBatch batch, KeyField field, int[] hashesByCode, int multiplier, int[] sums) {
+    int[] codes = field.readCodes(batch);
+    int count = batch.getSelectedCount();
+    for (int row = 0; row < count; row++) {
+      int hash = hashesByCode[codes[row]];
+      if (hash == 0) {
+        hash = field.hashValue(codes[row]);
+        hashesByCode[codes[row]] = hash;
+      }
+      sums[row] += hash * multiplier;
+    }
+  }
+
+  private static RowPredicate compareWithBound(Bound bound, boolean inclusive) {
+    KeyField field = bound.field();
+    IntUnaryOperator comparator = field.createComparator(bound.code());
+    return CodePredicate.ofEvaluator(
+        field::readCodes,
+        field.getCodeCount(),
+        code -> {
+          int comparison = comparator.applyAsInt(code);
+          return comparison == 0 ? inclusive : (comparison > 0) == bound.descending();
+        });
+  }
+}

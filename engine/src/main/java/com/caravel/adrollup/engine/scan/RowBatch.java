@@ -1,0 +1,188 @@
+package com.caravel.adrollup.engine.scan;
+
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.model.query.Metric;
+import com.caravel.adrollup.store.Measure;
+import com.caravel.adrollup.store.ReadBuffers;
+import com.caravel.adrollup.store.Scan;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thread's view of consecutive rows of a scan, with a selection vector. A column is decoded
+ * only when it is read, and at most once. Read methods return the values of the selected rows, in
+ * an array that the caller must not modify and that is valid until the same column is read again.
+ */
+public final class RowBatch {
+  public static final int MAX_CAPACITY = 1024;
+
+  private static final int TYPE_COLUMN = DimensionGroup.COUNT;
+  private static final int FIRST_MEASURE_COLUMN = TYPE_COLUMN + 1;
+  private static final List<Measure> MEASURES =
+      List.of(
+          Measure.IMPRESSIONS,
+          Measure.CLICKS,
+          Measure.CONVERSIONS,
+          Measure.COST_MICROS,
+          Measure.REVENUE_MICROS);
+
+  private final ReadBuffers buffers = new ReadBuffers();
+  private final TimeIndex timeIndex;
+  private final int capacity;
+  private final int[][] decodedCodes = new int[FIRST_MEASURE_COLUMN][];
+  private final int[][] selectedCodes = new int[FIRST_MEASURE_COLUMN][];
+  private final long[][] decodedMeasures = new long[MEASURES.size() + 1][];
+  private final long[][] selectedMeasures = new long[MEASURES.size()][];
+  private final int[] derivedCodes;
+  private final int[] selection;
+
+  private @Nullable Scan scan;
+  private int startRow;
+  private int rowCount;
+  private int selectedCount;
+  private int decodedColumnMask;
+  private double magnitudeBound;
+
+  public RowBatch(ScanSet scans) {
+    timeIndex = scans.getTimeIndex();
+    capacity = (int) Math.min(MAX_CAPACITY, scans.getRowCount());
+    derivedCodes = new int[capacity];
+    selection = new int[capacity];
+  }
+
+  void moveTo(Scan newScan, int newStartRow, int newRowCount) {
+    scan = newScan;
+    startRow = newStartRow;
+    rowCount = newRowCount;
+    selectedCount = newRowCount;
+    decodedColumnMask = 0;
+  }
+
+  public int getCapacity() {
+    return capacity;
+  }
+
+  public int getSelectedCount() {
+    return selectedCount;
+  }
+
+  public Scan getScan() {
+    return Objects.requireNonNull(scan);
+  }
+
+  /** Keeps the selected rows at the ascending {@code positions[0, count)} of the selection. */
+  public void retainPositions(int[] positions, int count) {
+    if (selectedCount == rowCount) {
+      System.arraycopy(positions, 0, selection, 0, count);
+    } else if (count < selectedCount) {
+      Kernels.gatherInts(selection, positions, count, selection);
+    }
+    selectedCount = count;
+  }
+
+  /** Returns an upper bound of the sum of the absolute values read since the previous call. */
+  public double takeMagnitudeBound() {
+    double bound = magnitudeBound;
+    magnitudeBound = 0;
+    return bound;
+  }
+
+  int[] readTupleCodes(DimensionGroup group) {
+    int column = group.getIndex();
+    if (markDecoded(column)) {
+      getScan().readTupleCodes(buffers, group, startRow, rowCount, getBuffer(decodedCodes, column));
+    }
+    return selectCodes(decodedCodes[column], getBuffer(selectedCodes, column));
+  }
+
+  /** Reads the event types of raw rows. */
+  public int[] readTypeCodes() {
+    if (markDecoded(TYPE_COLUMN)) {
+      getScan().readTypeCodes(buffers, startRow, rowCount, getBuffer(decodedCodes, TYPE_COLUMN));
+    }
+    return selectCodes(decodedCodes[TYPE_COLUMN], getBuffer(selectedCodes, TYPE_COLUMN));
+  }
+
+  /** Reads value codes. All dimensions and the time share one result array. */
+  int[] readValueCodes(Dimension dimension) {
+    getScan()
+        .getDictionary()
+        .projectCodes(dimension, readTupleCodes(dimension.getGroup()), selectedCount, derivedCodes);
+    return derivedCodes;
+  }
+
+  /** Reads the codes of {@link TimeIndex}, without decoding times if the batch is in one bucket. */
+  int[] readTimeCodes() {
+    Scan source = getScan();
+    int code = timeIndex.findCommonCode(source.getMinTimeMs(), source.getMaxTimeMs());
+    if (code < 0 && source.isTimeOrdered()) {
+      code =
+          timeIndex.findCommonCode(
+              source.readTimeMs(buffers, startRow),
+              source.readTimeMs(buffers, startRow + rowCount - 1));
+    }
+    if (code >= 0) {
+      Arrays.fill(derivedCodes, 0, selectedCount, code);
+      return derivedCodes;
+    }
+    long[] timesMs = getBuffer(decodedMeasures, MEASURES.size());
+    source.readTimesMs(buffers, startRow, rowCount, timesMs);
+    timeIndex.encodeTimes(selectValues(timesMs, timesMs), selectedCount, derivedCodes);
+    return derivedCodes;
+  }
+
+  /** Reads the measure at {@code sumIndex} of {@link Metric#SUMS}, without a retraction's sign. */
+  public long[] readMeasure(int sumIndex) {
+    if (markDecoded(FIRST_MEASURE_COLUMN + sumIndex)) {
+      int bitCount =
+          getScan()
+              .readMeasure(
+                  buffers,
+                  MEASURES.get(sumIndex),
+                  startRow,
+                  rowCount,
+                  getBuffer(decodedMeasures, sumIndex));
+      magnitudeBound += Math.scalb((double) selectedCount, bitCount);
+    }
+    return selectValues(decodedMeasures[sumIndex], getBuffer(selectedMeasures, sumIndex));
+  }
+
+  private boolean markDecoded(int column) {
+    boolean isFirstRead = (decodedColumnMask & (1 << column)) == 0;
+    decodedColumnMask |= 1 << column;
+    return isFirstRead;
+  }
+
+  private int[] selectCodes(int[] codes, int[] target) {
+    if (selectedCount == rowCount) {
+      return codes;
+    }
+    Kernels.gatherInts(codes, selection, selectedCount, target);
+    return target;
+  }
+
+  private long[] selectValues(long[] values, long[] target) {
+    if (selectedCount == rowCount) {
+      return values;
+    }
+    Kernels.gatherLongs(values, selection, selectedCount, target);
+    return target;
+  }
+
+  private int[] getBuffer(int[][] columns, int column) {
+    if (columns[column] == null) {
+      columns[column] = new int[capacity];
+    }
+    return columns[column];
+  }
+
+  private long[] getBuffer(long[][] columns, int column) {
+    if (columns[column] == null) {
+      columns[column] = new long[capacity];
+    }
+    return columns[column];
+  }
+}

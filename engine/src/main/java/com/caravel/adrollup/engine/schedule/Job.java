@@ -1,0 +1,49 @@
+package com.caravel.adrollup.engine.schedule;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The scheduling identity of one query. Thread-safe. */
+public final class Job {
+  private final MorselScheduler scheduler;
+  final Cancellation cancellation;
+
+  /** The service attained so far. Guarded by the scheduler. */
+  long startedTaskCount;
+
+  /** True while a pool thread runs a continuation and can take a task afterwards. Same guard. */
+  boolean hasContinuingThread;
+
+  Job(MorselScheduler scheduler, Cancellation cancellation) {
+    this.scheduler = scheduler;
+    this.cancellation = cancellation;
+  }
+
+  /**
+   * Starts tasks 0 to {@code taskCount - 1} in order, at most {@code parallelism} at a time. The
+   * result completes on a pool thread when no task is running, even after a failure.
+   */
+  public CompletableFuture<@Nullable Void> runStage(
+      int taskCount, int parallelism, StageTask task) {
+    Stage stage =
+        taskCount == 0
+            ? new Stage(this, 1, 1, (_, _) -> {})
+            : new Stage(this, taskCount, parallelism, task);
+    scheduler.submitStage(stage);
+    return stage.completion;
+  }
+
+  /** Runs {@code task} as a stage of its own. */
+  public <T> CompletableFuture<T> runTask(Supplier<T> task) {
+    return composeTask(() -> CompletableFuture.completedFuture(task.get()));
+  }
+
+  /** Runs {@code task} as a stage of its own, and completes with the future that it returns. */
+  public <T> CompletableFuture<T> composeTask(Supplier<CompletableFuture<T>> task) {
+    List<CompletableFuture<T>> result = new ArrayList<>(1);
+    return runStage(1, 1, (_, _) -> result.add(task.get())).thenCompose(_ -> result.getFirst());
+  }
+}

@@ -1,0 +1,73 @@
+package com.caravel.adrollup.engine.schedule;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Grants query memory from a fixed budget. A query reserves once, before it starts, so waiting
+ * cannot deadlock. Large reservations are granted in arrival order and never take the last eighth
+ * of the budget, so small ones do not wait for them. Admission bounds the number of waiting
+ * queries. Thread-safe.
+ */
+public final class MemoryPool {
+  private static final int SMALL_SHARE_DIVISOR = 8;
+  private static final int SMALL_RESERVATION_DIVISOR = 32;
+
+  private final long budgetBytes;
+  private final List<Request> waitingRequests = new ArrayList<>();
+  private long reservedBytes;
+
+  private record Request(long bytes, CompletableFuture<@Nullable Void> grant) {}
+
+  public MemoryPool(long budgetBytes) {
+    this.budgetBytes = budgetBytes;
+  }
+
+  /** Runs {@code action} once {@code bytes} are available, and holds them until it completes. */
+  public <T> CompletableFuture<T> runWithReservation(
+      long bytes, Supplier<CompletableFuture<T>> action) {
+    Request request = new Request(bytes, new CompletableFuture<>());
+    synchronized (this) {
+      waitingRequests.add(request);
+    }
+    releaseAndGrant(0);
+    return request
+        .grant()
+        .thenCompose(_ -> action.get())
+        .whenComplete((_, _) -> releaseAndGrant(bytes));
+  }
+
+  public synchronized long getReservedBytes() {
+    return reservedBytes;
+  }
+
+  private void releaseAndGrant(long releasedBytes) {
+    List<Request> grantedRequests = new ArrayList<>();
+    synchronized (this) {
+      reservedBytes -= releasedBytes;
+      boolean hasBlockedRequest = false;
+      for (Request request : waitingRequests) {
+        if (canGrant(request.bytes(), hasBlockedRequest)) {
+          reservedBytes += request.bytes();
+          grantedRequests.add(request);
+        } else {
+          hasBlockedRequest = true;
+        }
+      }
+      waitingRequests.removeAll(grantedRequests);
+    }
+    grantedRequests.forEach(request -> request.grant().complete(null));
+  }
+
+  private boolean canGrant(long bytes, boolean hasBlockedPredecessor) {
+    long remainingBytes = budgetBytes - reservedBytes - bytes;
+    if (bytes <= budgetBytes / SMALL_RESERVATION_DIVISOR) {
+      return remainingBytes >= 0;
+    }
+    return !hasBlockedPredecessor
+        && (reservedBytes == 0 || remainingBytes >= budgetBytes / SMALL_SHARE_DIVISOR);
+  }
+}

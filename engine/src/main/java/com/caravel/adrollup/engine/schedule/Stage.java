@@ -1,0 +1,61 @@
+package com.caravel.adrollup.engine.schedule;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The progress of one parallel stage. Guarded by the scheduler. */
+final class Stage {
+  final Job job;
+  final StageTask task;
+  final CompletableFuture<@Nullable Void> completion = new CompletableFuture<>();
+
+  private final int taskCount;
+
+  /** A stack, so that a thread that stays on this stage keeps its index and its cached state. */
+  private final int[] idleWorkerIndexes;
+
+  private int idleWorkerCount;
+  private int nextTaskIndex;
+  private @Nullable RuntimeException failure;
+
+  /** A task that a thread has taken. */
+  record Assignment(Stage stage, int workerIndex, int taskIndex) {}
+
+  Stage(Job job, int taskCount, int parallelism, StageTask task) {
+    this.job = job;
+    this.task = task;
+    this.taskCount = taskCount;
+    int workerCount = Math.min(parallelism, taskCount);
+    idleWorkerIndexes =
+        IntStream.range(0, workerCount).map(index -> workerCount - 1 - index).toArray();
+    idleWorkerCount = workerCount;
+  }
+
+  int getStartableTaskCount() {
+    return failure == null ? Math.min(idleWorkerCount, taskCount - nextTaskIndex) : 0;
+  }
+
+  Assignment startTask() {
+    job.startedTaskCount++;
+    return new Assignment(this, idleWorkerIndexes[--idleWorkerCount], nextTaskIndex++);
+  }
+
+  /** Records the end of a task, and returns true if that ends the stage. */
+  boolean finishTask(int workerIndex, @Nullable RuntimeException taskFailure) {
+    idleWorkerIndexes[idleWorkerCount++] = workerIndex;
+    if (failure == null) {
+      failure = taskFailure;
+    }
+    return idleWorkerCount == idleWorkerIndexes.length && getStartableTaskCount() == 0;
+  }
+
+  /** Runs the continuations. Called without the scheduler's lock, after the stage has ended. */
+  void completeFuture() {
+    if (failure == null) {
+      completion.complete(null);
+    } else {
+      completion.completeExceptionally(failure);
+    }
+  }
+}
