@@ -18,6 +18,7 @@ public final class TopologyStore {
   private final Disk disk;
   private final List<Consumer<Topology>> listeners = new CopyOnWriteArrayList<>();
   private volatile Topology topology;
+  private volatile Consumer<Topology> verifier = _ -> {};
   private CompletableFuture<?> lastInstallation = CompletableFuture.completedFuture(true);
 
   private TopologyStore(EventLoop loop, Disk disk, Topology topology) {
@@ -57,6 +58,16 @@ public final class TopologyStore {
     listeners.add(listener);
   }
 
+  /** Sets the check that refuses, by throwing, a version that the operator did not sign. */
+  public void setVerifier(Consumer<Topology> newVerifier) {
+    verifier = newVerifier;
+  }
+
+  /** Throws unless the operator signed candidate. Thread-safe. */
+  public void verifySignature(Topology candidate) {
+    verifier.accept(candidate);
+  }
+
   /** Stores a published version if it is newer, and returns the current one. Event loop only. */
   public CompletableFuture<Topology> install(Topology published) {
     CompletableFuture<Topology> installation =
@@ -72,6 +83,7 @@ public final class TopologyStore {
     return loop.offload(
             WorkerPool.DISK,
             () -> {
+              verifySignature(published);
               FILE.write(disk, published);
               return published;
             })

@@ -1,0 +1,86 @@
+package com.caravel.adrollup.cli.admin;
+
+import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.model.topology.NodeSpec;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.server.setup.ClusterDirectory;
+import com.caravel.adrollup.server.setup.ClusterInitializer;
+import com.caravel.adrollup.server.setup.HostList;
+import com.caravel.adrollup.server.setup.NodeOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code adrollup init}. */
+@Command(
+    name = "init",
+    description = {
+      "Writes the topology, keys, certificates and node configurations of a new cluster.",
+      "Each line of the hosts file is 'SITE HOST [HTTP_PORT RPC_PORT]', with the site 'central' for central nodes. Every three hosts of a site form a group, and every three central hosts a shard."
+    })
+public final class InitCommand implements Callable<Integer> {
+  @Mixin private DirectoryOption directoryOption = new DirectoryOption();
+
+  @Option(
+      names = "--hosts",
+      required = true,
+      paramLabel = "FILE",
+      description = "The list of hosts.")
+  private Path hostsFile = Path.of("");
+
+  @Option(
+      names = "--certificates",
+      paramLabel = "DIR",
+      description = "Your own ca.crt, NODE.crt and NODE.key files. Default: issue them.")
+  private @Nullable Path certificateDirectory;
+
+  @Option(
+      names = "--node-data-dir",
+      paramLabel = "DIR",
+      description = "The parent of each node's data_dir, on its host. Default: ${DEFAULT-VALUE}.")
+  private Path nodeDataDirectory = Path.of("/var/lib/adrollup");
+
+  @Option(
+      names = "--node-log-dir",
+      paramLabel = "DIR",
+      description =
+          "The directory of each node's audit log, on its host. Default: ${DEFAULT-VALUE}.")
+  private Path nodeLogDirectory = Path.of("/var/log/adrollup");
+
+  @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A cluster setting.")
+  private Map<String, String> settings = new TreeMap<>();
+
+  @Override
+  public Integer call() throws IOException {
+    ClusterDirectory directory = directoryOption.getDirectory();
+    Topology layout =
+        HostList.parse(Files.readAllLines(hostsFile))
+            .createTopology(UUID.randomUUID().toString(), new Settings(settings));
+    Topology topology =
+        new ClusterInitializer(directory, certificateDirectory)
+            .initializeCluster(
+                layout,
+                node ->
+                    new NodeOptions(
+                        nodeDataDirectory.resolve(node.name()),
+                        nodeLogDirectory.resolve(node.name() + "-audit.log"),
+                        Map.of()));
+    for (NodeSpec node : topology.nodes()) {
+      System.out.printf(
+          "%-16s %-36s %s%n",
+          node.name(), node.url(), directory.getNodeConfigFile(node.name()).getParent());
+    }
+    System.out.printf(
+        "%nCopy each directory to its host, and run there: adrollup node --config DIRECTORY/node.json%nBack up %s, and keep it off the nodes.%n",
+        directory.root().resolve("keys"));
+    return 0;
+  }
+}

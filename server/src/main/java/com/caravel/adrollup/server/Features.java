@@ -1,0 +1,34 @@
+package com.caravel.adrollup.server;
+
+import com.caravel.adrollup.model.settings.CommonSettings;
+import com.caravel.adrollup.model.settings.Setting;
+import com.caravel.adrollup.server.auth.AuthSettings;
+import com.caravel.adrollup.server.events.EventsFeature;
+import com.caravel.adrollup.server.health.HealthFeature;
+import com.caravel.adrollup.server.node.Feature;
+import com.caravel.adrollup.server.openapi.OpenApiFeature;
+import com.caravel.adrollup.server.sitelog.SiteLogFeature;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The features of every node. */
+public final class Features {
+  /** In order of installation: a feature may use the components of those before it. */
+  public static final List<Feature> ALL =
+      List.of(
+          // One feature per line.
+          new OpenApiFeature(() -> Features.ALL),
+          new HealthFeature(),
+          new SiteLogFeature(),
+          new EventsFeature());
+
+  private Features() {}
+
+  /** Returns every cluster setting. */
+  public static List<Setting<?>> getAllSettings() {
+    List<Setting<?>> settings = new ArrayList<>(CommonSettings.ALL);
+    settings.addAll(AuthSettings.ALL);
+    ALL.forEach(feature -> settings.addAll(feature.getSettings()));
+    return settings;
+  }
+}

@@ -1,0 +1,102 @@
+package com.caravel.adrollup.server.auth;
+
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.settings.Setting;
+import com.nimbusds.jose.jwk.JWKSet;
+import java.math.BigInteger;
+import java.text.ParseException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** The keys and revocations in the topology, with which a cut-off site verifies tokens alone. */
+public final class AuthSettings {
+  public static final Setting<JWKSet> TOKEN_KEYS =
+      new Setting<>(
+          "token_keys",
+          "",
+          "Public keys (JWK set) that verify the cluster's own tokens.",
+          AuthSettings::parsePublicKeys);
+  public static final Setting<Set<String>> REVOKED_TOKENS =
+      new Setting<>(
+          "revoked_tokens",
+          "",
+          "Comma-separated ids (jti) of tokens that are refused.",
+          AuthSettings::parseList);
+  public static final Setting<Set<BigInteger>> REVOKED_CERTIFICATES =
+      new Setting<>(
+          "revoked_certificates",
+          "",
+          "Comma-separated hexadecimal serial numbers of node certificates that are refused.",
+          text -> parseList(text, serial -> new BigInteger(serial, 16)));
+  public static final Setting<String> PROVIDER_ISSUER =
+      Setting.ofString(
+          "identity_provider_issuer",
+          "",
+          "The iss claim of a trusted identity provider. Empty trusts none.");
+  public static final Setting<String> PROVIDER_AUDIENCE =
+      Setting.ofString(
+          "identity_provider_audience",
+          "adrollup",
+          "The aud claim that the identity provider's tokens must have.");
+  public static final Setting<JWKSet> PROVIDER_KEYS =
+      new Setting<>(
+          "identity_provider_keys",
+          "",
+          "Public keys (JWK set, RSA or EC) of the identity provider.",
+          AuthSettings::parsePublicKeys);
+  public static final Setting<Set<Scope>> PROVIDER_SCOPES =
+      new Setting<>(
+          "identity_provider_scopes",
+          "report",
+          "Comma-separated scopes that the identity provider may grant.",
+          text -> parseList(text, Scope::parse));
+
+  public static final Setting<String> TOPOLOGY_SIGNATURE =
+      Setting.ofString(
+          "topology_signature",
+          "",
+          "The operator's signature of the rest of the topology. Commands set it.");
+
+  public static final List<Setting<?>> ALL =
+      List.of(
+          TOKEN_KEYS,
+          REVOKED_TOKENS,
+          REVOKED_CERTIFICATES,
+          PROVIDER_ISSUER,
+          PROVIDER_AUDIENCE,
+          PROVIDER_KEYS,
+          PROVIDER_SCOPES,
+          TOPOLOGY_SIGNATURE);
+
+  private AuthSettings() {}
+
+  private static JWKSet parsePublicKeys(String text) {
+    try {
+      JWKSet keys = text.isEmpty() ? new JWKSet() : JWKSet.parse(text);
+      if (keys.containsNonPublicKeys()) {
+        // Not an IllegalArgumentException, for which the error would repeat the secret value.
+        throw ServiceException.invalidRequest(
+            "invalid_setting",
+            "token_keys and identity_provider_keys must not contain a private or symmetric key");
+      }
+      return keys;
+    } catch (ParseException e) {
+      throw new IllegalArgumentException("expected a JWK set: " + e.getMessage(), e);
+    }
+  }
+
+  private static Set<String> parseList(String text) {
+    return parseList(text, Function.identity());
+  }
+
+  private static <T> Set<T> parseList(String text, Function<String, T> elementParser) {
+    return Arrays.stream(text.split(","))
+        .map(String::strip)
+        .filter(element -> !element.isEmpty())
+        .map(elementParser)
+        .collect(Collectors.toUnmodifiableSet());
+  }
+}

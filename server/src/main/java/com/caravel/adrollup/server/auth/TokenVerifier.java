@@ -1,0 +1,109 @@
+package com.caravel.adrollup.server.auth;
+
+import com.caravel.adrollup.model.error.ErrorCategory;
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.transport.Clock;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jwt.SignedJWT;
+import java.text.ParseException;
+import java.time.Instant;
+import java.util.Date;
+import java.util.EnumSet;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Verifies bearer tokens against the current topology, without contacting another node.
+ * Thread-safe.
+ *
+ * <p>A signature is checked once per topology version; expiry is checked at every request.
+ */
+public final class TokenVerifier {
+  private static final String BEARER_PREFIX = "Bearer ";
+  private static final long MAX_CACHED_TOKEN_BYTES = 8L << 20;
+  private static final long NOT_BEFORE_TOLERANCE_MS = 60_000;
+
+  private record CacheKey(long topologyVersion, String authorization) {}
+
+  private final Supplier<Topology> topologySupplier;
+  private final Clock clock;
+  private final Cache<CacheKey, Principal> verifiedTokens =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumWeight(MAX_CACHED_TOKEN_BYTES)
+          .weigher((CacheKey key, Principal _) -> key.authorization().length())
+          .build();
+
+  public TokenVerifier(Supplier<Topology> topologySupplier, Clock clock) {
+    this.topologySupplier = topologySupplier;
+    this.clock = clock;
+  }
+
+  /** Returns the principal of an Authorization header, or throws an UNAUTHENTICATED error. */
+  public Principal authenticate(@Nullable String authorization) {
+    if (authorization == null
+        || !authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
+      throw createError(
+          "token_missing", "The request needs the header 'Authorization: Bearer TOKEN'");
+    }
+    Topology topology = topologySupplier.get();
+    Principal principal =
+        verifiedTokens.get(
+            new CacheKey(topology.version(), authorization),
+            key ->
+                verifyToken(
+                    key.authorization().substring(BEARER_PREFIX.length()).strip(), topology));
+    if (clock.getWallTimeMs() >= principal.expiresAtMs()) {
+      throw createError(
+          "token_expired", "The token expired at " + Instant.ofEpochMilli(principal.expiresAtMs()));
+    }
+    return principal;
+  }
+
+  private Principal verifyToken(String text, Topology topology) {
+    Principal principal;
+    try {
+      SignedJWT token = SignedJWT.parse(text);
+      principal = getIssuer(token.getJWTClaimsSet().getIssuer(), topology).verifyToken(token);
+      Date notBefore = token.getJWTClaimsSet().getNotBeforeTime();
+      if (notBefore != null
+          && notBefore.toInstant().toEpochMilli()
+              > clock.getWallTimeMs() + NOT_BEFORE_TOLERANCE_MS) {
+        throw new JOSEException("nbf=%s is in the future".formatted(notBefore.toInstant()));
+      }
+    } catch (ParseException | JOSEException | RuntimeException e) {
+      // The parser reports some malformed headers with unchecked exceptions.
+      throw createError("token_invalid", "The token is invalid: " + e.getMessage());
+    }
+    if (topology.settings().get(AuthSettings.REVOKED_TOKENS).contains(principal.tokenId())) {
+      throw createError(
+          "token_revoked", "The token with id=%s is revoked".formatted(principal.tokenId()));
+    }
+    return principal;
+  }
+
+  private static TrustedIssuer getIssuer(@Nullable String name, Topology topology)
+      throws JOSEException {
+    Settings settings = topology.settings();
+    if (TokenIssuer.ISSUER.equals(name)) {
+      return new TrustedIssuer(
+          topology.clusterId(), settings.get(AuthSettings.TOKEN_KEYS), EnumSet.allOf(Scope.class));
+    }
+    String providerName = settings.get(AuthSettings.PROVIDER_ISSUER);
+    if (providerName.isEmpty() || !providerName.equals(name)) {
+      throw new JOSEException("iss=%s is not trusted".formatted(name));
+    }
+    return new TrustedIssuer(
+        settings.get(AuthSettings.PROVIDER_AUDIENCE),
+        settings.get(AuthSettings.PROVIDER_KEYS),
+        settings.get(AuthSettings.PROVIDER_SCOPES));
+  }
+
+  private static ServiceException createError(String code, String detail) {
+    return new ServiceException(ErrorCategory.UNAUTHENTICATED, code, detail);
+  }
+}

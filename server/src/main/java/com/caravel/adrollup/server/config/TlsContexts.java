@@ -1,0 +1,146 @@
+package com.caravel.adrollup.server.config;
+
+import com.caravel.adrollup.transport.netty.PeerDirectory;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.InvalidKeyException;
+import java.security.KeyFactory;
+import java.security.KeyStore;
+import java.security.PrivateKey;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
+import org.jspecify.annotations.Nullable;
+
+/** Builds TLS contexts from PEM files. */
+public final class TlsContexts {
+  private static final Pattern PKCS8_KEY =
+      Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)-----END");
+
+  private TlsContexts() {}
+
+  /**
+   * Returns the context for mutual TLS between nodes, after checking that peers would accept it.
+   */
+  public static SSLContext createNodeContext(NodeConfig config) {
+    X509TrustManager trustManager =
+        ConfigFiles.parseValue("ca_file", config.caFile(), TlsContexts::readTrustManager);
+    X509Certificate[] chain =
+        ConfigFiles.parseValue(
+            "node_tls.certificate_file",
+            config.nodeTls().certificateFile(),
+            file -> {
+              X509Certificate[] certificates = readCertificates(file);
+              trustManager.checkClientTrusted(
+                  certificates, certificates[0].getPublicKey().getAlgorithm());
+              String commonName = PeerDirectory.getNodeName(certificates[0]);
+              if (!commonName.equals(config.name())) {
+                throw new CertificateException(
+                    "its common name is '%s', expected '%s'".formatted(commonName, config.name()));
+              }
+              return certificates;
+            });
+    return ConfigFiles.parseValue(
+        "node_tls.key_file",
+        config.nodeTls().keyFile(),
+        file -> createContext(readKeyManagers(file, chain), trustManager));
+  }
+
+  /** Returns the context in which the node serves clients, or null for plain HTTP. */
+  public static @Nullable SSLContext createHttpContext(NodeConfig config) {
+    NodeConfig.TlsFiles files = config.httpTls();
+    if (files == null) {
+      return null;
+    }
+    X509Certificate[] chain =
+        ConfigFiles.parseValue(
+            "http_tls.certificate_file", files.certificateFile(), TlsContexts::readCertificates);
+    return ConfigFiles.parseValue(
+        "http_tls.key_file", files.keyFile(), file -> createContext(readKeyManagers(file, chain)));
+  }
+
+  /** Returns a context for a client that trusts only the authorities in caFile. */
+  public static SSLContext createClientContext(Path caFile) {
+    return ConfigFiles.parseValue(
+        "ca_file",
+        caFile.toString(),
+        file -> createContext(new KeyManager[0], readTrustManager(file)));
+  }
+
+  /** Returns the one or more certificates of a PEM file, in order. */
+  public static X509Certificate[] readCertificates(String file)
+      throws IOException, CertificateException {
+    try (InputStream input = Files.newInputStream(Path.of(file))) {
+      X509Certificate[] certificates =
+          CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
+              .map(X509Certificate.class::cast)
+              .toArray(X509Certificate[]::new);
+      if (certificates.length == 0) {
+        throw new CertificateException("the file contains no certificate");
+      }
+      return certificates;
+    }
+  }
+
+  private static SSLContext createContext(KeyManager[] keyManagers, TrustManager... trustManagers)
+      throws GeneralSecurityException {
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(keyManagers, trustManagers, null);
+    return context;
+  }
+
+  /** Reads an unencrypted PKCS #8 key of the same algorithm as its certificate's. */
+  public static PrivateKey readPrivateKey(String file, X509Certificate certificate)
+      throws IOException, GeneralSecurityException {
+    Matcher matcher = PKCS8_KEY.matcher(Files.readString(Path.of(file)));
+    if (!matcher.find()) {
+      throw new InvalidKeyException(
+          "expected an unencrypted PKCS #8 key; convert it with 'openssl pkcs8 -topk8 -nocrypt'");
+    }
+    return KeyFactory.getInstance(certificate.getPublicKey().getAlgorithm())
+        .generatePrivate(new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(matcher.group(1))));
+  }
+
+  private static KeyManager[] readKeyManagers(String keyFile, X509Certificate[] chain)
+      throws IOException, GeneralSecurityException {
+    char[] password = new char[0];
+    KeyStore store = createKeyStore();
+    store.setKeyEntry("node", readPrivateKey(keyFile, chain[0]), password, chain);
+    KeyManagerFactory factory =
+        KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+    factory.init(store, password);
+    return factory.getKeyManagers();
+  }
+
+  private static X509TrustManager readTrustManager(String caFile)
+      throws IOException, GeneralSecurityException {
+    KeyStore store = createKeyStore();
+    for (X509Certificate certificate : readCertificates(caFile)) {
+      store.setCertificateEntry("ca-" + store.size(), certificate);
+    }
+    TrustManagerFactory factory =
+        TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    factory.init(store);
+    return (X509TrustManager) factory.getTrustManagers()[0];
+  }
+
+  /** The store never leaves memory. PKCS #12 would spend start-up time on password derivation. */
+  private static KeyStore createKeyStore() throws IOException, GeneralSecurityException {
+    KeyStore store = KeyStore.getInstance("JKS");
+    store.load(null, null);
+    return store;
+  }
+}

@@ -1,0 +1,125 @@
+package com.caravel.adrollup.server.events;
+
+import com.caravel.adrollup.ingest.EventRules;
+import com.caravel.adrollup.ingest.IngestParser;
+import com.caravel.adrollup.ingest.IngestRequest;
+import com.caravel.adrollup.ingest.IngestResult;
+import com.caravel.adrollup.ingest.LineError;
+import com.caravel.adrollup.ingest.ReadOptions;
+import com.caravel.adrollup.log.SiteLog;
+import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.server.auth.Scope;
+import com.caravel.adrollup.server.http.Exchange;
+import com.caravel.adrollup.server.http.RouteHandler;
+import com.caravel.adrollup.server.metrics.MetricSink;
+import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.WorkerPool;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * Answers {@code POST /v1/events}: admits, buffers and parses a request, and appends it to the log.
+ */
+final class EventsHandler implements RouteHandler {
+  record Acceptance(int accepted) {}
+
+  record PartialAcceptance(int accepted, int rejected, List<LineError> errors) {}
+
+  private final NodeEnvironment environment;
+  private final SiteLog log;
+  private final IngestAdmission admission;
+  private final LongAdder receivedBytes = new LongAdder();
+  private final LongAdder rejectedEventCount = new LongAdder();
+
+  EventsHandler(NodeEnvironment environment, SiteLog log, IngestAdmission admission) {
+    this.environment = environment;
+    this.log = log;
+    this.admission = admission;
+  }
+
+  @Override
+  public void handle(Exchange exchange) throws IOException, InterruptedException {
+    boolean isBackfill = exchange.getPrincipal().hasScope(Scope.BACKFILL);
+    IngestResult result = parseBody(exchange, parseHeaders(exchange, isBackfill));
+    if (isBackfill) {
+      exchange.addAuditDetail("backfill_events", result.acceptedCount());
+    }
+    Futures.await(
+        Futures.collectAll(
+            result.batches().stream()
+                .map(batch -> log.append(batch.bytes(), batch.eventCount()))
+                .toList()));
+    if (result.rejectedCount() == 0) {
+      exchange.sendJson(200, new Acceptance(result.acceptedCount()));
+      return;
+    }
+    rejectedEventCount.add(result.rejectedCount());
+    LineError firstError = result.errors().getFirst();
+    exchange.sendProblem(
+        422,
+        "events_rejected",
+        "%d events are saved and %d are rejected. The first error is on line %d: %s"
+            .formatted(
+                result.acceptedCount(),
+                result.rejectedCount(),
+                firstError.line(),
+                firstError.detail()),
+        new PartialAcceptance(result.acceptedCount(), result.rejectedCount(), result.errors()));
+  }
+
+  void collectMetrics(MetricSink sink) {
+    sink.addCounter(
+        "adrollup_ingest_received_bytes_total",
+        "Bytes of admitted request bodies, before decompression.",
+        receivedBytes);
+    sink.addCounter(
+        "adrollup_ingest_rejected_events_total",
+        "Invalid events in requests that were answered with 422.",
+        rejectedEventCount);
+    sink.addGauge(
+        "adrollup_ingest_buffered_bytes",
+        "Memory of the request bodies that are not yet parsed.",
+        admission.getReservedBytes());
+    sink.addGauge(
+        "adrollup_ingest_queue_delay_seconds",
+        "How long the oldest queued request has waited for a parser.",
+        admission.getQueueDelayMs() / 1e3);
+  }
+
+  private IngestRequest parseHeaders(Exchange exchange, boolean isBackfill) {
+    exchange.checkQueryParameters(ReadOptions.PARAMETER_NAMES.toArray(String[]::new));
+    Settings settings = environment.settings();
+    return IngestRequest.fromHeaders(
+        exchange.getHeader("Content-Type"),
+        exchange.getHeader("Content-Encoding"),
+        ReadOptions.fromParameters(exchange::getQueryParameter),
+        EventRules.create(settings, isBackfill, environment.clock().getWallTimeMs()),
+        settings);
+  }
+
+  private IngestResult parseBody(Exchange exchange, IngestRequest request)
+      throws IOException, InterruptedException {
+    InputStream input = exchange.openBody(request.maxBodyBytes());
+    long maxQueueDelayMs = environment.settings().getMillis(EventsFeature.MAX_QUEUE_DELAY);
+    try (IngestAdmission.Permit permit =
+        admission.admitRequest(exchange.getContentLength(), maxQueueDelayMs)) {
+      BufferedBody body = new BufferedBody(input, permit);
+      receivedBytes.add(body.getByteCount());
+      permit.enterQueue();
+      // Virtual threads are not preempted, so parsing on one would delay refusals and health
+      // checks.
+      return Futures.await(
+          environment
+              .loop()
+              .offload(
+                  WorkerPool.FOLD,
+                  () -> {
+                    permit.leaveQueue();
+                    return IngestParser.parse(body.openStream(), request);
+                  }));
+    }
+  }
+}

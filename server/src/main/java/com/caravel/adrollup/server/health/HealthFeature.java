@@ -1,0 +1,65 @@
+package com.caravel.adrollup.server.health;
+
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.server.auth.Scope;
+import com.caravel.adrollup.server.http.Exchange;
+import com.caravel.adrollup.server.http.Router;
+import com.caravel.adrollup.server.metrics.MetricRegistry;
+import com.caravel.adrollup.server.node.Feature;
+import com.caravel.adrollup.server.node.NodeContext;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+
+/** Liveness, readiness, status and metrics routes. */
+public final class HealthFeature implements Feature {
+  private static final long RETRY_AFTER_MS = 1_000;
+
+  @Override
+  public void install(NodeContext node) {
+    Router router = node.getRouter();
+    router.addPublicRoute("/healthz", exchange -> exchange.sendJson(200, Map.of("status", "ok")));
+    router.addPublicRoute("/readyz", exchange -> sendReadiness(node, exchange));
+    router.addRoute(
+        "GET",
+        "/metrics",
+        Scope.MONITOR,
+        exchange ->
+            exchange.sendStream(200, MetricRegistry.CONTENT_TYPE, node.getMetrics()::writeText));
+    router.addRoute(
+        "GET", "/v1/status", Scope.MONITOR, exchange -> exchange.sendJson(200, getStatus(node)));
+    router.addRoute(
+        "GET",
+        "/v1/topology",
+        Scope.MONITOR,
+        exchange -> exchange.sendJson(200, node.getEnvironment().topology()));
+    node.getMetrics().addSource(new NodeMetrics(node));
+    node.getMetrics().addSource(JvmMetrics::collectMetrics);
+  }
+
+  private static void sendReadiness(NodeContext node, Exchange exchange) throws IOException {
+    List<String> reasons = node.collectNotReadyReasons();
+    if (!reasons.isEmpty()) {
+      throw ServiceException.unavailable("not_ready", String.join("; ", reasons), RETRY_AFTER_MS);
+    }
+    exchange.sendJson(200, Map.of("status", "ready"));
+  }
+
+  private static NodeStatus getStatus(NodeContext node) throws IOException {
+    NodeEnvironment environment = node.getEnvironment();
+    List<String> reasons = node.collectNotReadyReasons();
+    return new NodeStatus(
+        environment.nodeName(),
+        node.getRole(),
+        node.getConfig().generation(),
+        environment.topology().version(),
+        environment.clock().getWallTimeMs(),
+        environment.clock().getMonotonicMs(),
+        reasons.isEmpty(),
+        reasons,
+        environment.disk().getUsableBytes(),
+        environment.disk().getTotalBytes(),
+        node.collectStatusSections());
+  }
+}

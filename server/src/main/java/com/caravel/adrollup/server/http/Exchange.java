@@ -1,0 +1,284 @@
+package com.caravel.adrollup.server.http;
+
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.server.auth.Principal;
+import com.caravel.adrollup.server.config.JsonErrors;
+import com.caravel.adrollup.transport.Futures;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.regex.Pattern;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.util.BufferUtil;
+import org.eclipse.jetty.util.Fields;
+import org.jspecify.annotations.Nullable;
+
+/** One request and its response. Methods block, and only the handler's thread may call them. */
+public final class Exchange {
+  /** The body limit of {@link #readJson}. */
+  public static final int MAX_JSON_BYTES = 1 << 20;
+
+  private static final String REQUEST_ID_HEADER = "X-Request-Id";
+  private static final Pattern VALID_REQUEST_ID = Pattern.compile("[A-Za-z0-9._-]{1,64}");
+  private static final long DISCONNECT_CHECK_INTERVAL_MS = 200;
+
+  /** Produces a response body. If it throws, the client sees an error or an aborted transfer. */
+  @FunctionalInterface
+  public interface BodyWriter {
+    void writeTo(OutputStream output) throws IOException, InterruptedException;
+  }
+
+  private final Request request;
+  private final Response response;
+  private final HttpLimits limits;
+  private final RequestBody body;
+  private final String requestId;
+  private final Map<String, Object> auditDetails = new LinkedHashMap<>();
+  private Map<String, String> pathParameters = Map.of();
+  private @Nullable Principal principal;
+  private boolean mustCloseConnection;
+
+  Exchange(Request request, Response response, HttpLimits limits) {
+    this.request = request;
+    this.response = response;
+    this.limits = limits;
+    body = new RequestBody(request, limits);
+    String suppliedId = request.getHeaders().get(REQUEST_ID_HEADER);
+    requestId =
+        suppliedId != null && VALID_REQUEST_ID.matcher(suppliedId).matches()
+            ? suppliedId
+            : createRequestId();
+  }
+
+  static String createRequestId() {
+    return HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
+  }
+
+  /**
+   * Returns the id in the logs and the X-Request-Id header. A client may choose it, so it is not
+   * unique.
+   */
+  public String getRequestId() {
+    return requestId;
+  }
+
+  /** Returns the caller. A public route has none. */
+  public Principal getPrincipal() {
+    return Objects.requireNonNull(principal, "A public route has no principal");
+  }
+
+  public String getPathParameter(String name) {
+    return Objects.requireNonNull(pathParameters.get(name), name);
+  }
+
+  public @Nullable String getQueryParameter(String name) {
+    return parseQuery().getValue(name);
+  }
+
+  /** Refuses a request that repeats a query parameter, or has one that is not in knownNames. */
+  public void checkQueryParameters(String... knownNames) {
+    for (Fields.Field field : parseQuery()) {
+      if (!Arrays.asList(knownNames).contains(field.getName()) || field.hasMultipleValues()) {
+        throw ServiceException.invalidRequest(
+            "invalid_parameter",
+            "Query parameter '%s' is unknown or repeated; the parameters are %s"
+                .formatted(field.getName(), Arrays.toString(knownNames)));
+      }
+    }
+  }
+
+  public @Nullable String getHeader(String name) {
+    return request.getHeaders().get(name);
+  }
+
+  /** Returns the offered media type that the Accept header prefers, or else the first one. */
+  public String selectMediaType(String... offeredTypes) {
+    return request.getHeaders().getQualityCSV(HttpHeader.ACCEPT).stream()
+        .map(accepted -> accepted.split(";", 2)[0].strip().toLowerCase(Locale.ROOT))
+        .filter(Arrays.asList(offeredTypes)::contains)
+        .findFirst()
+        .orElse(offeredTypes[0]);
+  }
+
+  /** Returns the declared length of the request body, or -1 if it is unknown. */
+  public long getContentLength() {
+    return request.getLength();
+  }
+
+  /** Returns the request body, which throws a TOO_LARGE error beyond maxBytes. */
+  public InputStream openBody(long maxBytes) {
+    body.setLimit(maxBytes);
+    return body;
+  }
+
+  public byte[] readBody(int maxBytes) throws IOException {
+    return openBody(maxBytes).readAllBytes();
+  }
+
+  /** Maps the request body to type, or throws an {@code invalid_json} error that names the key. */
+  public <T> T readJson(Class<T> type) throws IOException {
+    try {
+      T value = Json.MAPPER.readValue(readBody(MAX_JSON_BYTES), type);
+      if (value == null) {
+        throw ServiceException.invalidRequest(
+            "invalid_json", "Invalid request body: expected a JSON object, but found null");
+      }
+      return value;
+    } catch (JsonProcessingException e) {
+      throw e.getCause() instanceof ServiceException error
+          ? error
+          : ServiceException.invalidRequest(
+              "invalid_json", "Invalid request body: " + JsonErrors.describeFailure(e));
+    }
+  }
+
+  /**
+   * Blocks until future completes, and rethrows its failure. If the client disconnects first, this
+   * cancels the future and throws. Disconnection is only detected once the request body is read.
+   */
+  public <T> T awaitResult(CompletableFuture<T> future) throws IOException, InterruptedException {
+    try {
+      while (true) {
+        try {
+          return future.get(DISCONNECT_CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        } catch (ExecutionException e) {
+          return Futures.await(future);
+        } catch (TimeoutException e) {
+          checkConnected();
+        }
+      }
+    } finally {
+      if (!future.isDone()) {
+        future.cancel(false);
+      }
+    }
+  }
+
+  /** Sends this request to the audit log, with key and value among its details. */
+  public void addAuditDetail(String key, Object value) {
+    auditDetails.put(key, value);
+  }
+
+  public void setHeader(String name, String value) {
+    response.getHeaders().put(name, value);
+  }
+
+  public void sendJson(int status, Object value) throws IOException {
+    sendBytes(status, "application/json", Json.toBytes(value));
+  }
+
+  public void sendBytes(int status, String contentType, byte[] content) throws IOException {
+    response.getHeaders().put(HttpHeader.CONTENT_LENGTH, content.length);
+    ResponseBody output = startResponse(status, contentType);
+    output.write(content);
+    output.finish();
+  }
+
+  /** Sends a body of any size through a bounded buffer. */
+  public void sendStream(int status, String contentType, BodyWriter writer)
+      throws IOException, InterruptedException {
+    ResponseBody output = startResponse(status, contentType);
+    writer.writeTo(output);
+    output.finish();
+  }
+
+  /** Sends a problem document that also has the JSON properties of extensions. */
+  public void sendProblem(int status, String code, String detail, Object extensions)
+      throws IOException {
+    ObjectNode document =
+        Json.MAPPER.valueToTree(Problem.create(status, code, detail).toDocument(requestId));
+    document.setAll(Json.MAPPER.<ObjectNode>valueToTree(extensions));
+    sendBytes(status, Problem.CONTENT_TYPE, Json.toBytes(document));
+  }
+
+  void sendProblem(Problem problem) throws IOException {
+    response.getHeaders().remove("Content-Disposition");
+    response.getHeaders().remove(HttpHeader.CONTENT_ENCODING);
+    response.getHeaders().remove(HttpHeader.CACHE_CONTROL);
+    problem.addHeaders(response.getHeaders());
+    sendBytes(problem.status(), Problem.CONTENT_TYPE, Json.toBytes(problem.toDocument(requestId)));
+  }
+
+  void setPathParameters(Map<String, String> parameters) {
+    pathParameters = parameters;
+  }
+
+  void setPrincipal(Principal authenticated) {
+    principal = authenticated;
+  }
+
+  @Nullable Principal findPrincipal() {
+    return principal;
+  }
+
+  Map<String, Object> getAuditDetails() {
+    return auditDetails;
+  }
+
+  void discardUnreadBody() {
+    body.discardRemainder();
+  }
+
+  private Fields parseQuery() {
+    try {
+      return Request.extractQueryParameters(request);
+    } catch (RuntimeException e) {
+      throw ServiceException.invalidRequest(
+          "invalid_parameter",
+          "The query string '%s' is not URL-encoded UTF-8"
+              .formatted(request.getHttpURI().getQuery()));
+    }
+  }
+
+  private ResponseBody startResponse(int status, String contentType) {
+    response.setStatus(status);
+    setHeader("Content-Type", contentType);
+    setHeader(REQUEST_ID_HEADER, requestId);
+    setHeader("X-Content-Type-Options", "nosniff");
+    if (!response.getHeaders().contains(HttpHeader.CACHE_CONTROL)) {
+      setHeader("Cache-Control", "no-store");
+    }
+    if (mustCloseConnection) {
+      setHeader("Connection", "close");
+    }
+    return new ResponseBody(response, limits);
+  }
+
+  /** Jetty does not read an HTTP/1.1 connection while its handler runs, so this probes it. */
+  private void checkConnected() throws ClientException {
+    int byteCount;
+    try {
+      byteCount =
+          body.isReceived()
+              ? request
+                  .getConnectionMetaData()
+                  .getConnection()
+                  .getEndPoint()
+                  .fill(BufferUtil.allocate(1))
+              : 0;
+    } catch (IOException e) {
+      byteCount = -1;
+    }
+    if (byteCount < 0) {
+      throw ClientException.disconnected();
+    }
+    // The probe took a byte of a pipelined request, which the client repeats after the close.
+    mustCloseConnection |= byteCount > 0;
+  }
+}

@@ -1,0 +1,119 @@
+package com.caravel.adrollup.server.http;
+
+import com.caravel.adrollup.model.error.ErrorCategory;
+import com.caravel.adrollup.model.error.ServiceException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.util.thread.Invocable;
+
+/** A request body with a size limit and a minimum rate. Not thread-safe. */
+final class RequestBody extends InputStream {
+  private static final long MAX_DISCARDED_BYTES = 256L << 20;
+
+  private final Request request;
+  private final TransferTimer timer;
+  private Content.Chunk chunk = Content.Chunk.EMPTY;
+  private long maxBytes;
+  private boolean started;
+  private boolean failed;
+
+  RequestBody(Request request, HttpLimits limits) {
+    this.request = request;
+    timer = new TransferTimer(limits);
+  }
+
+  /** Sets the size limit, and refuses a body whose declared length exceeds it. */
+  void setLimit(long newMaxBytes) {
+    maxBytes = newMaxBytes;
+    checkSize(request.getLength());
+  }
+
+  /** Returns whether the connection holds no further byte of this request. */
+  boolean isReceived() {
+    return chunk.isLast()
+        || (!request.getHeaders().contains("Transfer-Encoding")
+            && timer.getByteCount() >= request.getLength());
+  }
+
+  @Override
+  public int read() throws IOException {
+    return awaitBytes() ? Byte.toUnsignedInt(chunk.getByteBuffer().get()) : -1;
+  }
+
+  @Override
+  public int read(byte[] target, int offset, int length) throws IOException {
+    if (length == 0) {
+      return 0;
+    }
+    return awaitBytes() ? chunk.get(target, offset, length) : -1;
+  }
+
+  /**
+   * Reads and drops what the handler left. Closing a socket with unread bytes resets the
+   * connection, and a client that is still sending would then never see the refusal.
+   */
+  void discardRemainder() {
+    boolean clientIsSending = started || !request.getHeaders().contains("Expect", "100-continue");
+    try {
+      while (clientIsSending
+          && !failed
+          && !chunk.isLast()
+          && timer.getByteCount() < MAX_DISCARDED_BYTES) {
+        readChunk();
+      }
+    } catch (IOException e) {
+      // The response is already sent, and Jetty closes a connection with an incomplete request.
+    } finally {
+      releaseChunk();
+    }
+  }
+
+  private boolean awaitBytes() throws IOException {
+    while (!chunk.hasRemaining() && !chunk.isLast()) {
+      readChunk();
+      checkSize(timer.getByteCount());
+    }
+    return chunk.hasRemaining();
+  }
+
+  private void readChunk() throws IOException {
+    started = true;
+    failed = true;
+    releaseChunk();
+    Content.Chunk next = request.read();
+    while (next == null) {
+      CompletableFuture<Boolean> readable = new CompletableFuture<>();
+      request.demand(
+          Invocable.from(Invocable.InvocationType.NON_BLOCKING, () -> readable.complete(true)));
+      timer.awaitClient(readable);
+      next = request.read();
+    }
+    if (Content.Chunk.isFailure(next)) {
+      throw next.getFailure() instanceof TimeoutException
+          ? ClientException.timedOut(timer.getByteCount())
+          : ClientException.malformedBody(next.getFailure());
+    }
+    chunk = next;
+    timer.addBytes(next.remaining());
+    failed = false;
+  }
+
+  private void releaseChunk() {
+    chunk.release();
+    chunk = Content.Chunk.EMPTY;
+  }
+
+  private void checkSize(long byteCount) {
+    if (byteCount > maxBytes) {
+      throw new ServiceException(
+          ErrorCategory.TOO_LARGE,
+          "request_too_large",
+          "The request body has at least %d bytes, but the limit is %d"
+              .formatted(byteCount, maxBytes));
+    }
+  }
+}

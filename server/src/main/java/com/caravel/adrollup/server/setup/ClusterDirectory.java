@@ -1,0 +1,107 @@
+package com.caravel.adrollup.server.setup;
+
+import com.caravel.adrollup.model.topology.NodeSpec;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.server.auth.TokenIssuer;
+import com.caravel.adrollup.server.auth.TopologySignatures;
+import com.caravel.adrollup.server.config.ConfigFiles;
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+
+/**
+ * The operator's files for one cluster.
+ *
+ * <pre>
+ * topology.json   the newest topology that the operator published
+ * ca.crt          the authority that clients and nodes trust
+ * keys/           the private keys that sign certificates, topologies and tokens; on no node
+ * config/NODE/    everything that one node needs, to be copied to its machine
+ * </pre>
+ */
+public record ClusterDirectory(Path root) {
+  public boolean isInitialized() {
+    return Files.exists(getTopologyFile());
+  }
+
+  public Path getTopologyFile() {
+    return root.resolve("topology.json");
+  }
+
+  public Path getCaFile() {
+    return root.resolve("ca.crt");
+  }
+
+  /** Returns the file for {@code adrollup node --config}. */
+  public Path getNodeConfigFile(String nodeName) {
+    return root.resolve("config", nodeName, "node.json");
+  }
+
+  public Topology readTopology() {
+    if (!isInitialized()) {
+      throw ConfigFiles.createError(
+          "--data-dir",
+          root,
+          "it has no topology.json; create a cluster with 'adrollup init' or 'adrollup local up'");
+    }
+    return ConfigFiles.readJson("topology", getTopologyFile().toString(), Topology.class);
+  }
+
+  /** Returns topology with the operator's signature, without which no node installs it. */
+  public Topology signTopology(Topology topology) {
+    return TopologySignatures.signTopology(topology, readKey(getTopologyKeyFile()));
+  }
+
+  /** Stores a signed topology here, and in each existing node directory. */
+  public void writeTopology(Topology signedTopology) throws IOException {
+    for (NodeSpec node : signedTopology.nodes()) {
+      Path configFile = getNodeConfigFile(node.name());
+      if (Files.exists(configFile)) {
+        ConfigFiles.writeJson(
+            configFile.resolveSibling(getTopologyFile().getFileName()), signedTopology);
+      }
+    }
+    ConfigFiles.writeJson(getTopologyFile(), signedTopology);
+  }
+
+  public TokenIssuer createTokenIssuer() {
+    return new TokenIssuer(readTopology().clusterId(), readKey(getTokenKeyFile()));
+  }
+
+  Path getCaKeyFile() {
+    return root.resolve("keys", "ca.key");
+  }
+
+  Path getTopologyKeyFile() {
+    return root.resolve("keys", "topology.jwk");
+  }
+
+  Path getTokenKeyFile() {
+    return root.resolve("keys", "token.jwk");
+  }
+
+  static ECKey readKey(Path file) {
+    return ConfigFiles.parseValue(
+        "signing key", file.toString(), _ -> ECKey.parse(Files.readString(file)));
+  }
+
+  /** Writes a new P-256 signing key to file, and returns it. */
+  static ECKey createKey(Path file) throws IOException {
+    try {
+      ECKey key =
+          new ECKeyGenerator(Curve.P_256)
+              .keyID(HexFormat.of().toHexDigits(new SecureRandom().nextLong()))
+              .generate();
+      ConfigFiles.writeText(file, key.toJSONString());
+      return key;
+    } catch (JOSEException e) {
+      throw new IOException("Cannot generate the key " + file, e);
+    }
+  }
+}

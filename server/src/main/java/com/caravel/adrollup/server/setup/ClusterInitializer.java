@@ -1,0 +1,162 @@
+package com.caravel.adrollup.server.setup;
+
+import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.model.topology.NodeSpec;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.server.Features;
+import com.caravel.adrollup.server.auth.AuthSettings;
+import com.caravel.adrollup.server.config.ConfigFiles;
+import com.caravel.adrollup.server.config.NodeConfig;
+import com.caravel.adrollup.server.config.TlsContexts;
+import com.nimbusds.jose.jwk.JWKSet;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes a cluster's keys, signed topology and node configurations. A node binds the addresses that
+ * the topology gives it, and serves clients over TLS if its URL starts with {@code https}.
+ */
+public final class ClusterInitializer {
+  private static final NodeConfig.TlsFiles TLS_FILES =
+      new NodeConfig.TlsFiles("node.crt", "node.key");
+
+  private final ClusterDirectory directory;
+  private final @Nullable Path certificateDirectory;
+  private final CertificateAuthority authority;
+
+  /** Creates an initializer that issues certificates from the cluster's own authority. */
+  public ClusterInitializer(ClusterDirectory directory) {
+    this(directory, null);
+  }
+
+  /**
+   * Creates an initializer.
+   *
+   * @param certificateDirectory the operator's own ca.crt, NODE.crt and NODE.key, or null to issue
+   *     them
+   */
+  public ClusterInitializer(ClusterDirectory directory, @Nullable Path certificateDirectory) {
+    this.directory = directory;
+    this.certificateDirectory = certificateDirectory;
+    authority = new CertificateAuthority(directory.getCaFile(), directory.getCaKeyFile());
+  }
+
+  /**
+   * Initializes the directory, and returns the signed topology. An interrupted call may be
+   * repeated.
+   */
+  public Topology initializeCluster(Topology layout, Function<NodeSpec, NodeOptions> optionsByNode)
+      throws IOException {
+    if (directory.isInitialized()) {
+      throw ConfigFiles.createError(
+          "--data-dir", directory.root(), "it already holds a cluster, whose keys would be lost");
+    }
+    layout.settings().validate(Features.getAllSettings());
+    writeAuthority(layout.clusterId());
+    ClusterDirectory.createKey(directory.getTopologyKeyFile());
+    JWKSet tokenKeys =
+        new JWKSet(ClusterDirectory.createKey(directory.getTokenKeyFile()).toPublicJWK());
+    for (NodeSpec node : layout.nodes()) {
+      writeNodeCredentials(node);
+      writeNodeConfig(node, optionsByNode.apply(node));
+    }
+    Settings settings = layout.settings().with(AuthSettings.TOKEN_KEYS.key(), tokenKeys.toString());
+    Topology topology =
+        directory.signTopology(
+            new Topology(
+                layout.clusterId(),
+                layout.version(),
+                layout.nodes(),
+                layout.groups(),
+                layout.shards(),
+                settings));
+    directory.writeTopology(topology);
+    return topology;
+  }
+
+  /** Writes the next topology version with changed settings, which nodes read when they start. */
+  public Topology updateSettings(Map<String, String> changes) throws IOException {
+    Topology current = directory.readTopology();
+    Settings settings = current.settings().withAll(changes);
+    if (settings.equals(current.settings())) {
+      return current;
+    }
+    settings.validate(Features.getAllSettings());
+    Topology next = directory.signTopology(current.withSettings(settings));
+    directory.writeTopology(next);
+    return next;
+  }
+
+  /** Writes a new or renewed certificate and key into the directory of node. */
+  public void writeNodeCredentials(NodeSpec node) throws IOException {
+    Path certificateFile =
+        directory.getNodeConfigFile(node.name()).resolveSibling(TLS_FILES.certificateFile());
+    Path keyFile = certificateFile.resolveSibling(TLS_FILES.keyFile());
+    if (certificateDirectory != null) {
+      copyFile(certificateDirectory.resolve(node.name() + ".crt"), certificateFile);
+      copyFile(certificateDirectory.resolve(node.name() + ".key"), keyFile);
+      return;
+    }
+    try {
+      authority.issueCertificate(node, certificateFile, keyFile);
+    } catch (GeneralSecurityException e) {
+      throw new IOException("Cannot issue a certificate for node=" + node.name(), e);
+    }
+  }
+
+  /**
+   * Writes the configuration of a node whose credentials exist. {@link
+   * ClusterDirectory#writeTopology} then completes its directory.
+   */
+  public void writeNodeConfig(NodeSpec node, NodeOptions options) throws IOException {
+    URI url = URI.create(node.url());
+    NodeConfig config =
+        new NodeConfig(
+            node.name(),
+            node.generation(),
+            options.dataDir().toAbsolutePath().toString(),
+            url.getAuthority(),
+            node.rpcAddress(),
+            "topology.json",
+            "topology-key.jwk",
+            "ca.crt",
+            TLS_FILES,
+            url.getScheme().equals("https") ? TLS_FILES : null,
+            options.auditLogFile().toAbsolutePath().toString(),
+            options.peerAddresses());
+    Path configFile = directory.getNodeConfigFile(node.name());
+    copyFile(directory.getCaFile(), configFile.resolveSibling(config.caFile()));
+    ConfigFiles.writeText(
+        configFile.resolveSibling(config.topologyKeyFile()),
+        ClusterDirectory.readKey(directory.getTopologyKeyFile()).toPublicJWK().toJSONString());
+    ConfigFiles.writeJson(configFile, config);
+    if (certificateDirectory != null) {
+      var _ = TlsContexts.createNodeContext(NodeConfig.read(configFile));
+    }
+  }
+
+  private void writeAuthority(String clusterId) throws IOException {
+    if (certificateDirectory != null) {
+      copyFile(certificateDirectory.resolve("ca.crt"), directory.getCaFile());
+      return;
+    }
+    try {
+      authority.createRoot(clusterId);
+    } catch (GeneralSecurityException e) {
+      throw new IOException("Cannot create the certificate authority", e);
+    }
+  }
+
+  private static void copyFile(Path source, Path target) throws IOException {
+    ConfigFiles.writeText(
+        target,
+        ConfigFiles.parseValue(
+            "certificate or key", source.toString(), _ -> Files.readString(source)));
+  }
+}

@@ -1,0 +1,129 @@
+package com.caravel.adrollup.server.setup;
+
+import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.model.topology.HashRange;
+import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.model.topology.NodeSpec;
+import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.model.topology.SiteGroup;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.transport.netty.Addresses;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Gatherers;
+
+/**
+ * A list of machines, one {@code SITE HOST [HTTP_PORT RPC_PORT]} per line, with {@code #} comments.
+ */
+public final class HostList {
+  private static final String CENTRAL_SITE = "central";
+  private static final String DEFAULT_HTTP_PORT = "7443";
+  private static final String DEFAULT_RPC_PORT = "7444";
+
+  private final Map<String, List<NodeSpec>> nodesBySite = new LinkedHashMap<>();
+  private final Set<InetSocketAddress> usedAddresses = new HashSet<>();
+
+  private HostList() {}
+
+  /** Parses lines, or throws an IllegalArgumentException that names the invalid one. */
+  public static HostList parse(List<String> lines) {
+    HostList hosts = new HostList();
+    for (int index = 0; index < lines.size(); index++) {
+      String line = lines.get(index).replaceFirst("#.*", "").strip();
+      try {
+        if (!line.isEmpty()) {
+          hosts.addHost(line.split("\\s+", -1));
+        }
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException(
+            "Invalid host on line %d, '%s': %s".formatted(index + 1, line, e.getMessage()), e);
+      }
+    }
+    return hosts;
+  }
+
+  /** Returns version 1, in which each three consecutive hosts of a site form a group or a shard. */
+  public Topology createTopology(String clusterId, Settings settings) {
+    if (!nodesBySite.containsKey(CENTRAL_SITE) || nodesBySite.size() < 2) {
+      throw new IllegalArgumentException(
+          "The hosts have the sites %s, expected 'central' and at least one other"
+              .formatted(nodesBySite.keySet()));
+    }
+    List<SiteGroup> groups = new ArrayList<>();
+    List<Shard> shards = new ArrayList<>();
+    nodesBySite.forEach(
+        (site, nodes) -> {
+          List<List<String>> replicaSets = partitionNodes(site, nodes);
+          for (int index = 0; index < replicaSets.size(); index++) {
+            if (site.equals(CENTRAL_SITE)) {
+              shards.add(
+                  new Shard(
+                      index,
+                      HashRange.FULL.split(replicaSets.size()).get(index),
+                      replicaSets.get(index)));
+            } else {
+              groups.add(
+                  new SiteGroup(
+                      index == 0 ? site : site + "-g" + (index + 1), site, replicaSets.get(index)));
+            }
+          }
+        });
+    return new Topology(
+        clusterId,
+        1,
+        nodesBySite.values().stream().flatMap(List::stream).toList(),
+        groups,
+        shards,
+        settings);
+  }
+
+  private void addHost(String[] fields) {
+    if (fields.length != 2 && fields.length != 4) {
+      throw new IllegalArgumentException("expected SITE HOST [HTTP_PORT RPC_PORT]");
+    }
+    String site = fields[0];
+    String httpAddress =
+        reserveAddress(fields[1], fields.length == 4 ? fields[2] : DEFAULT_HTTP_PORT);
+    String rpcAddress =
+        reserveAddress(fields[1], fields.length == 4 ? fields[3] : DEFAULT_RPC_PORT);
+    String url = "https://" + httpAddress;
+    if (URI.create(url).getHost() == null) {
+      throw new IllegalArgumentException(
+          "'%s' is not a host name or IP address".formatted(fields[1]));
+    }
+    List<NodeSpec> nodes = nodesBySite.computeIfAbsent(site, _ -> new ArrayList<>());
+    nodes.add(
+        new NodeSpec(
+            site + "-" + (nodes.size() + 1),
+            site.equals(CENTRAL_SITE) ? NodeRole.CENTRAL : NodeRole.SITE,
+            1,
+            rpcAddress,
+            url));
+  }
+
+  private String reserveAddress(String host, String port) {
+    String address = host + ":" + port;
+    if (!usedAddresses.add(Addresses.parse(address))) {
+      throw new IllegalArgumentException("address=%s is used twice".formatted(address));
+    }
+    return address;
+  }
+
+  private static List<List<String>> partitionNodes(String site, List<NodeSpec> nodes) {
+    if (nodes.size() % Topology.REPLICATION_FACTOR != 0) {
+      throw new IllegalArgumentException(
+          "site=%s has %d hosts, expected a multiple of %d"
+              .formatted(site, nodes.size(), Topology.REPLICATION_FACTOR));
+    }
+    return nodes.stream()
+        .map(NodeSpec::name)
+        .gather(Gatherers.windowFixed(Topology.REPLICATION_FACTOR))
+        .toList();
+  }
+}

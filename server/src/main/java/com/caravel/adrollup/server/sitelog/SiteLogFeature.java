@@ -1,0 +1,92 @@
+package com.caravel.adrollup.server.sitelog;
+
+import com.caravel.adrollup.log.LogSettings;
+import com.caravel.adrollup.log.SiteLog;
+import com.caravel.adrollup.log.SiteLogStatus;
+import com.caravel.adrollup.model.settings.Setting;
+import com.caravel.adrollup.model.settings.Units;
+import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.server.auth.Scope;
+import com.caravel.adrollup.server.config.JsonErrors;
+import com.caravel.adrollup.server.http.Exchange;
+import com.caravel.adrollup.server.node.Feature;
+import com.caravel.adrollup.server.node.NodeContext;
+import com.caravel.adrollup.transport.Clock;
+import com.caravel.adrollup.transport.Futures;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Runs the replicated log on site nodes, and publishes its status. */
+public final class SiteLogFeature implements Feature {
+  /** The name of the status section that holds a {@link SiteLogStatus}. */
+  public static final String STATUS_SECTION = "log";
+
+  private static final Duration MAX_EXTENSION = Duration.ofDays(30);
+
+  record ExtensionRequest(String duration) {
+    ExtensionRequest {
+      JsonErrors.requireKey("duration", duration);
+      if (Units.parseDuration(duration).compareTo(MAX_EXTENSION) > 0) {
+        throw new IllegalArgumentException(
+            "duration=%s exceeds the limit of %dd".formatted(duration, MAX_EXTENSION.toDays()));
+      }
+    }
+  }
+
+  @Override
+  public List<Setting<?>> getSettings() {
+    return LogSettings.ALL;
+  }
+
+  @Override
+  public void install(NodeContext node) {
+    if (node.getRole() != NodeRole.SITE) {
+      return;
+    }
+    SiteLog log = new SiteLog(node.getEnvironment());
+    Clock clock = node.getEnvironment().clock();
+    var _ = log.start();
+    node.addComponent(SiteLog.class, log);
+    node.addStatusSection(STATUS_SECTION, log::getStatus);
+    node.addReadinessCheck(() -> findNotReadyReason(log.getStatus()));
+    node.getMetrics()
+        .addSource(
+            sink -> SiteLogMetrics.collectMetrics(sink, log.getStatus(), node.getEnvironment()));
+    node.getRouter()
+        .addRoute(
+            "POST",
+            "/v1/outage-extension",
+            Scope.ADMIN,
+            exchange -> extendOutage(exchange, log, clock));
+  }
+
+  private static Optional<String> findNotReadyReason(SiteLogStatus status) {
+    if (status.caughtUp()) {
+      return Optional.empty();
+    }
+    List<String> awaitedPeers =
+        status.peers().stream()
+            .filter(peer -> !peer.caughtUp())
+            .map(peer -> peer.name() + (peer.reachable() ? "" : " (unreachable)"))
+            .toList();
+    return Optional.of(
+        awaitedPeers.isEmpty()
+            ? "the log is recovering its files"
+            : "the log is catching up from " + String.join(" and ", awaitedPeers));
+  }
+
+  private static void extendOutage(Exchange exchange, SiteLog log, Clock clock)
+      throws IOException, InterruptedException {
+    long untilMs =
+        clock.getWallTimeMs()
+            + Units.parseDuration(exchange.readJson(ExtensionRequest.class).duration()).toMillis();
+    String until = Instant.ofEpochMilli(untilMs).toString();
+    exchange.addAuditDetail("extended_until", until);
+    Futures.await(log.extendOutage(untilMs));
+    exchange.sendJson(200, Map.of("extended_until", until));
+  }
+}

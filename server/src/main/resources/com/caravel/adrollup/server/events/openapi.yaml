@@ -1,0 +1,105 @@
+paths:
+  /v1/events:
+    post:
+      operationId: sendEvents
+      summary: Saves events on two nodes of this site.
+      description: >-
+        An event's identity is (advertiser, type, event_time, event_id), and each identity counts once.
+        After any outcome but 200 or 422, send the same events again, in any batches, to any site node.
+        The body may have Content-Encoding gzip or zstd, and max_request_size bytes after decompression.
+      security: [{token: [ingest]}]
+      parameters:
+        - name: ignore_fields
+          in: query
+          description: Comma-separated fields to drop. Any other unknown field rejects its event.
+          schema: {type: string}
+        - name: time_zone
+          in: query
+          description: The IANA zone of CSV times that have no offset.
+          schema: {type: string}
+        - name: date_order
+          in: query
+          description: The order of day and month in CSV dates such as 01/02/2027.
+          schema: {type: string}
+      requestBody:
+        required: true
+        content:
+          application/x-ndjson:
+            schema: {$ref: "#/components/schemas/Event"}
+          application/json:
+            schema: {type: array, items: {$ref: "#/components/schemas/Event"}}
+          text/csv:
+            schema: {type: string, description: "A header of field names, then one event per row."}
+      responses:
+        "200":
+          description: All events are saved.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [accepted]
+                properties:
+                  accepted: {type: integer, description: Repeats are included.}
+        "422":
+          description: The valid events are saved, and the others are not.
+          content:
+            application/problem+json:
+              schema: {$ref: "#/components/schemas/RejectedEvents"}
+        default: {$ref: "#/components/responses/Problem"}
+components:
+  schemas:
+    EventInteger:
+      description: A 64-bit integer, as a number or a decimal string.
+      type: [integer, string, "null"]
+    EventText:
+      description: At most 1,024 bytes, stored exactly as sent. The default is empty.
+      type: [string, "null"]
+    Event:
+      type: object
+      additionalProperties: false
+      required: [event_id, event_time, type, advertiser]
+      properties:
+        event_id: {type: string, description: 1 to 64 bytes.}
+        event_time:
+          type: [integer, string]
+          description: >-
+            Epoch milliseconds or RFC 3339. At most an hour ahead and, without the backfill scope,
+            at most max_lateness old.
+        type: {enum: [impression, click, conversion]}
+        advertiser: {$ref: "#/components/schemas/EventInteger"}
+        campaign: {$ref: "#/components/schemas/EventInteger"}
+        ad_group: {$ref: "#/components/schemas/EventInteger"}
+        creative: {$ref: "#/components/schemas/EventInteger"}
+        publisher: {$ref: "#/components/schemas/EventText"}
+        placement: {$ref: "#/components/schemas/EventText"}
+        country: {$ref: "#/components/schemas/EventText"}
+        region: {$ref: "#/components/schemas/EventText"}
+        device: {$ref: "#/components/schemas/EventText"}
+        os: {$ref: "#/components/schemas/EventText"}
+        browser: {$ref: "#/components/schemas/EventText"}
+        ad_format: {$ref: "#/components/schemas/EventText"}
+        cost_micros: {$ref: "#/components/schemas/EventInteger"}
+        revenue_micros: {$ref: "#/components/schemas/EventInteger"}
+        revision:
+          $ref: "#/components/schemas/EventInteger"
+          description: 0 to 65,535. The highest revision of an identity wins. Above 0 needs backfill.
+        void:
+          type: [boolean, "null"]
+          description: Takes the event out of every report. Needs a revision above 0.
+    RejectedEvents:
+      allOf:
+        - $ref: "#/components/schemas/Problem"
+        - type: object
+          required: [accepted, rejected, errors]
+          properties:
+            accepted: {type: integer}
+            rejected: {type: integer}
+            errors:
+              type: array
+              items:
+                type: object
+                required: [line, code, detail]
+                properties:
+                  line: {type: integer, description: Counts from 1.}
+                  code: {type: string}
+                  detail: {type: string}

@@ -1,0 +1,75 @@
+paths:
+  /healthz:
+    get:
+      operationId: getHealth
+      summary: Answers while the process serves requests.
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Healthy"}
+  /readyz:
+    get:
+      operationId: getReadiness
+      summary: Answers 200 once the node has caught up, and 503 with the reason before.
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Healthy"}
+        default: {$ref: "#/components/responses/Problem"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Returns the node's metrics in the Prometheus text format.
+      security: [{token: [monitor]}]
+      responses:
+        "200":
+          description: The metrics.
+          content: {text/plain: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Returns the state of this node and its components.
+      security: [{token: [monitor]}]
+      responses:
+        "200":
+          description: The status.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [name, role, ready, sections]
+                properties:
+                  name: {type: string}
+                  role: {enum: [site, central]}
+                  generation: {type: integer}
+                  topology_version: {type: integer}
+                  time_ms: {type: integer}
+                  uptime_ms: {type: integer}
+                  ready: {type: boolean}
+                  not_ready_reasons: {type: array, items: {type: string}}
+                  disk_usable_bytes: {type: integer}
+                  disk_total_bytes: {type: integer}
+                  sections:
+                    type: object
+                    description: Details by component, which may change between releases.
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/topology:
+    get:
+      operationId: getTopology
+      summary: Returns the newest topology that this node has stored.
+      security: [{token: [monitor]}]
+      responses:
+        "200":
+          description: The nodes, groups, shards and settings.
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Problem"}
+components:
+  responses:
+    Healthy:
+      description: The check passed.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [status]
+            properties:
+              status: {enum: [ok, ready]}

@@ -1,0 +1,221 @@
+package com.caravel.adrollup.server.http;
+
+import static com.caravel.adrollup.server.TestCluster.getOutcome;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.server.TestCluster;
+import com.caravel.adrollup.server.auth.Scope;
+import com.caravel.adrollup.server.auth.TokenVerifier;
+import com.caravel.adrollup.transport.Clock;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class HttpServerTest {
+  record Greeting(String name, int count) {}
+
+  private final BlockingQueue<CompletableFuture<String>> awaitedResults =
+      new LinkedBlockingQueue<>();
+  private final List<CompletedRequest> completedRequests = new CopyOnWriteArrayList<>();
+  private TestCluster cluster;
+  private HttpServer server;
+  private String token;
+  private int port;
+
+  @BeforeAll
+  void startServer(@TempDir Path root) throws IOException {
+    cluster = new TestCluster(root, "http");
+    token = cluster.createToken(Scope.REPORT);
+    Router router = new Router();
+    router.addRoute(
+        "POST",
+        "/echo",
+        Scope.REPORT,
+        exchange -> exchange.sendJson(200, exchange.readJson(Greeting.class)));
+    router.addRoute(
+        "POST",
+        "/overloaded",
+        Scope.REPORT,
+        _ -> {
+          throw ServiceException.overloaded("busy", "Busy", 2_500);
+        });
+    router.addPublicRoute(
+        "/files/{id}/{rest*}",
+        exchange ->
+            exchange.sendJson(
+                200, List.of(exchange.getPathParameter("id"), exchange.getPathParameter("rest"))));
+    router.addPublicRoute(
+        "/fail/{byteCount}",
+        exchange ->
+            exchange.sendStream(
+                200,
+                "text/csv",
+                output -> {
+                  try (output) {
+                    output.write(
+                        new byte[Integer.parseInt(exchange.getPathParameter("byteCount"))]);
+                    throw ServiceException.unavailable("shard_failed", "Failed", 0);
+                  }
+                }));
+    router.addRoute(
+        "POST",
+        "/await",
+        Scope.REPORT,
+        exchange -> {
+          exchange.readBody(100);
+          CompletableFuture<String> result = new CompletableFuture<>();
+          awaitedResults.add(result);
+          exchange.sendJson(200, exchange.awaitResult(result));
+        });
+    Topology topology = cluster.getDirectory().readTopology();
+    HttpLimits limits = new HttpLimits(Duration.ofSeconds(4), Duration.ofSeconds(3), 1 << 20, 100);
+    server =
+        new HttpServer(
+            router,
+            new TokenVerifier(() -> topology, Clock.SYSTEM),
+            limits,
+            completedRequests::add);
+    port = server.start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null);
+  }
+
+  @AfterAll
+  void stopServer() {
+    cluster.close();
+    server.close();
+  }
+
+  @Test
+  void routesByMethodAndPath() throws Exception {
+    assertThat(cluster.sendRequest(createRequest("/files/a%20b/c/d.js")).body())
+        .isEqualTo("[\"a b\",\"c/d.js\"]");
+    assertThat(getOutcome(cluster.sendRequest(createRequest("/missing"))))
+        .isEqualTo("404 route_not_found");
+    HttpResponse<String> response =
+        cluster.sendRequest(createRequest("/echo").header("X-Request-Id", "abc-1"));
+    assertThat(getOutcome(response)).isEqualTo("405 method_not_allowed");
+    assertThat(response.headers().firstValue("Allow")).hasValue("POST");
+    assertThat(response.body()).contains("\"request_id\":\"abc-1\"");
+  }
+
+  @Test
+  void namesTheInvalidJsonKey() throws Exception {
+    assertThat(postBody("/echo", "{\"name\":\"a\",\"count\":2}").body())
+        .isEqualTo("{\"name\":\"a\",\"count\":2}");
+    assertThat(postBody("/echo", "{\"nmae\":\"a\"}").body()).contains("unknown key 'nmae'");
+    assertThat(postBody("/echo", "{\"count\":\"x\"}").body())
+        .contains("key 'count' has the invalid value 'x'");
+    for (String body : List.of("", "null", "{", "[".repeat(100_000))) {
+      assertThat(getOutcome(postBody("/echo", body))).isEqualTo("400 invalid_json");
+    }
+  }
+
+  @Test
+  void deliversRefusalsToClientsThatAreStillSending() throws Exception {
+    String largeBody = " ".repeat(20 << 20);
+    HttpResponse<String> response = postBody("/overloaded", largeBody);
+    assertThat(getOutcome(response)).isEqualTo("429 busy");
+    assertThat(response.headers().firstValue("Retry-After")).hasValue("3");
+    assertThat(getOutcome(postBody("/echo", largeBody))).isEqualTo("413 request_too_large");
+    HttpRequest.BodyPublisher chunked =
+        HttpRequest.BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(new byte[8 << 20]));
+    assertThat(getOutcome(cluster.sendRequest(createRequest("/echo").POST(chunked))))
+        .isEqualTo("413 request_too_large");
+  }
+
+  @Test
+  void neverCompletesATruncatedResponse() throws Exception {
+    assertThat(getOutcome(cluster.sendRequest(createRequest("/fail/100"))))
+        .isEqualTo("503 shard_failed");
+    assertThatThrownBy(() -> cluster.sendRequest(createRequest("/fail/200000")))
+        .isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void cancelsTheResultWhenTheClientDisconnects() throws Exception {
+    CompletableFuture<String> result;
+    try (Socket _ = sendRaw("POST /await", "Content-Length: 2\r\n\r\n{}")) {
+      result = awaitedResults.take();
+    }
+    TestCluster.waitUntil(result::isCancelled);
+  }
+
+  @Test
+  void waitsForAResultBeyondTheIdleTimeout() throws Exception {
+    try (Socket socket =
+        sendRaw("POST /await", "Connection: close\r\nContent-Length: 2\r\n\r\n{}")) {
+      var _ = awaitedResults.take().completeOnTimeout("late", 4_500, TimeUnit.MILLISECONDS);
+      assertThat(readResponse(socket)).startsWith("HTTP/1.1 200").endsWith("\"late\"");
+    }
+  }
+
+  @Test
+  void disconnectsSlowSendersAndReceivers() throws Exception {
+    try (Socket sender = sendRaw("POST /echo", "Content-Length: 100\r\n\r\n{");
+        Socket _ = sendRaw("GET /fail/30000000", "X-Request-Id: slow-receiver\r\n\r\n")) {
+      assertThat(readResponse(sender)).startsWith("HTTP/1.1 408").contains("request_timeout");
+      TestCluster.waitUntil(
+          () ->
+              completedRequests.stream()
+                  .anyMatch(
+                      request ->
+                          request.requestId().equals("slow-receiver") && request.status() != 503));
+    }
+  }
+
+  @Test
+  void answersMalformedHttpWithAProblem() throws Exception {
+    try (Socket socket = sendRaw("POST /echo", "Content-Length: many\r\n\r\n")) {
+      assertThat(readResponse(socket))
+          .startsWith("HTTP/1.1 400")
+          .contains("\"code\":\"malformed_request\"");
+    }
+  }
+
+  private HttpRequest.Builder createRequest(String path) {
+    return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path))
+        .header("Authorization", "Bearer " + token);
+  }
+
+  private HttpResponse<String> postBody(String path, String body) throws Exception {
+    return cluster.sendRequest(createRequest(path).POST(HttpRequest.BodyPublishers.ofString(body)));
+  }
+
+  private Socket sendRaw(String methodAndPath, String remainder) throws IOException {
+    Socket socket = new Socket(InetAddress.getLoopbackAddress(), port);
+    socket.setSoTimeout(60_000);
+    socket
+        .getOutputStream()
+        .write(
+            "%s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n%s"
+                .formatted(methodAndPath, token, remainder)
+                .getBytes(StandardCharsets.UTF_8));
+    return socket;
+  }
+
+  private static String readResponse(Socket socket) throws IOException {
+    return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+  }
+}

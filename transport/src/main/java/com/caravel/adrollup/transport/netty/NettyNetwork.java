@@ -1,0 +1,179 @@
+package com.caravel.adrollup.transport.netty;
+
+import com.caravel.adrollup.transport.Lane;
+import com.caravel.adrollup.transport.Network;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import javax.net.ssl.SSLContext;
+
+/**
+ * The production network: one multiplexed TCP connection per peer and lane, always with mutual TLS
+ * 1.3. A peer's name is the common name of its certificate.
+ */
+public final class NettyNetwork implements Network, AutoCloseable {
+  private static final int CORES_PER_THREAD = 4;
+  private static final int CONNECT_TIMEOUT_MS = 4_000;
+  private static final WriteBufferWaterMark WRITE_BUFFER_LIMITS =
+      new WriteBufferWaterMark(128 << 10, 256 << 10);
+
+  private record LinkKey(String peerName, Lane lane) {}
+
+  private final SSLContext sslContext;
+  private final PeerDirectory directory;
+  private final NetworkLimits limits;
+  private final EventLoopGroup group;
+  private final Map<LinkKey, PeerLink> links = new ConcurrentHashMap<>();
+  private final Map<EventExecutor, Set<Connection>> connectionsByLoop = new HashMap<>();
+  private volatile Receiver receiver =
+      (_, _) -> CompletableFuture.failedFuture(new IOException("The node is starting"));
+
+  /**
+   * Creates a network whose sslContext holds this node's key and trusts the cluster's authority.
+   */
+  public NettyNetwork(SSLContext sslContext, PeerDirectory directory, NetworkLimits limits) {
+    this.sslContext = sslContext;
+    this.directory = directory;
+    this.limits = limits;
+    int threadCount = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_THREAD);
+    group =
+        new MultiThreadIoEventLoopGroup(
+            threadCount, new DefaultThreadFactory("network", true), NioIoHandler.newFactory());
+    for (EventExecutor loop : group) {
+      Set<Connection> connections = new HashSet<>();
+      connectionsByLoop.put(loop, connections);
+      var _ =
+          loop.scheduleWithFixedDelay(
+              () -> List.copyOf(connections).forEach(Connection::handleTick),
+              limits.tickMs(),
+              limits.tickMs(),
+              TimeUnit.MILLISECONDS);
+    }
+  }
+
+  /** Accepts connections on address, and returns the bound port. */
+  public int listen(InetSocketAddress address) throws IOException {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(group)
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(
+                createInitializer(
+                    loop ->
+                        new InboundConnection(
+                            limits,
+                            directory,
+                            loop,
+                            (peerName, request) -> receiver.receive(peerName, request),
+                            this::cancelBackoff)))
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IOException(
+          "Cannot listen on rpc_bind=%s: %s".formatted(address, bound.cause().getMessage()),
+          bound.cause());
+    }
+    return ((InetSocketAddress) bound.channel().localAddress()).getPort();
+  }
+
+  @Override
+  public CompletableFuture<ByteBuffer> send(
+      String nodeName, Lane lane, List<ByteBuffer> request, long timeoutMs) {
+    try {
+      return links
+          .computeIfAbsent(
+              new LinkKey(nodeName, lane), _ -> new PeerLink(nodeName, lane, group.next(), this))
+          .sendRequest(request, timeoutMs);
+    } catch (RejectedExecutionException e) {
+      return CompletableFuture.failedFuture(new IOException("The network is closed", e));
+    }
+  }
+
+  @Override
+  public void setReceiver(Receiver newReceiver) {
+    receiver = newReceiver;
+  }
+
+  @Override
+  public void close() {
+    group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
+  }
+
+  /** Returns a connection that queues its requests until it is authenticated. */
+  OutboundConnection openConnection(String peerName, EventLoop loop, PeerLink link)
+      throws IOException {
+    String address = directory.findAddress(peerName);
+    if (address == null) {
+      throw new IOException("node=%s is not in the topology".formatted(peerName));
+    }
+    OutboundConnection connection = new OutboundConnection(limits, directory, peerName, loop, link);
+    // A name lookup blocks, so it must stay off the event loop.
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            new Bootstrap()
+                .group(loop)
+                .channel(NioSocketChannel.class)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+                .handler(createInitializer(_ -> connection))
+                .connect(Addresses.resolve(address))
+                .syncUninterruptibly();
+          } catch (IOException | RuntimeException e) {
+            var _ = CompletableFuture.completedFuture(e).thenAcceptAsync(connection::close, loop);
+          }
+        });
+    return connection;
+  }
+
+  private ChannelInitializer<Channel> createInitializer(
+      Function<EventLoop, Connection> connectionFactory) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        Connection connection = connectionFactory.apply(channel.eventLoop());
+        Set<Connection> connections =
+            Objects.requireNonNull(connectionsByLoop.get(channel.eventLoop()));
+        connections.add(connection);
+        channel.closeFuture().addListener(_ -> connections.remove(connection));
+        channel.config().setWriteBufferWaterMark(WRITE_BUFFER_LIMITS);
+        connection.attachChannel(channel, sslContext);
+      }
+    };
+  }
+
+  private void cancelBackoff(String peerName) {
+    for (Lane lane : Lane.values()) {
+      PeerLink link = links.get(new LinkKey(peerName, lane));
+      if (link != null) {
+        link.cancelBackoff();
+      }
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package com.caravel.adrollup.transport.netty;
+
+import com.caravel.adrollup.transport.Clock;
+import com.caravel.adrollup.transport.Lane;
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The successive connections of one lane to one peer. A request opens the connection; after a
+ * failure, requests fail at once until a backoff has passed. Its Netty event loop owns the state.
+ */
+final class PeerLink {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PeerLink.class);
+  private static final long MIN_BACKOFF_MS = 25;
+  private static final long MAX_BACKOFF_MS = 1_000;
+
+  private final String peerName;
+  private final Lane lane;
+  private final EventLoop loop;
+  private final NettyNetwork network;
+  private @Nullable OutboundConnection connection;
+  private @Nullable IOException lastFailure;
+  private long backoffMs;
+  private long retryAtMs;
+  private boolean failureLogged;
+
+  PeerLink(String peerName, Lane lane, EventLoop loop, NettyNetwork network) {
+    this.peerName = peerName;
+    this.lane = lane;
+    this.loop = loop;
+    this.network = network;
+  }
+
+  /** Sends request. Thread-safe; the requests of one thread leave in order. */
+  CompletableFuture<ByteBuffer> sendRequest(List<ByteBuffer> request, long timeoutMs) {
+    CompletableFuture<ByteBuffer> result = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          try {
+            getConnection().sendRequest(request, timeoutMs, result);
+          } catch (IOException | RuntimeException e) {
+            result.completeExceptionally(e);
+          }
+        });
+    return result;
+  }
+
+  /** Lets the next request connect, because the peer is known to be up. Thread-safe. */
+  void cancelBackoff() {
+    loop.execute(() -> retryAtMs = 0);
+  }
+
+  void recordSuccess() {
+    if (failureLogged) {
+      LOGGER.info("node={} is reachable on lane={}", peerName, lane);
+    }
+    failureLogged = false;
+    lastFailure = null;
+    backoffMs = 0;
+  }
+
+  void recordFailure(IOException failure) {
+    connection = null;
+    lastFailure = failure;
+    retryAtMs = Clock.SYSTEM.getMonotonicMs() + backoffMs;
+    if (backoffMs == MAX_BACKOFF_MS && !failureLogged) {
+      failureLogged = true;
+      LOGGER.warn("On lane={}, {}", lane, failure.getMessage());
+    }
+    backoffMs = Math.clamp(2 * backoffMs, MIN_BACKOFF_MS, MAX_BACKOFF_MS);
+  }
+
+  private OutboundConnection getConnection() throws IOException {
+    if (connection == null) {
+      if (lastFailure != null && Clock.SYSTEM.getMonotonicMs() < retryAtMs) {
+        throw lastFailure;
+      }
+      connection = network.openConnection(peerName, loop, this);
+    }
+    return connection;
+  }
+}
