@@ -1,0 +1,46 @@
+package com.caravel.adrollup.engine.schedule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class MemoryPoolTest {
+  private final MemoryPool pool = new MemoryPool(3200);
+  private final List<String> started = new ArrayList<>();
+
+  @Test
+  void smallReservationPassesWaitingLargeOnes() {
+    CompletableFuture<String> first = reserve("first", 2000);
+    var _ = reserve("second", 2000);
+    var _ = reserve("third", 500);
+    var _ = reserve("small", 100);
+    assertThat(started).containsExactly("first", "small");
+
+    first.complete("done");
+
+    assertThat(started).containsExactly("first", "small", "second", "third");
+    assertThat(pool.getReservedBytes()).isEqualTo(2600);
+  }
+
+  @Test
+  void failureReleasesReservation() {
+    reserve("failing", 2000).completeExceptionally(new IllegalStateException("injected"));
+
+    assertThat(pool.getReservedBytes()).isZero();
+  }
+
+  private CompletableFuture<String> reserve(String name, long bytes) {
+    CompletableFuture<String> action = new CompletableFuture<>();
+    var _ =
+        pool.runWithReservation(
+            bytes,
+            () -> {
+              started.add(name);
+              return action;
+            });
+    return action;
+  }
+}

@@ -1,0 +1,93 @@
+package com.caravel.adrollup.engine.schedule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.caravel.adrollup.simulation.Simulation;
+import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.system.ThreadEventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class MorselSchedulerTest {
+  private final Simulation simulation = new Simulation(1);
+  private final MorselScheduler scheduler =
+      new MorselScheduler(simulation.getMachine("central-1").start().loop());
+
+  @Test
+  void newJobOvertakesRunningJobs() {
+    AtomicInteger largeTaskCount = new AtomicInteger();
+    List<CompletableFuture<@Nullable Void>> largeStages = new ArrayList<>();
+    for (int index = 0; index < 4; index++) {
+      largeStages.add(
+          scheduler
+              .createJob(new Cancellation())
+              .runStage(1000, 8, (_, _) -> largeTaskCount.incrementAndGet()));
+    }
+    simulation.runUntil(() -> largeTaskCount.get() >= 100, 60_000);
+    int countAtSubmission = largeTaskCount.get();
+
+    int countAtStart =
+        simulation.await(scheduler.createJob(new Cancellation()).runTask(largeTaskCount::get));
+
+    assertThat(countAtStart).isEqualTo(countAtSubmission).isLessThan(4000);
+    largeStages.forEach(simulation::await);
+    assertThat(largeTaskCount).hasValue(4000);
+  }
+
+  @Test
+  void cancellationStopsRemainingTasks() {
+    Cancellation cancellation = new Cancellation();
+    AtomicInteger taskCount = new AtomicInteger();
+    CompletableFuture<?> stage =
+        scheduler
+            .createJob(cancellation)
+            .runStage(
+                1000,
+                4,
+                (_, _) -> {
+                  if (taskCount.incrementAndGet() == 10) {
+                    cancellation.cancel();
+                  }
+                });
+
+    simulation.runUntil(stage::isDone, 60_000);
+
+    assertThat(stage).isCancelled();
+    assertThat(taskCount).hasValue(10);
+  }
+
+  @Test
+  void failedStageCompletesOnlyAfterItsRunningTasks() throws InterruptedException {
+    try (ThreadEventLoop loop = new ThreadEventLoop(_ -> {})) {
+      MorselScheduler threadScheduler = new MorselScheduler(loop);
+      for (int round = 0; round < 200; round++) {
+        Set<Integer> busyWorkers = ConcurrentHashMap.newKeySet();
+        CompletableFuture<String> outcome =
+            threadScheduler
+                .createJob(new Cancellation())
+                .runStage(
+                    100,
+                    4,
+                    (workerIndex, taskIndex) -> {
+                      if (!busyWorkers.add(workerIndex)) {
+                        throw new IllegalStateException("shared workerIndex");
+                      }
+                      Thread.onSpinWait();
+                      busyWorkers.remove(workerIndex);
+                      if (taskIndex == 60) {
+                        throw new IllegalStateException("injected");
+                      }
+                    })
+                .handle((_, failure) -> failure.getMessage() + busyWorkers);
+
+        assertThat(Futures.await(outcome)).isEqualTo("injected[]");
+      }
+    }
+  }
+}
