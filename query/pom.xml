@@ -17,6 +17,11 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>de.siegmar</groupId>
+      <artifactId>fastcsv</artifactId>
+      <version>4.4.1</version>
+    </dependency>
+    <dependency>
       <groupId>com.caravel.adrollup</groupId>
       <artifactId>adrollup-simulation</artifactId>
       <version>${project.version}</version>

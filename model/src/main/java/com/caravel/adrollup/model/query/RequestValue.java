@@ -131,27 +131,19 @@ public record RequestValue(String path, JsonNode node) {
 
   /** Returns an integer of at least {@code minimum}, given as a number or a decimal string. */
   public long asInteger(long minimum) {
-    try {
-      long value =
-          node.isIntegralNumber() || node.isTextual() ? Long.parseLong(node.asText()) : minimum - 1;
-      if (value < minimum) {
-        throw createIntegerError(minimum);
-      }
-      return value;
-    } catch (NumberFormatException e) {
-      throw createIntegerError(minimum);
-    }
+    return parseInteger(minimum, Long.MAX_VALUE);
   }
 
   /**
    * Returns an integer from 1 to {@code maximum}, or {@code defaultValue} if the value is absent.
    */
   public int asCount(int defaultValue, int maximum) {
-    long count = isPresent() ? asInteger(0) : defaultValue;
-    if (count < 1 || count > maximum) {
-      throw createMismatchError("an integer from 1 to " + maximum);
-    }
-    return (int) count;
+    return isPresent() ? asInteger(1, maximum) : defaultValue;
+  }
+
+  /** Returns an integer from {@code minimum} to {@code maximum}. */
+  public int asInteger(int minimum, int maximum) {
+    return (int) parseInteger(minimum, maximum);
   }
 
   /** Returns an exact number, given as a number or a decimal string. */
@@ -198,8 +190,20 @@ public record RequestValue(String path, JsonNode node) {
         "invalid_query", "%s is %s, expected %s".formatted(subject, actual, expected));
   }
 
-  private ServiceException createIntegerError(long minimum) {
-    return createMismatchError("an integer from " + minimum + " to " + Long.MAX_VALUE);
+  private long parseInteger(long minimum, long maximum) {
+    try {
+      long value = Long.parseLong(node.asText());
+      if (node.isFloatingPointNumber() || value < minimum || value > maximum) {
+        throw createIntegerError(minimum, maximum);
+      }
+      return value;
+    } catch (NumberFormatException e) {
+      throw createIntegerError(minimum, maximum);
+    }
+  }
+
+  private ServiceException createIntegerError(long minimum, long maximum) {
+    return createMismatchError("an integer from " + minimum + " to " + maximum);
   }
 
   private static long parseTimeMs(String text, ZoneId zone) {

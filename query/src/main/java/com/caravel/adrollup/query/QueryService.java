@@ -1,0 +1,124 @@
+package com.caravel.adrollup.query;
+
+import com.caravel.adrollup.engine.ShardEngine;
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.query.admission.AdmissionController;
+import com.caravel.adrollup.query.admission.AdmissionQueue;
+import com.caravel.adrollup.query.admission.QueryClass;
+import com.caravel.adrollup.query.coordinator.QueryAttempt;
+import com.caravel.adrollup.query.coordinator.QueryCoordinator;
+import com.caravel.adrollup.query.coordinator.QueryInfo;
+import com.caravel.adrollup.query.coordinator.QueryKind;
+import com.caravel.adrollup.query.report.GroupOperation;
+import com.caravel.adrollup.query.report.ReportComposer;
+import com.caravel.adrollup.query.result.Report;
+import com.caravel.adrollup.query.session.SessionManager;
+import com.caravel.adrollup.query.session.ShardOperation;
+import com.caravel.adrollup.store.StoreSnapshot;
+import com.caravel.adrollup.transport.EventLoop;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * The query service of a central node: it coordinates queries over all shards, and serves its own
+ * replica to other coordinators. Create it on the event loop; its methods are thread-safe.
+ */
+public final class QueryService {
+  private final EventLoop loop;
+  private final AdmissionController admission;
+  private final SessionManager sessions;
+  private final QueryCoordinator coordinator;
+  private final GroupOperation groupOperation;
+  private final ReportComposer composer;
+
+  /**
+   * Creates the service with a quarter of the heap for aggregation.
+   *
+   * @param snapshotSupplier pins a snapshot, or throws a ServiceException while the replica may not
+   *     answer
+   */
+  public QueryService(NodeEnvironment environment, Supplier<StoreSnapshot> snapshotSupplier) {
+    this(
+        environment,
+        snapshotSupplier,
+        new ShardEngine(environment.loop(), Runtime.getRuntime().maxMemory() / 4));
+  }
+
+  public QueryService(
+      NodeEnvironment environment, Supplier<StoreSnapshot> snapshotSupplier, ShardEngine engine) {
+    loop = environment.loop();
+    admission = new AdmissionController(environment);
+    sessions = new SessionManager(environment, snapshotSupplier, admission);
+    coordinator = new QueryCoordinator(environment, sessions);
+    groupOperation = new GroupOperation(environment, engine);
+    composer = new ReportComposer(engine, groupOperation);
+    sessions.registerOperation(groupOperation);
+  }
+
+  /** Answers {@code query} whole, or fails. Cancelling the result stops the query on every node. */
+  public CompletableFuture<Report> execute(ReportQuery query) {
+    QueryKind kind =
+        ReportComposer.needsMultipleCalls(query) ? QueryKind.MULTIPLE_CALLS : QueryKind.SINGLE_CALL;
+    return runQuery(query, kind, attempt -> composer.composeReport(query, attempt));
+  }
+
+  /**
+   * Runs {@code body} on the event loop with a session over all shards, and again with a new
+   * session if a snapshot is lost. Cancelling the result stops the query on every node.
+   *
+   * @param query gives the advertiser, range and completeness requirement
+   */
+  public <T> CompletableFuture<T> runQuery(
+      ReportQuery query, QueryKind kind, Function<QueryAttempt, CompletableFuture<T>> body) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    loop.execute(() -> coordinator.startQuery(query, kind, body, result));
+    return result;
+  }
+
+  /** Lets the bodies of {@link #runQuery}, on any node, call {@code operation} on this node. */
+  public void registerOperation(ShardOperation<?, ?> operation) {
+    loop.execute(() -> sessions.registerOperation(operation));
+  }
+
+  public ShardEngine getEngine() {
+    return composer.engine();
+  }
+
+  public GroupOperation getGroupOperation() {
+    return groupOperation;
+  }
+
+  /** Lists the queries that this node coordinates, oldest first. */
+  public CompletableFuture<List<QueryInfo>> listQueries() {
+    return CompletableFuture.supplyAsync(coordinator::listQueries, loop);
+  }
+
+  /** Fails a running query with {@code query_cancelled}. The result is false if there is none. */
+  public CompletableFuture<Boolean> cancelQuery(String queryId) {
+    return CompletableFuture.supplyAsync(() -> coordinator.cancelQuery(queryId), loop);
+  }
+
+  public CompletableFuture<QueryStatus> fetchStatus() {
+    return CompletableFuture.supplyAsync(this::createStatus, loop);
+  }
+
+  private QueryStatus createStatus() {
+    List<QueryStatus.QueueStatus> queues = new ArrayList<>();
+    for (QueryClass queryClass : QueryClass.values()) {
+      AdmissionQueue queue = admission.getQueue(queryClass);
+      queues.add(
+          new QueryStatus.QueueStatus(queryClass, queue.getQueuedCount(), queue.getRunningCount()));
+    }
+    return new QueryStatus(
+        coordinator.getRunningCount(),
+        sessions.getSessionCount(),
+        coordinator.getCountsByOutcome(),
+        sessions.getHedgeCount(),
+        sessions.getFailoverCount(),
+        queues);
+  }
+}

@@ -1,0 +1,25 @@
+package com.caravel.adrollup.query;
+
+import com.caravel.adrollup.query.admission.QueryClass;
+import com.caravel.adrollup.query.coordinator.QueryOutcome;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The state of one node's query service. Totals count from the start of the process.
+ *
+ * @param runningQueryCount the queries that this node coordinates
+ * @param sessionCount the queries, of any coordinator, that read this node's replica
+ * @param hedgeCount calls that were also sent to another replica
+ * @param failoverCount calls that were sent to another replica after a failure or refusal
+ */
+public record QueryStatus(
+    int runningQueryCount,
+    int sessionCount,
+    Map<QueryOutcome, Long> countsByOutcome,
+    long hedgeCount,
+    long failoverCount,
+    List<QueueStatus> queues) {
+  /** The tasks in one admission queue. */
+  public record QueueStatus(QueryClass queryClass, int queuedCount, int runningCount) {}
+}

@@ -1,0 +1,85 @@
+package com.caravel.adrollup.query.admission;
+
+import com.caravel.adrollup.query.QuerySettings;
+import com.caravel.adrollup.transport.Clock;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.WorkerPool;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** A replica's admission queues, one per {@link QueryClass}. Confined to the event loop. */
+public final class AdmissionController {
+  /** The cost of a task that scans nothing: planning, messages and thread handoffs. */
+  private static final long FIXED_COST_MICROS = 500;
+
+  private static final long ALL_ADVERTISERS = -1;
+  private static final long MAX_BACKGROUND_DELAY_MS = 600_000;
+
+  private final NodeEnvironment environment;
+  private final AdmissionQueue planningQueue;
+  private final AdmissionQueue smallQueue;
+  private final AdmissionQueue largeQueue;
+  private final AdmissionQueue backgroundQueue;
+
+  public AdmissionController(NodeEnvironment environment) {
+    this.environment = environment;
+    Clock clock = environment.clock();
+    int threadCount = environment.loop().getParallelism(WorkerPool.QUERY);
+    // One advertiser can keep every thread busy, but can take only half of a queue's slots.
+    LongSupplier maxDelayMs = () -> environment.settings().getMillis(QuerySettings.MAX_QUEUE_DELAY);
+    planningQueue = new AdmissionQueue(clock, 2 * threadCount, threadCount, maxDelayMs);
+    smallQueue = new AdmissionQueue(clock, 2 * threadCount, threadCount, maxDelayMs);
+    // A large scan runs on all threads, so more slots would only add memory and latency.
+    int largeSlotsPerAdvertiser = Math.ceilDiv(threadCount, 16);
+    largeQueue =
+        new AdmissionQueue(
+            clock,
+            2 * largeSlotsPerAdvertiser,
+            largeSlotsPerAdvertiser,
+            () -> environment.settings().getMillis(QuerySettings.MAX_LARGE_QUEUE_DELAY));
+    backgroundQueue = new AdmissionQueue(clock, 1, 1, () -> MAX_BACKGROUND_DELAY_MS);
+  }
+
+  public QueryClass classifyTask(long costMicros, boolean background) {
+    if (background) {
+      return QueryClass.BACKGROUND;
+    }
+    return costMicros > 1_000 * environment.settings().getMillis(QuerySettings.LARGE_QUERY_COST)
+        ? QueryClass.LARGE
+        : QueryClass.SMALL;
+  }
+
+  /** Throws an OVERLOADED error unless a task of {@code advertiser} would start soon enough. */
+  public void checkCapacity(QueryClass queryClass, @Nullable Long advertiser) {
+    if (queryClass == QueryClass.PLANNING) {
+      // Most queries are small, and a refusal before planning costs almost nothing.
+      smallQueue.checkCapacity(getFlowKey(advertiser));
+    }
+    getQueue(queryClass).checkCapacity(getFlowKey(advertiser));
+  }
+
+  /** Queues a task. The caller must call {@link AdmissionQueue.Ticket#runTask} at once. */
+  public AdmissionQueue.Ticket enqueueTask(
+      QueryClass queryClass, @Nullable Long advertiser, long costMicros) {
+    return getQueue(queryClass).enqueueTask(getFlowKey(advertiser), FIXED_COST_MICROS + costMicros);
+  }
+
+  /** Returns the key of an advertiser's fair share. Queries over all advertisers have one share. */
+  public static long getFlowKey(@Nullable Long advertiser) {
+    return advertiser == null ? ALL_ADVERTISERS : advertiser;
+  }
+
+  /** Returns the predicted time in which the queries of waiting clients finish. */
+  public long getBacklogMs() {
+    return smallQueue.getBacklogMs() + largeQueue.getBacklogMs();
+  }
+
+  public AdmissionQueue getQueue(QueryClass queryClass) {
+    return switch (queryClass) {
+      case PLANNING -> planningQueue;
+      case SMALL -> smallQueue;
+      case LARGE -> largeQueue;
+      case BACKGROUND -> backgroundQueue;
+    };
+  }
+}

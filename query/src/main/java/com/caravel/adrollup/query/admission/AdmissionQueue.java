@@ -1,0 +1,167 @@
+package com.caravel.adrollup.query.admission;
+
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.transport.Clock;
+import com.caravel.adrollup.transport.Futures;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Runs tasks in a fixed number of slots, and refuses at once a task whose predicted wait is too
+ * long. Confined to the event loop.
+ *
+ * <p>The prediction multiplies estimated costs by the recently measured time per unit of cost, so
+ * it follows the machine's speed and the load that ingest puts on it.
+ */
+public final class AdmissionQueue {
+  private static final int MAX_QUEUED_TASKS = 4_096;
+  private static final int MAX_QUEUED_TASKS_PER_ADVERTISER = 512;
+
+  /** A queue this short is never refused, because one stall distorts the prediction. */
+  private static final int MIN_QUEUED_TASKS = 8;
+
+  private static final double CALIBRATION_DECAY = 0.98;
+  private static final long MIN_RETRY_AFTER_MS = 1_000;
+
+  private final Clock clock;
+  private final int slotCount;
+  private final int slotsPerAdvertiser;
+  private final LongSupplier maxDelayMs;
+  private final FairQueue<Ticket> queue = new FairQueue<>();
+  private final Map<Long, Integer> runningCountByAdvertiser = new HashMap<>();
+  private int runningCount;
+  private long runningCostMicros;
+  private boolean dispatching;
+  private double measuredTimeMs = 100;
+  private double measuredCostMicros = 100_000;
+
+  /** A task's position in the queue, and then its slot. */
+  public final class Ticket {
+    private final long advertiser;
+    private final long costMicros;
+    private final CompletableFuture<Ticket> granted = new CompletableFuture<>();
+    private long startTimeMs;
+
+    private Ticket(long advertiser, long costMicros) {
+      this.advertiser = advertiser;
+      this.costMicros = costMicros;
+    }
+
+    /** Starts {@code task} once it has a slot, and frees the slot when its future completes. */
+    public <T> CompletableFuture<T> runTask(Supplier<CompletableFuture<T>> task) {
+      return granted.thenCompose(
+          _ ->
+              Futures.invokeSafely(task::get)
+                  .whenComplete((_, failure) -> releaseSlot(this, failure == null)));
+    }
+
+    public boolean isQueued() {
+      return !granted.isDone();
+    }
+
+    /** Fails the task with a CancellationException, unless it has started. */
+    public void cancelIfQueued() {
+      queue.removeElement(advertiser, this);
+      granted.cancel(false);
+    }
+  }
+
+  public AdmissionQueue(
+      Clock clock, int slotCount, int slotsPerAdvertiser, LongSupplier maxDelayMs) {
+    this.clock = clock;
+    this.slotCount = slotCount;
+    this.slotsPerAdvertiser = slotsPerAdvertiser;
+    this.maxDelayMs = maxDelayMs;
+  }
+
+  /** Returns the refusal of a query, with a retry hint of at least a second. */
+  public static ServiceException createOverloadError(String reason, long retryAfterMs) {
+    return ServiceException.overloaded(
+        "query_overloaded",
+        "The query service is overloaded: " + reason,
+        Math.max(MIN_RETRY_AFTER_MS, retryAfterMs));
+  }
+
+  /**
+   * Queues a task without a capacity check. The caller must call {@link Ticket#runTask} at once.
+   */
+  public Ticket enqueueTask(long advertiser, long costMicros) {
+    Ticket ticket = new Ticket(advertiser, costMicros);
+    queue.addElement(advertiser, ticket, costMicros);
+    dispatchTasks();
+    return ticket;
+  }
+
+  /** Returns the predicted time in which the running and queued tasks finish. */
+  public long getBacklogMs() {
+    return predictTimeMs(runningCostMicros + queue.getTotalCost());
+  }
+
+  public int getQueuedCount() {
+    return queue.getSize();
+  }
+
+  public int getRunningCount() {
+    return runningCount;
+  }
+
+  void checkCapacity(long advertiser) {
+    if (queue.getSize() < MIN_QUEUED_TASKS) {
+      return;
+    }
+    long limitMs = maxDelayMs.getAsLong();
+    long delayMs = predictTimeMs(queue.estimateCostAhead(advertiser));
+    // An advertiser that already has queued tasks stops at half of the limit, which leaves the
+    // other half to those that have none.
+    int ownCount = queue.getSize(advertiser);
+    if (delayMs > (ownCount < MIN_QUEUED_TASKS ? limitMs : limitMs / 2)
+        || ownCount >= MAX_QUEUED_TASKS_PER_ADVERTISER
+        || queue.getSize() >= MAX_QUEUED_TASKS) {
+      throw createOverloadError(
+          "the predicted wait is " + delayMs + " ms", Math.min(delayMs, limitMs) / 2);
+    }
+  }
+
+  private long predictTimeMs(long costMicros) {
+    return (long)
+        ((double) costMicros * measuredTimeMs / measuredCostMicros / Math.max(1, runningCount));
+  }
+
+  private void dispatchTasks() {
+    // A task that completes synchronously re-enters through releaseSlot.
+    if (dispatching) {
+      return;
+    }
+    dispatching = true;
+    Ticket ticket;
+    while (runningCount < slotCount && (ticket = queue.pollElement(this::hasFreeSlot)) != null) {
+      runningCount++;
+      runningCostMicros += ticket.costMicros;
+      runningCountByAdvertiser.merge(ticket.advertiser, 1, Integer::sum);
+      ticket.startTimeMs = clock.getMonotonicMs();
+      ticket.granted.complete(ticket);
+    }
+    dispatching = false;
+  }
+
+  private boolean hasFreeSlot(Long advertiser) {
+    return runningCountByAdvertiser.getOrDefault(advertiser, 0) < slotsPerAdvertiser;
+  }
+
+  private void releaseSlot(Ticket ticket, boolean succeeded) {
+    runningCount--;
+    runningCostMicros -= ticket.costMicros;
+    runningCountByAdvertiser.computeIfPresent(
+        ticket.advertiser, (_, count) -> count == 1 ? null : count - 1);
+    if (succeeded) {
+      measuredTimeMs =
+          measuredTimeMs * CALIBRATION_DECAY
+              + (double) (clock.getMonotonicMs() - ticket.startTimeMs);
+      measuredCostMicros = measuredCostMicros * CALIBRATION_DECAY + (double) ticket.costMicros;
+    }
+    dispatchTasks();
+  }
+}

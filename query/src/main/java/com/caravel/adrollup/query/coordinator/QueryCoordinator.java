@@ -1,0 +1,110 @@
+package com.caravel.adrollup.query.coordinator;
+
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.model.query.ReportQueryWriter;
+import com.caravel.adrollup.query.QuerySettings;
+import com.caravel.adrollup.query.admission.AdmissionQueue;
+import com.caravel.adrollup.query.session.SessionErrors;
+import com.caravel.adrollup.query.session.SessionManager;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Tracks the queries that this node coordinates. Confined to the event loop. */
+public final class QueryCoordinator {
+  private static final Logger SLOW_QUERY_LOGGER = LoggerFactory.getLogger("adrollup.slow_query");
+  private static final int MAX_LOGGED_QUERY_LENGTH = 2_000;
+
+  private final NodeEnvironment environment;
+  private final SessionManager sessions;
+  private final ConcurrencyLimiter limiter;
+  private final Map<String, RunningQuery<?>> queriesById = new LinkedHashMap<>();
+  private final Map<QueryOutcome, Long> countsByOutcome = new EnumMap<>(QueryOutcome.class);
+
+  public QueryCoordinator(NodeEnvironment environment, SessionManager sessions) {
+    this.environment = environment;
+    this.sessions = sessions;
+    limiter = new ConcurrencyLimiter(environment.clock());
+    for (QueryOutcome outcome : QueryOutcome.values()) {
+      countsByOutcome.put(outcome, 0L);
+    }
+  }
+
+  /**
+   * Runs {@code body} and completes {@code result}. Completing {@code result} earlier stops the
+   * query.
+   */
+  public <T> void startQuery(
+      ReportQuery query,
+      QueryKind kind,
+      Function<QueryAttempt, CompletableFuture<T>> body,
+      CompletableFuture<T> result) {
+    if (!limiter.tryAcquire(query.advertiser())) {
+      countsByOutcome.merge(QueryOutcome.REFUSED, 1L, Long::sum);
+      result.completeExceptionally(
+          AdmissionQueue.createOverloadError("too many queries are running", 0));
+      return;
+    }
+    String queryId = HexFormat.of().toHexDigits(environment.random().nextLong());
+    RunningQuery<T> runningQuery =
+        new RunningQuery<>(environment, sessions, query, kind, body, result);
+    queriesById.put(queryId, runningQuery);
+    runningQuery.start();
+    environment
+        .loop()
+        .haltOnFailure(
+            result
+                .handle((_, failure) -> QueryOutcome.classifyFailure(failure))
+                .thenAcceptAsync(
+                    outcome -> finishQuery(queryId, runningQuery, outcome), environment.loop()));
+  }
+
+  public List<QueryInfo> listQueries() {
+    List<QueryInfo> queries = new ArrayList<>();
+    queriesById.forEach(
+        (id, query) ->
+            queries.add(
+                new QueryInfo(
+                    id, query.getElapsedMs(), ReportQueryWriter.writeQuery(query.getQuery()))));
+    return queries;
+  }
+
+  /** Returns false if no query with {@code queryId} is running. */
+  public boolean cancelQuery(String queryId) {
+    RunningQuery<?> query = queriesById.get(queryId);
+    return query != null && query.failQuery(SessionErrors.createCancelledError());
+  }
+
+  public int getRunningCount() {
+    return queriesById.size();
+  }
+
+  public Map<QueryOutcome, Long> getCountsByOutcome() {
+    return new EnumMap<>(countsByOutcome);
+  }
+
+  private void finishQuery(String queryId, RunningQuery<?> query, QueryOutcome outcome) {
+    query.releaseResources();
+    queriesById.remove(queryId);
+    limiter.release(query.getQuery().advertiser(), outcome == QueryOutcome.REFUSED);
+    countsByOutcome.merge(outcome, 1L, Long::sum);
+    if (query.getElapsedMs()
+        >= environment.settings().getMillis(QuerySettings.SLOW_QUERY_THRESHOLD)) {
+      String json = ReportQueryWriter.writeQuery(query.getQuery()).toString();
+      SLOW_QUERY_LOGGER.info(
+          "Slow query id={} elapsedMs={} outcome={} query={}",
+          queryId,
+          query.getElapsedMs(),
+          outcome,
+          json.substring(0, Math.min(json.length(), MAX_LOGGED_QUERY_LENGTH)));
+    }
+  }
+}

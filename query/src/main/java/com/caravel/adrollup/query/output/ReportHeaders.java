@@ -1,0 +1,41 @@
+package com.caravel.adrollup.query.output;
+
+import com.caravel.adrollup.query.result.Completeness;
+import com.caravel.adrollup.query.result.Report;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** The response headers that carry what a CSV, NDJSON or Parquet body cannot. */
+public final class ReportHeaders {
+  private ReportHeaders() {}
+
+  /** Returns the headers for {@code report}. A missing watermark is the text {@code null}. */
+  public static Map<String, String> createHeaders(Report report) throws IOException {
+    Completeness completeness = report.completeness();
+    Map<String, String> headers = new LinkedHashMap<>();
+    headers.put("Adrollup-Status", completeness.status().toString());
+    headers.put("Adrollup-Watermark", String.valueOf(completeness.watermark()));
+    headers.put("Adrollup-Closed-Before", String.valueOf(completeness.closedBefore()));
+    headers.put(
+        "Adrollup-Site-Watermarks",
+        completeness.sites().stream()
+            .map(site -> site.site() + "=" + site.watermark() + (site.delayed() ? ";delayed" : ""))
+            .collect(Collectors.joining(", ")));
+    if (!completeness.dataLoss().isEmpty()) {
+      headers.put(
+          "Adrollup-Data-Loss",
+          completeness.dataLoss().stream()
+              .map(Completeness.LostRanges::site)
+              .distinct()
+              .collect(Collectors.joining(", ")));
+    }
+    headers.put("Adrollup-Truncated", Boolean.toString(report.truncated()));
+    if (report.totals() != null) {
+      headers.put(
+          "Adrollup-Totals", JsonReportWriter.formatTotals(report.query(), report.totals()));
+    }
+    return headers;
+  }
+}

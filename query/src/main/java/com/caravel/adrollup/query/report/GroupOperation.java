@@ -1,0 +1,123 @@
+package com.caravel.adrollup.query.report;
+
+import com.caravel.adrollup.engine.ShardEngine;
+import com.caravel.adrollup.engine.result.GroupSelection;
+import com.caravel.adrollup.engine.result.PartialResult;
+import com.caravel.adrollup.engine.result.PartialResultCodec;
+import com.caravel.adrollup.engine.result.ResultMerger;
+import com.caravel.adrollup.engine.result.ScanStats;
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.query.QuerySettings;
+import com.caravel.adrollup.query.session.ClusterSession;
+import com.caravel.adrollup.query.session.Codec;
+import com.caravel.adrollup.query.session.ShardOperation;
+import com.caravel.adrollup.query.session.ShardRequest;
+import com.caravel.adrollup.query.session.ShardTask;
+import com.caravel.adrollup.store.StoreSnapshot;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Aggregates a query's events into groups, on one shard or across a session. */
+public final class GroupOperation extends ShardOperation<GroupSelection, PartialResult> {
+  private static final int TYPICAL_ROW_BYTES = 64;
+
+  private final NodeEnvironment environment;
+  private final ShardEngine engine;
+
+  public GroupOperation(NodeEnvironment environment, ShardEngine engine) {
+    super(
+        "groups",
+        GroupSelection.class,
+        new Codec<>(PartialResultCodec::encodeResult, PartialResultCodec::decodeResult));
+    this.environment = environment;
+    this.engine = engine;
+  }
+
+  /** Returns the rows of {@code query}, with {@code having}, order and {@code limit} applied. */
+  public CompletableFuture<PartialResult> gatherRows(ReportQuery query, ClusterSession session) {
+    return gatherRows(query, environment.settings().get(QuerySettings.MAX_RESULT_ROWS), session);
+  }
+
+  private CompletableFuture<PartialResult> gatherRows(
+      ReportQuery query, int maxRowCount, ClusterSession session) {
+    return engine.gatherReport(
+        query,
+        maxRowCount,
+        session.getTargetCount(),
+        (targetIndex, selection) ->
+            session.callTarget(targetIndex, this, new ShardRequest<>(query, selection)),
+        session.getCancellation());
+  }
+
+  /**
+   * Returns the completely merged groups of an {@code UNORDERED} selection. If there are more than
+   * its {@code maxRowCount}, it returns none, and a lower bound of their number.
+   */
+  public CompletableFuture<PartialResult> gatherGroups(
+      ReportQuery query, GroupSelection selection, ClusterSession session) {
+    return session
+        .callAllTargets(this, new ShardRequest<>(query, selection))
+        .thenCompose(
+            results ->
+                results.size() == 1
+                    ? CompletableFuture.completedFuture(results.getFirst())
+                    : engine.runTask(() -> mergeGroups(results, selection.maxRowCount())));
+  }
+
+  @Override
+  public long estimateResultBytes(PartialResult result) {
+    return (long) TYPICAL_ROW_BYTES * result.getRowCount();
+  }
+
+  @Override
+  public CompletableFuture<ShardTask<PartialResult>> planTask(
+      ShardRequest<GroupSelection> request, StoreSnapshot snapshot) {
+    return engine
+        .planQuery(request.query(), snapshot)
+        .thenApply(
+            plan ->
+                new ShardTask<>(
+                    plan.estimateCpuNanos() / 1_000,
+                    cancellation -> engine.execute(plan, request.parameters(), cancellation)));
+  }
+
+  @Override
+  public CompletableFuture<PartialResult> gatherResult(
+      ShardRequest<GroupSelection> request, ClusterSession subtree) {
+    GroupSelection selection = request.parameters();
+    return switch (selection.kind()) {
+      case REPORT -> gatherRows(request.query(), selection.maxRowCount(), subtree);
+      case LEADING ->
+          gatherRows(
+              request.query().toBuilder()
+                  .metrics(List.copyOf(request.query().getRequiredSums()))
+                  .having(List.of())
+                  .limit(selection.maxRowCount())
+                  .build(),
+              selection.maxRowCount(),
+              subtree);
+      case UNORDERED -> gatherGroups(request.query(), selection, subtree);
+    };
+  }
+
+  @Override
+  public boolean needsFurtherCalls(ShardRequest<GroupSelection> request, PartialResult result) {
+    return result.isTruncated() && request.parameters().kind() != GroupSelection.Kind.REPORT;
+  }
+
+  private static PartialResult mergeGroups(List<PartialResult> results, int maxRowCount) {
+    long omittedCount =
+        results.stream().mapToLong(PartialResult::getOmittedGroupCount).max().orElseThrow();
+    PartialResult groups =
+        omittedCount > 0 ? results.getFirst() : ResultMerger.mergeResults(results);
+    if (omittedCount > 0 || groups.getRowCount() > maxRowCount) {
+      groups =
+          groups
+              .selectRows(new int[0])
+              .withOmittedGroupCount(Math.max(omittedCount, groups.getRowCount()));
+    }
+    return groups.withStats(
+        results.stream().map(PartialResult::getStats).reduce(ScanStats.NONE, ScanStats::plus));
+  }
+}

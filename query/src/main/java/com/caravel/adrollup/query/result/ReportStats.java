@@ -1,0 +1,4 @@
+package com.caravel.adrollup.query.result;
+
+/** The work behind an answer, over all shards. */
+public record ReportStats(long elapsedMs, long rawRowsScanned, long rollupRowsScanned) {}

@@ -1,0 +1,174 @@
+package com.caravel.adrollup.query.session;
+
+import com.caravel.adrollup.query.session.ShardProtocol.ProbeRequest;
+import com.caravel.adrollup.query.session.ShardProtocol.ProbeResponse;
+import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.Lane;
+import com.caravel.adrollup.transport.Message;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a coordinator knows about one central node. It probes the node while it has sessions there,
+ * however many, and sends nothing when it has no queries. A node answers probes on its event loop,
+ * so an unanswered probe distinguishes a paused node from a long scan. Confined to the event loop.
+ */
+final class NodeMonitor {
+  static final long PROBE_INTERVAL_MS = 25;
+
+  private static final long PROBE_TIMEOUT_MS = 4_000;
+  private static final long MIN_SILENCE_LIMIT_MS = 50;
+  private static final long REFRESH_INTERVAL_MS = 500;
+  private static final long MAX_STATE_AGE_MS = 2_000;
+  private static final long FAILURE_PENALTY_MS = 1_000;
+  private static final long NEVER_MS = Long.MIN_VALUE / 2;
+
+  /** The load assumed for each session, since the last probe may not reflect it yet. */
+  private static final long SESSION_LOAD_MS = 5;
+
+  private final NodeEnvironment environment;
+  private final String name;
+  private final Set<ReplicaSession> sessions = new LinkedHashSet<>();
+  private CompletableFuture<?> lastProbe = CompletableFuture.completedFuture(null);
+  private @Nullable Map<String, Long> watermarkMsByGroup;
+  private long backlogMs;
+  private long probeSentMs = NEVER_MS;
+  private long stateReceivedMs = NEVER_MS;
+  private long failureTimeMs = NEVER_MS;
+  private double smoothedRoundTripMs;
+  private boolean timerScheduled;
+
+  NodeMonitor(NodeEnvironment environment, String name) {
+    this.environment = environment;
+    this.name = name;
+  }
+
+  String getName() {
+    return name;
+  }
+
+  void addSession(ReplicaSession session) {
+    sessions.add(session);
+    scheduleTimer();
+  }
+
+  void removeSession(ReplicaSession session) {
+    sessions.remove(session);
+  }
+
+  /** Probes the node unless its state is recent. Returns the probe if that state is obsolete. */
+  @Nullable CompletableFuture<?> refreshState() {
+    boolean obsolete = getAgeMs(probeSentMs) > MAX_STATE_AGE_MS;
+    return sendProbe(REFRESH_INTERVAL_MS) && obsolete ? lastProbe : null;
+  }
+
+  void recordFailure() {
+    failureTimeMs = environment.clock().getMonotonicMs();
+  }
+
+  /** Returns the age of the unanswered probe, or 0 if there is none. */
+  long getSilenceMs() {
+    return lastProbe.isDone() ? 0 : getAgeMs(probeSentMs);
+  }
+
+  /** Returns whether a probe is unanswered for much longer than is usual for this node. */
+  boolean isUnresponsive() {
+    return getSilenceMs() > Math.max(MIN_SILENCE_LIMIT_MS, (long) (4 * smoothedRoundTripMs));
+  }
+
+  boolean isHealthy() {
+    return watermarkMsByGroup != null
+        && !isUnresponsive()
+        && getAgeMs(failureTimeMs) > FAILURE_PENALTY_MS;
+  }
+
+  /** Returns the most by which a watermark of this node is behind that of {@code peer}. */
+  long computeLagMs(NodeMonitor peer) {
+    if (watermarkMsByGroup == null || peer.watermarkMsByGroup == null) {
+      return 0;
+    }
+    long lagMs = 0;
+    for (Map.Entry<String, Long> entry : peer.watermarkMsByGroup.entrySet()) {
+      lagMs =
+          Math.max(lagMs, entry.getValue() - watermarkMsByGroup.getOrDefault(entry.getKey(), 0L));
+    }
+    return lagMs - Math.max(0, peer.stateReceivedMs - stateReceivedMs);
+  }
+
+  long estimateLoadMs() {
+    return Math.max(0, backlogMs - getAgeMs(stateReceivedMs)) + SESSION_LOAD_MS * sessions.size();
+  }
+
+  private void scheduleTimer() {
+    if (timerScheduled || sessions.isEmpty()) {
+      return;
+    }
+    timerScheduled = true;
+    environment
+        .loop()
+        .schedule(
+            PROBE_INTERVAL_MS,
+            () -> {
+              timerScheduled = false;
+              if (!sessions.isEmpty()) {
+                sendProbe(
+                    sessions.stream().allMatch(ReplicaSession::isLarge)
+                        ? 4 * PROBE_INTERVAL_MS
+                        : 0);
+              }
+              scheduleTimer();
+            });
+  }
+
+  private boolean sendProbe(long minIntervalMs) {
+    if (!lastProbe.isDone() || getAgeMs(probeSentMs) < minIntervalMs) {
+      return false;
+    }
+    probeSentMs = environment.clock().getMonotonicMs();
+    List<ReplicaSession> probedSessions = List.copyOf(sessions);
+    ProbeRequest request =
+        new ProbeRequest(probedSessions.stream().map(ReplicaSession::getSessionId).toList());
+    lastProbe =
+        environment
+            .rpc()
+            .call(name, Lane.CONTROL, ShardProtocol.PROBE, Message.of(request), PROBE_TIMEOUT_MS)
+            .whenComplete(
+                (response, failure) -> {
+                  if (failure == null) {
+                    recordResponse(response.body(), probedSessions);
+                  } else {
+                    recordProbeFailure(Futures.unwrap(failure), probedSessions);
+                  }
+                });
+    return true;
+  }
+
+  private void recordResponse(ProbeResponse response, List<ReplicaSession> probedSessions) {
+    watermarkMsByGroup = response.watermarkMsByGroup();
+    backlogMs = response.backlogMs();
+    stateReceivedMs = environment.clock().getMonotonicMs();
+    // The cap keeps one long pause from hiding the next.
+    smoothedRoundTripMs +=
+        ((double) Math.min(getAgeMs(probeSentMs), 4 * MIN_SILENCE_LIMIT_MS) - smoothedRoundTripMs)
+            / 8;
+    for (int index = 0; index < probedSessions.size(); index++) {
+      probedSessions.get(index).recordActivity(response.activities().get(index), stateReceivedMs);
+    }
+  }
+
+  private void recordProbeFailure(Throwable failure, List<ReplicaSession> probedSessions) {
+    watermarkMsByGroup = null;
+    if (getAgeMs(stateReceivedMs) >= PROBE_TIMEOUT_MS) {
+      probedSessions.forEach(session -> session.close(failure));
+    }
+  }
+
+  private long getAgeMs(long timeMs) {
+    return environment.clock().getMonotonicMs() - timeMs;
+  }
+}

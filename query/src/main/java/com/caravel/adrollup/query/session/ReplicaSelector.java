@@ -1,0 +1,97 @@
+package com.caravel.adrollup.query.session;
+
+import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Orders a shard's replicas for a query: healthy before unhealthy, fresh before stale, and idle
+ * before busy. Among equals an advertiser always gets the same one, so that each replica caches a
+ * third of the advertisers. Confined to the event loop.
+ */
+final class ReplicaSelector {
+  private static final long MAX_LAG_MS = 1_500;
+  private static final long MAX_EXTRA_LOAD_MS = 20;
+  private static final long REFRESH_WAIT_MS = 20;
+
+  /** Hedges of slow calls on responsive nodes add at most this share of calls. */
+  private static final double HEDGE_RATIO = 0.05;
+
+  private static final double MAX_HEDGE_BURST = 10;
+
+  private record Candidate(NodeMonitor node, boolean unhealthy, long lagMs, long extraLoadMs) {}
+
+  private static final Comparator<Candidate> PREFERENCE_ORDER =
+      Comparator.comparing(Candidate::unhealthy)
+          .thenComparingLong(candidate -> Math.max(candidate.lagMs(), MAX_LAG_MS))
+          .thenComparingLong(candidate -> Math.max(candidate.extraLoadMs(), MAX_EXTRA_LOAD_MS));
+
+  private final NodeEnvironment environment;
+  private final Map<String, NodeMonitor> monitorsByNode = new HashMap<>();
+  private double hedgeBudget = MAX_HEDGE_BURST;
+
+  ReplicaSelector(NodeEnvironment environment) {
+    this.environment = environment;
+  }
+
+  /**
+   * Returns the replicas of {@code shard}, best first. After an idle period it probes them first.
+   */
+  CompletableFuture<List<NodeMonitor>> rankReplicas(Shard shard, @Nullable Long advertiser) {
+    hedgeBudget = Math.min(MAX_HEDGE_BURST, hedgeBudget + HEDGE_RATIO);
+    List<NodeMonitor> replicas = new ArrayList<>();
+    List<CompletableFuture<?>> probes = new ArrayList<>();
+    for (String nodeName : shard.replicas()) {
+      replicas.add(
+          monitorsByNode.computeIfAbsent(nodeName, name -> new NodeMonitor(environment, name)));
+      CompletableFuture<?> probe = replicas.getLast().refreshState();
+      if (probe != null) {
+        probes.add(probe);
+      }
+    }
+    Collections.rotate(
+        replicas,
+        new SplittableRandom(Objects.requireNonNullElse(advertiser, -1L)).nextInt(replicas.size()));
+    CompletableFuture<@Nullable Void> refreshed =
+        CompletableFuture.allOf(probes.toArray(CompletableFuture<?>[]::new));
+    if (!refreshed.isDone()) {
+      environment.loop().schedule(REFRESH_WAIT_MS, () -> refreshed.complete(null));
+    }
+    return refreshed.handle((_, _) -> sortReplicas(replicas));
+  }
+
+  /** Takes one hedge from the budget, if it has one. */
+  boolean tryAcquireHedge() {
+    if (hedgeBudget < 1) {
+      return false;
+    }
+    hedgeBudget--;
+    return true;
+  }
+
+  private static List<NodeMonitor> sortReplicas(List<NodeMonitor> replicas) {
+    long minLoadMs =
+        replicas.stream()
+            .filter(NodeMonitor::isHealthy)
+            .mapToLong(NodeMonitor::estimateLoadMs)
+            .min()
+            .orElse(0);
+    List<Candidate> candidates = new ArrayList<>();
+    for (NodeMonitor replica : replicas) {
+      long lagMs = replicas.stream().mapToLong(replica::computeLagMs).max().orElse(0);
+      candidates.add(
+          new Candidate(
+              replica, !replica.isHealthy(), lagMs, replica.estimateLoadMs() - minLoadMs));
+    }
+    return candidates.stream().sorted(PREFERENCE_ORDER).map(Candidate::node).toList();
+  }
+}

@@ -1,0 +1,206 @@
+package com.caravel.adrollup.query.session;
+
+import com.caravel.adrollup.model.error.ErrorCategory;
+import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.query.result.SnapshotWatermarks;
+import com.caravel.adrollup.query.session.ShardProtocol.Activity;
+import com.caravel.adrollup.query.session.ShardProtocol.CallRequest;
+import com.caravel.adrollup.query.session.ShardProtocol.CallResponse;
+import com.caravel.adrollup.query.session.ShardProtocol.CallResult;
+import com.caravel.adrollup.query.session.ShardProtocol.ChunkRequest;
+import com.caravel.adrollup.query.session.ShardProtocol.CloseRequest;
+import com.caravel.adrollup.query.session.ShardProtocol.SnapshotInfo;
+import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.Lane;
+import com.caravel.adrollup.transport.Message;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/** The coordinator's end of a session with one node. Confined to the event loop. */
+final class ReplicaSession {
+  /** A call that its node has not reported for this long has lost its request or response. */
+  private static final long LOST_CALL_TIMEOUT_MS = 10_000;
+
+  private final NodeEnvironment environment;
+  private final ShardServer localServer;
+  private final NodeMonitor node;
+  private final List<Shard> shards;
+  private final SessionOptions options;
+  private final long sessionId;
+  private final Map<Integer, CompletableFuture<?>> pendingCalls = new TreeMap<>();
+  private int nextCallNumber;
+  private SnapshotInfo snapshot = new SnapshotInfo(ShardProtocol.NEW_SNAPSHOT, List.of());
+  private @Nullable Throwable closeCause;
+  private boolean openOnNode = true;
+  private boolean large;
+  private long lastReportedMs;
+  private long lastWaitingMs;
+
+  ReplicaSession(
+      NodeEnvironment environment,
+      ShardServer localServer,
+      NodeMonitor node,
+      List<Shard> shards,
+      SessionOptions options) {
+    this.environment = environment;
+    this.localServer = localServer;
+    this.node = node;
+    this.shards = shards;
+    this.options = options;
+    sessionId = environment.random().nextLong();
+  }
+
+  <P, R> CompletableFuture<R> callOperation(
+      ShardOperation<P, R> operation, ShardRequest<P> request) {
+    if (closeCause != null) {
+      return CompletableFuture.failedFuture(closeCause);
+    }
+    CompletableFuture<R> call = new CompletableFuture<>();
+    int callNumber = nextCallNumber++;
+    pendingCalls.put(callNumber, call);
+    lastReportedMs = environment.clock().getMonotonicMs();
+    lastWaitingMs = lastReportedMs;
+    node.addSession(this);
+    CallRequest header =
+        new CallRequest(sessionId, snapshot.snapshotId(), operation.getName(), shards, options);
+    var _ =
+        Futures.invokeSafely(
+                () ->
+                    isLocal()
+                        ? localServer.callLocally(header, operation, request)
+                        : callRemotely(header, operation, request))
+            .whenComplete(
+                (result, failure) -> {
+                  pendingCalls.remove(callNumber);
+                  if (failure != null) {
+                    // A node closes the session of a call that it refuses.
+                    openOnNode &= !SessionErrors.hasCategory(failure, ErrorCategory.OVERLOADED);
+                    call.completeExceptionally(Futures.unwrap(failure));
+                  } else {
+                    snapshot = result.snapshot();
+                    openOnNode = result.sessionOpen();
+                    call.complete(result.value());
+                  }
+                });
+    return call;
+  }
+
+  /** Fails the pending calls with {@code cause}, and stops the session's work on its node. */
+  void close(Throwable cause) {
+    if (closeCause != null) {
+      return;
+    }
+    closeCause = cause;
+    node.removeSession(this);
+    List.copyOf(pendingCalls.values()).forEach(call -> call.completeExceptionally(cause));
+    if (isLocal()) {
+      localServer.closeSession(sessionId);
+    } else if (openOnNode) {
+      // If this request is lost, the lease ends the session.
+      var _ =
+          environment
+              .rpc()
+              .call(
+                  node.getName(),
+                  Lane.QUERY,
+                  ShardProtocol.CLOSE,
+                  Message.of(new CloseRequest(sessionId)),
+                  ShardProtocol.LEASE_MS);
+    }
+  }
+
+  /** Records what a probe has reported about this session. */
+  void recordActivity(Activity activity, long nowMs) {
+    large |= activity == Activity.LARGE_TASK;
+    if (activity == Activity.WAITING) {
+      lastWaitingMs = nowMs;
+    }
+    if (activity != Activity.NONE) {
+      lastReportedMs = nowMs;
+    } else if (hasPendingCalls() && nowMs - lastReportedMs > LOST_CALL_TIMEOUT_MS) {
+      close(new TimeoutException("The request or its response was lost"));
+    }
+  }
+
+  /** Returns whether the node has classified a call as large. */
+  boolean isLarge() {
+    return large;
+  }
+
+  /** Returns the time since the last call was sent or was last reported as waiting. */
+  long getRunningTimeMs() {
+    return environment.clock().getMonotonicMs() - lastWaitingMs;
+  }
+
+  boolean hasPendingCalls() {
+    return !pendingCalls.isEmpty();
+  }
+
+  long getSessionId() {
+    return sessionId;
+  }
+
+  NodeMonitor getNode() {
+    return node;
+  }
+
+  List<SnapshotWatermarks> getWatermarks() {
+    return snapshot.watermarks();
+  }
+
+  private boolean isLocal() {
+    return node.getName().equals(environment.nodeName());
+  }
+
+  private <P, R> CompletableFuture<CallResult<R>> callRemotely(
+      CallRequest header, ShardOperation<P, R> operation, ShardRequest<P> request) {
+    Message<CallRequest> message =
+        new Message<>(header, operation.getRequestCodec().encoder().apply(request));
+    return environment
+        .rpc()
+        .call(node.getName(), Lane.QUERY, ShardProtocol.CALL, message, options.timeoutMs())
+        .thenCompose(
+            response ->
+                readResult(response)
+                    .thenCompose(
+                        bytes -> operation.getResultCodec().decodeValue(environment.loop(), bytes))
+                    .thenApply(
+                        value ->
+                            new CallResult<>(
+                                response.body().snapshot(), response.body().sessionOpen(), value)));
+  }
+
+  private CompletableFuture<ByteBuffer> readResult(Message<CallResponse> response) {
+    int resultBytes = response.body().resultBytes();
+    return response.payload().remaining() == resultBytes
+        ? CompletableFuture.completedFuture(response.payload())
+        : readChunks(response.body(), ByteBuffer.allocate(resultBytes).put(response.payload()));
+  }
+
+  private CompletableFuture<ByteBuffer> readChunks(CallResponse response, ByteBuffer target) {
+    if (closeCause != null) {
+      return CompletableFuture.failedFuture(closeCause);
+    }
+    if (!target.hasRemaining()) {
+      return CompletableFuture.completedFuture(target.flip());
+    }
+    ChunkRequest request =
+        new ChunkRequest(
+            sessionId, response.snapshot().snapshotId(), response.resultId(), target.position());
+    return environment
+        .rpc()
+        .call(
+            node.getName(),
+            Lane.QUERY,
+            ShardProtocol.READ_CHUNK,
+            Message.of(request),
+            LOST_CALL_TIMEOUT_MS)
+        .thenCompose(chunk -> readChunks(response, target.put(chunk.payload())));
+  }
+}

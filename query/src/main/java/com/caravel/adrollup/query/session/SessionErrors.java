@@ -1,0 +1,87 @@
+package com.caravel.adrollup.query.session;
+
+import com.caravel.adrollup.model.error.ErrorCategory;
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.query.result.Completeness;
+import com.caravel.adrollup.transport.Futures;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+
+/** Creates and classifies the failures of sessions. */
+public final class SessionErrors {
+  static final String SHARD_UNAVAILABLE = "shard_unavailable";
+  private static final String SESSION_LOST = "session_lost";
+
+  private SessionErrors() {}
+
+  public static ServiceException createCancelledError() {
+    return new ServiceException(
+        ErrorCategory.CONFLICT, "query_cancelled", "The query was cancelled");
+  }
+
+  /** Returns whether a pinned snapshot was lost, so that the query must start again. */
+  public static boolean isSessionLost(Throwable failure) {
+    return Futures.unwrap(failure) instanceof ServiceException error
+        && error.getCode().equals(SESSION_LOST);
+  }
+
+  /** Returns whether nodes were unreachable or busy, so that the same query can succeed later. */
+  public static boolean isTransient(Throwable failure) {
+    return isSessionLost(failure)
+        || hasCategory(failure, ErrorCategory.OVERLOADED)
+        || (Futures.unwrap(failure) instanceof ServiceException error
+            && error.getCode().equals(SHARD_UNAVAILABLE));
+  }
+
+  public static boolean hasCategory(Throwable failure, ErrorCategory category) {
+    return Futures.unwrap(failure) instanceof ServiceException error
+        && error.getCategory() == category;
+  }
+
+  /** Returns whether another replica may succeed where one failed with {@code failure}. */
+  static boolean allowsFailover(Throwable failure) {
+    if (!(Futures.unwrap(failure) instanceof ServiceException error)) {
+      return true;
+    }
+    return switch (error.getCategory()) {
+      case OVERLOADED, INTERNAL -> true;
+      case UNAVAILABLE -> !error.getCode().equals(Completeness.WATERMARK_NOT_REACHED);
+      default -> false;
+    };
+  }
+
+  static ServiceException createSessionLostError(String nodeName, String reason) {
+    return ServiceException.unavailable(
+        SESSION_LOST,
+        "The query lost its snapshot on node=%s: %s".formatted(nodeName, reason),
+        ShardProtocol.RETRY_AFTER_MS);
+  }
+
+  /** Summarizes the failures of all nodes that could answer for {@code shards}. */
+  static Throwable combineFailures(List<Shard> shards, Map<String, Throwable> failuresByNode) {
+    for (ErrorCategory category : List.of(ErrorCategory.OVERLOADED, ErrorCategory.INTERNAL)) {
+      for (Throwable failure : failuresByNode.values()) {
+        if (hasCategory(failure, category)) {
+          return failure;
+        }
+      }
+    }
+    String reasons =
+        failuresByNode.entrySet().stream()
+            .map(entry -> entry.getKey() + ": " + describeFailure(entry.getValue()))
+            .collect(Collectors.joining("; "));
+    return ServiceException.unavailable(
+        SHARD_UNAVAILABLE,
+        "No replica can answer for the shards %s (%s)"
+            .formatted(shards.stream().map(Shard::id).toList(), reasons),
+        ShardProtocol.RETRY_AFTER_MS);
+  }
+
+  static String describeFailure(Throwable failure) {
+    Throwable cause = Futures.unwrap(failure);
+    return Objects.requireNonNullElse(cause.getMessage(), cause.getClass().getSimpleName());
+  }
+}

@@ -1,0 +1,109 @@
+package com.caravel.adrollup.query.session;
+
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.topology.HashRange;
+import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.query.admission.AdmissionController;
+import com.caravel.adrollup.store.StoreSnapshot;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Opens this node's sessions and serves those of other nodes. Confined to the event loop. */
+public final class SessionManager {
+  private final NodeEnvironment environment;
+  private final ShardServer server;
+  private final ReplicaSelector selector;
+  private long hedgeCount;
+  private long failoverCount;
+
+  public SessionManager(
+      NodeEnvironment environment,
+      Supplier<StoreSnapshot> snapshotSupplier,
+      AdmissionController admission) {
+    this.environment = environment;
+    selector = new ReplicaSelector(environment);
+    server = new ShardServer(environment, snapshotSupplier, admission, this::openSubtree);
+  }
+
+  /** Lets coordinators call {@code operation} on this node. */
+  public void registerOperation(ShardOperation<?, ?> operation) {
+    server.registerOperation(operation);
+  }
+
+  /** Opens a session over the whole hash space. The caller must close it. */
+  public ClusterSession openSession(SessionOptions options) {
+    return new ClusterSession(this, selectShards(environment.topology()), options);
+  }
+
+  /** Returns the number of sessions that this node serves. */
+  public int getSessionCount() {
+    return server.getSessionCount();
+  }
+
+  public long getHedgeCount() {
+    return hedgeCount;
+  }
+
+  public long getFailoverCount() {
+    return failoverCount;
+  }
+
+  NodeEnvironment getEnvironment() {
+    return environment;
+  }
+
+  ReplicaSelector getSelector() {
+    return selector;
+  }
+
+  ReplicaSession createReplicaSession(
+      NodeMonitor node, List<Shard> shards, SessionOptions options) {
+    return new ReplicaSession(environment, server, node, shards, options);
+  }
+
+  void countHedge() {
+    hedgeCount++;
+  }
+
+  void countFailover() {
+    failoverCount++;
+  }
+
+  /** The merged result decides whether further calls follow, so the shards keep their snapshots. */
+  private ClusterSession openSubtree(List<Shard> shards, SessionOptions options) {
+    return new ClusterSession(
+        this,
+        shards,
+        new SessionOptions(
+            options.advertiser(),
+            options.minWatermarkMs(),
+            options.background(),
+            true,
+            options.timeoutMs()));
+  }
+
+  /** Returns shards that cover the hash space exactly once, or refuses the query. */
+  private static List<Shard> selectShards(Topology topology) {
+    List<Shard> shards =
+        topology.getActiveShards().stream()
+            .sorted(Comparator.comparingLong(shard -> shard.range().start()))
+            .toList();
+    long expectedStart = 0;
+    boolean adjacent = true;
+    for (Shard shard : shards) {
+      adjacent &= shard.range().start() == expectedStart;
+      expectedStart = shard.range().end();
+    }
+    if (!adjacent || expectedStart != HashRange.SPACE_SIZE) {
+      throw ServiceException.unavailable(
+          SessionErrors.SHARD_UNAVAILABLE,
+          "The shards of topology version=%d do not cover the hash space exactly once"
+              .formatted(topology.version()),
+          ShardProtocol.RETRY_AFTER_MS);
+    }
+    return shards;
+  }
+}

@@ -1,0 +1,19 @@
+package com.caravel.adrollup.query.session;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the replicas need to know about the query that a session serves.
+ *
+ * @param advertiser selects the preferred replicas and the fair queue; null for all advertisers
+ * @param minWatermarkMs a replica waits for this watermark before it pins its snapshot
+ * @param background whether no client waits for the result
+ * @param multipleCalls keeps the snapshots pinned after the first call
+ * @param timeoutMs the maximum lifetime of the session
+ */
+public record SessionOptions(
+    @Nullable Long advertiser,
+    @Nullable Long minWatermarkMs,
+    boolean background,
+    boolean multipleCalls,
+    long timeoutMs) {}

@@ -1,0 +1,88 @@
+package com.caravel.adrollup.query.session;
+
+import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.query.result.SnapshotWatermarks;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * One branch of a {@link ClusterSession}: a shard, or a subtree of shards. Confined to the event
+ * loop.
+ */
+final class SessionTarget {
+  private final SessionManager manager;
+  private final List<Shard> shards;
+  private final SessionOptions options;
+  private final CompletableFuture<ReplicaSession> selectedSession = new CompletableFuture<>();
+  private boolean started;
+
+  SessionTarget(SessionManager manager, List<Shard> shards, SessionOptions options) {
+    this.manager = manager;
+    this.shards = List.copyOf(shards);
+    this.options = options;
+  }
+
+  <P, R> CompletableFuture<R> callOperation(
+      ShardOperation<P, R> operation, ShardRequest<P> request) {
+    if (!started) {
+      started = true;
+      return selectReplica(session -> session.callOperation(operation, request));
+    }
+    return selectedSession.thenCompose(
+        session ->
+            session
+                .callOperation(operation, request)
+                .exceptionallyCompose(
+                    failure -> CompletableFuture.failedFuture(translateFailure(session, failure))));
+  }
+
+  List<SnapshotWatermarks> getWatermarks() {
+    return selectedSession.resultNow().getWatermarks();
+  }
+
+  void close(Throwable cause) {
+    selectedSession.completeExceptionally(cause);
+    if (!selectedSession.isCompletedExceptionally()) {
+      selectedSession.resultNow().close(cause);
+    }
+  }
+
+  private <R> CompletableFuture<R> selectReplica(
+      Function<ReplicaSession, CompletableFuture<R>> call) {
+    CompletableFuture<HedgedCall.Winner<R>> winner = new CompletableFuture<>();
+    var _ =
+        selectedSession.handle(
+            (_, failure) -> failure != null && winner.completeExceptionally(failure));
+    var _ =
+        manager
+            .getSelector()
+            .rankReplicas(shards.getFirst(), options.advertiser())
+            .thenAccept(
+                replicas ->
+                    new HedgedCall<>(manager, shards, options, replicas, call, winner).start())
+            .handle((_, failure) -> failure != null && winner.completeExceptionally(failure));
+    return winner
+        .whenComplete(
+            (first, failure) -> {
+              if (failure == null) {
+                selectedSession.complete(first.session());
+              } else {
+                selectedSession.completeExceptionally(failure);
+              }
+            })
+        .thenApply(HedgedCall.Winner::result);
+  }
+
+  /** No other replica has the same snapshot, so a failed later call cannot fail over. */
+  private static Throwable translateFailure(ReplicaSession session, Throwable failure) {
+    if (!SessionErrors.allowsFailover(failure)) {
+      return failure;
+    }
+    session.getNode().recordFailure();
+    return SessionErrors.isSessionLost(failure)
+        ? failure
+        : SessionErrors.createSessionLostError(
+            session.getNode().getName(), SessionErrors.describeFailure(failure));
+  }
+}

@@ -1,0 +1,59 @@
+package com.caravel.adrollup.query.session;
+
+import com.caravel.adrollup.store.StoreSnapshot;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A read that runs on every shard. Methods are called on the event loop. Parameters of type {@code
+ * P} and results of type {@code R} must not be modified, because the local replica shares them
+ * unencoded.
+ */
+public abstract class ShardOperation<P, R> {
+  private final String name;
+  private final Codec<ShardRequest<P>> requestCodec;
+  private final Codec<R> resultCodec;
+
+  /**
+   * Creates an operation that {@code name} identifies between nodes. A new format needs a new name.
+   */
+  protected ShardOperation(String name, Class<P> parameterType, Codec<R> resultCodec) {
+    this.name = name;
+    this.requestCodec = ShardRequest.createCodec(parameterType);
+    this.resultCodec = resultCodec;
+  }
+
+  /** Plans {@code request} on one shard. Scanning waits until the task has been admitted. */
+  public abstract CompletableFuture<ShardTask<R>> planTask(
+      ShardRequest<P> request, StoreSnapshot snapshot);
+
+  /**
+   * Answers {@code request} as a single shard would that held the events of all of {@code session}.
+   */
+  public abstract CompletableFuture<R> gatherResult(
+      ShardRequest<P> request, ClusterSession session);
+
+  /** Returns whether further calls on the same snapshot may follow the first {@code result}. */
+  public boolean needsFurtherCalls(ShardRequest<P> request, R result) {
+    return false;
+  }
+
+  /**
+   * Estimates the encoded size of {@code result} in constant time. A small one skips a thread
+   * handoff.
+   */
+  public long estimateResultBytes(R result) {
+    return Long.MAX_VALUE;
+  }
+
+  final String getName() {
+    return name;
+  }
+
+  final Codec<ShardRequest<P>> getRequestCodec() {
+    return requestCodec;
+  }
+
+  final Codec<R> getResultCodec() {
+    return resultCodec;
+  }
+}

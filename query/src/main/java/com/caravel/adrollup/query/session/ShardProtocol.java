@@ -1,0 +1,98 @@
+package com.caravel.adrollup.query.session;
+
+import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.query.result.SnapshotWatermarks;
+import com.caravel.adrollup.transport.Access;
+import com.caravel.adrollup.transport.Empty;
+import com.caravel.adrollup.transport.Endpoint;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The messages between a query's coordinator and the replicas.
+ *
+ * <p>A session's first call pins a snapshot. The replica releases it with the response unless
+ * further calls or chunks may follow, so most queries take one round trip. Otherwise the session
+ * ends with {@link #CLOSE}, or when {@link #PROBE} has not renewed its lease.
+ */
+final class ShardProtocol {
+  static final Endpoint<CallRequest, CallResponse> CALL =
+      new Endpoint<>("query.call", CallRequest.class, CallResponse.class, Access.CENTRAL);
+  static final Endpoint<ChunkRequest, Empty> READ_CHUNK =
+      new Endpoint<>("query.read_chunk", ChunkRequest.class, Empty.class, Access.CENTRAL);
+  static final Endpoint<CloseRequest, Empty> CLOSE =
+      new Endpoint<>("query.close", CloseRequest.class, Empty.class, Access.CENTRAL);
+  static final Endpoint<ProbeRequest, ProbeResponse> PROBE =
+      new Endpoint<>("query.probe", ProbeRequest.class, ProbeResponse.class, Access.CENTRAL);
+
+  /** The {@code snapshotId} of a session's first call. */
+  static final long NEW_SNAPSHOT = 0;
+
+  /** A larger result is read in chunks, between which other queries' responses can pass. */
+  static final int CHUNK_BYTES = 1 << 20;
+
+  /** A smaller message is encoded and decoded on the event loop. */
+  static final int MAX_INLINE_BYTES = 32 << 10;
+
+  static final long LEASE_MS = 15_000;
+  static final long RETRY_AFTER_MS = 1_000;
+
+  private ShardProtocol() {}
+
+  /**
+   * Runs an operation, whose encoded request is the payload.
+   *
+   * @param snapshotId the id that the first response gave. A repeated first call can open the same
+   *     {@code sessionId} on a newer snapshot, which this id tells apart.
+   * @param shards the receiver's own shard, or several for which it gathers a merged result
+   */
+  record CallRequest(
+      long sessionId,
+      long snapshotId,
+      String operation,
+      List<Shard> shards,
+      SessionOptions options) {
+    boolean keepsSessionOpen() {
+      return options.multipleCalls() || snapshotId != NEW_SNAPSHOT;
+    }
+  }
+
+  /** The snapshots behind a result: one for each shard of the request. */
+  record SnapshotInfo(long snapshotId, List<SnapshotWatermarks> watermarks) {}
+
+  /** The payload is the first chunk of the encoded result. */
+  record CallResponse(SnapshotInfo snapshot, boolean sessionOpen, int resultId, int resultBytes) {}
+
+  /** A decoded {@link CallResponse}. */
+  record CallResult<R>(SnapshotInfo snapshot, boolean sessionOpen, R value) {}
+
+  record ChunkRequest(long sessionId, long snapshotId, int resultId, int offset) {}
+
+  record CloseRequest(long sessionId) {}
+
+  /** Checks that a node is responsive, and renews the leases of {@code sessionIds}. */
+  record ProbeRequest(List<Long> sessionIds) {}
+
+  /**
+   * A node's state.
+   *
+   * @param watermarkMsByGroup null while the replica may not answer queries
+   * @param backlogMs the predicted time in which its admitted queries finish
+   * @param activities one for each of the request's {@code sessionIds}
+   */
+  record ProbeResponse(
+      @Nullable Map<String, Long> watermarkMsByGroup, long backlogMs, List<Activity> activities) {}
+
+  /** What a node is doing for a session. */
+  enum Activity {
+    /** It has no call of the session. */
+    NONE,
+    /** A call waits for a watermark, a slot or other nodes. */
+    WAITING,
+    /** A small task is running. */
+    SMALL_TASK,
+    /** A large or background task is queued or running. */
+    LARGE_TASK
+  }
+}

@@ -1,0 +1,271 @@
+package com.caravel.adrollup.query.session;
+
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.topology.HashRange;
+import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.query.admission.AdmissionController;
+import com.caravel.adrollup.query.admission.AdmissionQueue;
+import com.caravel.adrollup.query.session.ShardProtocol.Activity;
+import com.caravel.adrollup.query.session.ShardProtocol.CallRequest;
+import com.caravel.adrollup.query.session.ShardProtocol.CallResponse;
+import com.caravel.adrollup.query.session.ShardProtocol.CallResult;
+import com.caravel.adrollup.query.session.ShardProtocol.ChunkRequest;
+import com.caravel.adrollup.query.session.ShardProtocol.ProbeRequest;
+import com.caravel.adrollup.query.session.ShardProtocol.ProbeResponse;
+import com.caravel.adrollup.store.CorruptStoreException;
+import com.caravel.adrollup.store.StoreSnapshot;
+import com.caravel.adrollup.transport.Empty;
+import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.Message;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.Rpc;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+
+/** Serves {@link ShardProtocol} on a central node. Confined to the event loop. */
+final class ShardServer {
+  private static final int MAX_SESSIONS = 16_384;
+  private static final long EXPIRY_INTERVAL_MS = 1_000;
+
+  private final NodeEnvironment environment;
+  private final Supplier<StoreSnapshot> snapshotSupplier;
+  private final AdmissionController admission;
+  private final BiFunction<List<Shard>, SessionOptions, ClusterSession> subtreeFactory;
+  private final Map<String, ShardOperation<?, ?>> operationsByName = new HashMap<>();
+  private final Map<Long, ShardSession> sessionsById = new LinkedHashMap<>();
+  private boolean expiryScheduled;
+
+  ShardServer(
+      NodeEnvironment environment,
+      Supplier<StoreSnapshot> snapshotSupplier,
+      AdmissionController admission,
+      BiFunction<List<Shard>, SessionOptions, ClusterSession> subtreeFactory) {
+    this.environment = environment;
+    this.snapshotSupplier = snapshotSupplier;
+    this.admission = admission;
+    this.subtreeFactory = subtreeFactory;
+    Rpc rpc = environment.rpc();
+    rpc.register(
+        ShardProtocol.CALL,
+        (_, request) -> serveCall(getOperation(request.body().operation()), request));
+    rpc.register(
+        ShardProtocol.READ_CHUNK,
+        (_, request) ->
+            CompletableFuture.completedFuture(
+                new Message<>(new Empty(), readChunk(request.body()))));
+    rpc.register(
+        ShardProtocol.PROBE,
+        (_, request) -> CompletableFuture.completedFuture(Message.of(serveProbe(request.body()))));
+    rpc.register(
+        ShardProtocol.CLOSE,
+        (_, request) -> {
+          closeSession(request.body().sessionId());
+          return CompletableFuture.completedFuture(Empty.MESSAGE);
+        });
+  }
+
+  void registerOperation(ShardOperation<?, ?> operation) {
+    operationsByName.put(operation.getName(), operation);
+  }
+
+  /** Runs a call of this node's own coordinator, without encoding. */
+  <P, R> CompletableFuture<CallResult<R>> callLocally(
+      CallRequest header, ShardOperation<P, R> operation, ShardRequest<P> request) {
+    ShardSession session = getOrOpenSession(header);
+    return closeOnFailure(session, () -> session.getSource().runOperation(operation, request))
+        .thenApply(
+            result -> {
+              boolean keepOpen =
+                  header.keepsSessionOpen() || operation.needsFurtherCalls(request, result);
+              return new CallResult<>(
+                  session.getSnapshotInfo(), retainSession(session, keepOpen), result);
+            });
+  }
+
+  void closeSession(long sessionId) {
+    ShardSession session = sessionsById.get(sessionId);
+    if (session != null) {
+      closeSession(session);
+    }
+  }
+
+  private void closeSession(ShardSession session) {
+    if (sessionsById.remove(session.getSessionId(), session)) {
+      session.getSource().close();
+    }
+  }
+
+  int getSessionCount() {
+    return sessionsById.size();
+  }
+
+  private <P, R> CompletableFuture<Message<CallResponse>> serveCall(
+      ShardOperation<P, R> operation, Message<CallRequest> message) {
+    ShardSession session = getOrOpenSession(message.body());
+    return closeOnFailure(
+        session,
+        () ->
+            operation
+                .getRequestCodec()
+                .decodeValue(environment.loop(), message.payload())
+                .thenCompose(request -> runCall(session, message.body(), operation, request)));
+  }
+
+  private <P, R> CompletableFuture<Message<CallResponse>> runCall(
+      ShardSession session,
+      CallRequest header,
+      ShardOperation<P, R> operation,
+      ShardRequest<P> request) {
+    return session
+        .getSource()
+        .runOperation(operation, request)
+        .thenCompose(
+            result -> {
+              boolean keepOpen =
+                  header.keepsSessionOpen() || operation.needsFurtherCalls(request, result);
+              return operation
+                  .getResultCodec()
+                  .encodeValue(environment.loop(), result, operation.estimateResultBytes(result))
+                  .thenApply(encodedResult -> createResponse(session, encodedResult, keepOpen));
+            });
+  }
+
+  private Message<CallResponse> createResponse(
+      ShardSession session, ByteBuffer encodedResult, boolean keepOpen) {
+    int resultBytes = encodedResult.remaining();
+    int resultId = session.addResult(encodedResult);
+    ByteBuffer firstChunk = Objects.requireNonNull(session.readChunk(resultId, 0));
+    return new Message<>(
+        new CallResponse(
+            session.getSnapshotInfo(),
+            retainSession(session, keepOpen || firstChunk.remaining() < resultBytes),
+            resultId,
+            resultBytes),
+        firstChunk);
+  }
+
+  private ByteBuffer readChunk(ChunkRequest request) {
+    ByteBuffer chunk =
+        getSession(request.sessionId(), request.snapshotId())
+            .readChunk(request.resultId(), request.offset());
+    if (chunk == null) {
+      throw SessionErrors.createSessionLostError(
+          environment.nodeName(), "resultId=" + request.resultId() + " is unknown");
+    }
+    return chunk;
+  }
+
+  private ProbeResponse serveProbe(ProbeRequest request) {
+    List<Activity> activities = new ArrayList<>();
+    for (long sessionId : request.sessionIds()) {
+      ShardSession session = sessionsById.get(sessionId);
+      activities.add(
+          session == null
+              ? Activity.NONE
+              : session.renewLease(environment.clock().getMonotonicMs()));
+    }
+    try (StoreSnapshot snapshot = snapshotSupplier.get()) {
+      return new ProbeResponse(snapshot.getWatermarksMs(), admission.getBacklogMs(), activities);
+    } catch (ServiceException | CorruptStoreException e) {
+      return new ProbeResponse(null, admission.getBacklogMs(), activities);
+    }
+  }
+
+  private ShardSession getOrOpenSession(CallRequest request) {
+    if (request.snapshotId() != ShardProtocol.NEW_SNAPSHOT) {
+      return getSession(request.sessionId(), request.snapshotId());
+    }
+    if (sessionsById.size() >= MAX_SESSIONS) {
+      throw AdmissionQueue.createOverloadError(
+          "node=" + environment.nodeName() + " serves " + MAX_SESSIONS + " queries", 0);
+    }
+    scheduleExpiry();
+    return sessionsById.computeIfAbsent(
+        request.sessionId(),
+        _ ->
+            new ShardSession(
+                request,
+                environment.random().nextLong() | 1,
+                createSource(request),
+                environment.clock().getMonotonicMs()));
+  }
+
+  private SessionSource createSource(CallRequest request) {
+    if (request.shards().size() > 1) {
+      return new SubtreeSource(subtreeFactory.apply(request.shards(), request.options()));
+    }
+    HashRange expectedRange = request.shards().getFirst().range();
+    if (environment.topology().shards().stream()
+        .noneMatch(
+            shard ->
+                shard.range().equals(expectedRange)
+                    && shard.replicas().contains(environment.nodeName()))) {
+      throw ServiceException.unavailable(
+          "wrong_shard",
+          "The node is not a replica of range=" + expectedRange,
+          ShardProtocol.RETRY_AFTER_MS);
+    }
+    return new SnapshotSource(environment, snapshotSupplier, admission, request.options());
+  }
+
+  private ShardSession getSession(long sessionId, long snapshotId) {
+    ShardSession session = sessionsById.get(sessionId);
+    if (session == null || session.getSnapshotId() != snapshotId) {
+      throw SessionErrors.createSessionLostError(environment.nodeName(), "the session has ended");
+    }
+    return session;
+  }
+
+  private ShardOperation<?, ?> getOperation(String name) {
+    ShardOperation<?, ?> operation = operationsByName.get(name);
+    if (operation == null) {
+      throw ServiceException.unavailable(
+          "endpoint_unavailable",
+          "The node does not serve operation=" + name,
+          ShardProtocol.RETRY_AFTER_MS);
+    }
+    return operation;
+  }
+
+  /** Closes {@code session} unless {@code keepOpen}, which it returns. */
+  private boolean retainSession(ShardSession session, boolean keepOpen) {
+    if (!keepOpen) {
+      closeSession(session);
+    }
+    return keepOpen;
+  }
+
+  private <T> CompletableFuture<T> closeOnFailure(
+      ShardSession session, Callable<CompletableFuture<T>> action) {
+    return Futures.invokeSafely(action)
+        .whenComplete((_, failure) -> retainSession(session, failure == null));
+  }
+
+  private void scheduleExpiry() {
+    if (!expiryScheduled) {
+      expiryScheduled = true;
+      environment.loop().schedule(EXPIRY_INTERVAL_MS, this::closeExpiredSessions);
+    }
+  }
+
+  private void closeExpiredSessions() {
+    expiryScheduled = false;
+    long nowMs = environment.clock().getMonotonicMs();
+    sessionsById.values().stream()
+        .filter(session -> session.isExpired(nowMs))
+        .toList()
+        .forEach(this::closeSession);
+    if (!sessionsById.isEmpty()) {
+      scheduleExpiry();
+    }
+  }
+}

@@ -1,0 +1,14 @@
+package com.caravel.adrollup.query.session;
+
+import com.caravel.adrollup.engine.schedule.Cancellation;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * A planned read of one snapshot.
+ *
+ * @param costMicros the estimated CPU time
+ * @param action starts the read. Its future completes on the event loop, and only after the last
+ *     access to the snapshot, even when it is cancelled.
+ */
+public record ShardTask<R>(long costMicros, Function<Cancellation, CompletableFuture<R>> action) {}
