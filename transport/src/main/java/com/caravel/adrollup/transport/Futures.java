@@ -45,6 +45,33 @@ public final class Futures {
         .thenApply(_ -> futures.stream().map(CompletableFuture::resultNow).toList());
   }
 
+  /** Runs step again, on loop, each time its result is true. Memory use is constant. */
+  public static CompletableFuture<Void> repeatWhile(
+      EventLoop loop, Callable<CompletableFuture<Boolean>> step) {
+    CompletableFuture<Boolean> lastResult = new CompletableFuture<>();
+    runStep(loop, step, lastResult);
+    return lastResult.thenAccept(_ -> {});
+  }
+
+  private static void runStep(
+      EventLoop loop,
+      Callable<CompletableFuture<Boolean>> step,
+      CompletableFuture<Boolean> lastResult) {
+    var _ =
+        invokeSafely(step)
+            .whenCompleteAsync(
+                (repeat, failure) -> {
+                  if (failure != null) {
+                    lastResult.completeExceptionally(failure);
+                  } else if (repeat) {
+                    runStep(loop, step, lastResult);
+                  } else {
+                    lastResult.complete(false);
+                  }
+                },
+                loop);
+  }
+
   /** Blocks until future completes, and rethrows its unchecked failure. Not for the event loop. */
   public static <T> T await(CompletableFuture<T> future) throws InterruptedException {
     try {

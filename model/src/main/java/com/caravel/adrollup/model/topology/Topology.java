@@ -25,7 +25,7 @@ public record Topology(
   public Topology {
     nodes = nodes.stream().sorted(Comparator.comparing(NodeSpec::name)).toList();
     groups = List.copyOf(groups);
-    shards = List.copyOf(shards);
+    shards = shards.stream().sorted(Comparator.comparingInt(Shard::id)).toList();
     dataLosses = List.copyOf(dataLosses);
   }
 
@@ -84,6 +84,11 @@ public record Topology(
   /** Returns the shards that answer queries. Their ranges partition the hash space. */
   public List<Shard> getActiveShards() {
     return shards.stream().filter(shard -> shard.state() == ShardState.ACTIVE).toList();
+  }
+
+  /** Returns the shards that receive new batches and that releases wait for, by ascending id. */
+  public List<Shard> getFoldingShards() {
+    return shards.stream().filter(shard -> shard.state() != ShardState.RETIRING).toList();
   }
 
   /** Returns the groups whose minimum watermark, by site, is that site's watermark. */

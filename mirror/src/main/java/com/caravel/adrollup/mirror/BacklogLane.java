@@ -1,0 +1,176 @@
+package com.caravel.adrollup.mirror;
+
+import com.caravel.adrollup.mirror.MirrorProtocol.BacklogResponse;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.transport.Lane;
+import com.caravel.adrollup.transport.Message;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A paced read-through cache for batches that replicas lack. A chunk stays until every active
+ * reader that lacks it has read it, so the slowest reader limits the rate and no byte crosses the
+ * link twice. Event loop only.
+ */
+final class BacklogLane implements ChunkFetcher.Listener {
+  /** The time without a request after which a reader no longer holds chunks in the cache. */
+  private static final long READER_TIMEOUT_MS = 4_000;
+
+  private static final class Reader {
+    final Delivery delivery;
+    final long requestTimeMs;
+    final CompletableFuture<Message<BacklogResponse>> response = new CompletableFuture<>();
+    Coverage missing;
+
+    Reader(Coverage missing, Delivery delivery, long requestTimeMs) {
+      this.missing = missing;
+      this.delivery = delivery;
+      this.requestTimeMs = requestTimeMs;
+    }
+  }
+
+  private final MirrorContext context;
+  private final FreshLane freshLane;
+  private final ChunkFetcher fetcher;
+  private final BacklogPacer pacer = new BacklogPacer();
+  private final Map<String, Reader> readersByNode = new TreeMap<>();
+  private final Deque<Chunk> chunks = new ArrayDeque<>();
+  private long cachedBytes;
+  private long capacityBytes;
+  private boolean limitedByPacer;
+  private boolean fetchScheduled;
+
+  BacklogLane(MirrorContext context, FreshLane freshLane) {
+    this.context = context;
+    this.freshLane = freshLane;
+    fetcher = new ChunkFetcher(context, Lane.BACKLOG, this);
+  }
+
+  /** Answers once a part of missing is cached, or after a heartbeat interval. */
+  CompletableFuture<Message<BacklogResponse>> readBatches(
+      String nodeName, Coverage missing, Delivery delivery) {
+    Reader reader = new Reader(missing, delivery, context.getNowMs());
+    Reader previous = readersByNode.put(nodeName, reader);
+    if (previous != null) {
+      sendResponse(previous);
+    }
+    respondIfCached(reader);
+    resumeFetching();
+    return reader.response;
+  }
+
+  void runMaintenance(long newCapacityBytes) {
+    capacityBytes = newCapacityBytes;
+    long nowMs = context.getNowMs();
+    long heartbeatIntervalMs =
+        MirrorSettings.getHeartbeatIntervalMs(context.environment().topology());
+    for (Reader reader : readersByNode.values()) {
+      if (nowMs - reader.requestTimeMs >= heartbeatIntervalMs) {
+        sendResponse(reader);
+      }
+    }
+    readersByNode
+        .values()
+        .removeIf(
+            reader ->
+                reader.response.isDone()
+                    && nowMs - reader.requestTimeMs > context.scaleTimeoutMs(READER_TIMEOUT_MS));
+    if (readersByNode.isEmpty()) {
+      evictChunks(Coverage.EMPTY, 0);
+      return;
+    }
+    // An increment needs a round trip plus its own transfer, so half its age is comparable.
+    long delayMs = Math.max(context.poller().getRoundTripMs(), freshLane.getDelayMs() / 2);
+    pacer.recordDelay(
+        nowMs, delayMs, context.environment().settings().getMillis(MirrorSettings.MAX_ROUND_TRIP));
+    resumeFetching();
+  }
+
+  /** Answers all readers and stops fetching. */
+  void close() {
+    readersByNode.values().forEach(this::sendResponse);
+    readersByNode.clear();
+  }
+
+  /** Returns the batches that at least one active reader lacks. */
+  Coverage getDemand() {
+    return readersByNode.values().stream()
+        .map(reader -> reader.missing)
+        .reduce(Coverage.EMPTY, Coverage::union);
+  }
+
+  long getCachedBytes() {
+    return cachedBytes;
+  }
+
+  long getFetchedBytes() {
+    return fetcher.getFetchedBytes();
+  }
+
+  long getWindowBytes() {
+    return Math.min(pacer.getWindowBytes(), capacityBytes / 4);
+  }
+
+  @Override
+  public void acceptChunk(Chunk chunk, long fetchedBytes) {
+    chunks.add(chunk);
+    cachedBytes += chunk.getSizeBytes();
+    if (limitedByPacer) {
+      pacer.recordTransfer(fetchedBytes);
+    }
+    readersByNode.values().forEach(this::respondIfCached);
+  }
+
+  // Planning is linear in the number of readers, so their simultaneous requests share one pass.
+  @Override
+  public void resumeFetching() {
+    if (!fetchScheduled) {
+      fetchScheduled = true;
+      context.environment().loop().execute(this::fetchDemand);
+    }
+  }
+
+  private void fetchDemand() {
+    fetchScheduled = false;
+    Coverage demand = getDemand();
+    evictChunks(demand, capacityBytes / 2);
+    boolean limitedByWindow =
+        cachedBytes <= capacityBytes / 2
+            && fetcher.fetchBatches(demand.difference(freshLane.getUnfetched()), getWindowBytes());
+    limitedByPacer = limitedByWindow && getWindowBytes() == pacer.getWindowBytes();
+  }
+
+  private void evictChunks(Coverage demand, long targetBytes) {
+    for (Iterator<Chunk> iterator = chunks.iterator();
+        cachedBytes > targetBytes && iterator.hasNext(); ) {
+      Chunk chunk = iterator.next();
+      if (chunk.getRun().toCoverage().intersection(demand).isEmpty()) {
+        iterator.remove();
+        cachedBytes -= chunk.getSizeBytes();
+        context.index().removeChunk(chunk);
+      }
+    }
+  }
+
+  private void respondIfCached(Reader reader) {
+    if (!reader.response.isDone()
+        && !reader.missing.intersection(context.index().getCoverage()).isEmpty()) {
+      sendResponse(reader);
+    }
+  }
+
+  private void sendResponse(Reader reader) {
+    if (!reader.response.isDone()) {
+      context.index().fillDelivery(reader.missing, reader.delivery);
+      List<BatchRun> runs = reader.delivery.getRuns();
+      reader.missing = reader.missing.difference(BatchRun.uniteAll(runs.stream()));
+      reader.response.complete(
+          new Message<>(new BacklogResponse(runs), reader.delivery.createPayload()));
+    }
+  }
+}

@@ -1,0 +1,201 @@
+package com.caravel.adrollup.mirror;
+
+import com.caravel.adrollup.log.Inventory;
+import com.caravel.adrollup.log.LogProtocol;
+import com.caravel.adrollup.log.LogRecord;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.coverage.OffsetRange;
+import com.caravel.adrollup.model.coverage.StreamId;
+import com.caravel.adrollup.transport.EventLoop;
+import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.Lane;
+import com.caravel.adrollup.transport.WorkerPool;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a window of fetches outstanding on one lane, and splits their results. Event loop only. */
+final class ChunkFetcher {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ChunkFetcher.class);
+  private static final int MAX_FETCH_COUNT = 64;
+  private static final int FETCHES_PER_WINDOW = 4;
+  private static final int MAX_CHUNK_BYTES = 1 << 20;
+  private static final double INITIAL_BATCH_BYTES = 4_096;
+  private static final long MIN_TIMEOUT_MS = 5_000;
+  private static final long MAX_TIMEOUT_MS = 120_000;
+  private static final long RETRY_DELAY_MS = 200;
+
+  /** One fetch in this many takes a stream's newest batches, so that a recent gap closes early. */
+  private static final int NEWEST_FIRST_PERIOD = 3;
+
+  /** Receives results on the event loop. */
+  interface Listener {
+    /** Takes ownership of a chunk that was just added to the index. */
+    void acceptChunk(Chunk chunk, long fetchedBytes);
+
+    /** Starts further fetches, now that the window has room. */
+    void resumeFetching();
+  }
+
+  private record Fetch(
+      long number, String nodeName, BatchRun run, long estimatedBytes, long startMs) {}
+
+  private final MirrorContext context;
+  private final Lane lane;
+  private final Listener listener;
+  private final List<Fetch> fetches = new ArrayList<>();
+  private double meanBatchBytes = INITIAL_BATCH_BYTES;
+  private long timeoutMs = MIN_TIMEOUT_MS;
+  private long fetchCount;
+  private long fetchedBytes;
+
+  ChunkFetcher(MirrorContext context, Lane lane, Listener listener) {
+    this.context = context;
+    this.lane = lane;
+    this.listener = listener;
+  }
+
+  /**
+   * Starts fetches for the batches of requested that are neither cached nor outstanding.
+   *
+   * @return whether windowBytes kept a fetch from starting
+   */
+  boolean fetchBatches(Coverage requested, long windowBytes) {
+    Coverage remaining = requested.difference(context.index().getCoverage());
+    if (remaining.isEmpty()) {
+      return false;
+    }
+    Map<String, Inventory> inventories = context.poller().getInventories();
+    // Another node takes over from one that stopped answering, long before the fetch times out.
+    fetches.removeIf(fetch -> !inventories.containsKey(fetch.nodeName()));
+    remaining =
+        remaining
+            .difference(getOutstanding())
+            .intersection(context.poller().uniteInventories(Inventory::stored));
+    int chunkBytes = Math.clamp(windowBytes / FETCHES_PER_WINDOW, 1, MAX_CHUNK_BYTES);
+    while (!remaining.isEmpty()
+        && fetches.size() < MAX_FETCH_COUNT
+        && getOutstandingBytes() < windowBytes) {
+      Fetch fetch = planFetch(remaining, inventories, chunkBytes);
+      remaining = remaining.difference(fetch.run().toCoverage());
+      startFetch(fetch, 2 * chunkBytes);
+    }
+    return !remaining.isEmpty();
+  }
+
+  Coverage getOutstanding() {
+    return BatchRun.uniteAll(fetches.stream().map(Fetch::run));
+  }
+
+  long getFetchedBytes() {
+    return fetchedBytes;
+  }
+
+  private long getOutstandingBytes() {
+    return fetches.stream().mapToLong(Fetch::estimatedBytes).sum();
+  }
+
+  /** Chooses a random stream, so that streams advance together, and a random node that has it. */
+  private Fetch planFetch(Coverage remaining, Map<String, Inventory> inventories, int chunkBytes) {
+    StreamId stream = selectRandomElement(List.copyOf(remaining.getStreams()));
+    Coverage candidates = remaining.filterStreams(stream::equals);
+    boolean newestFirst = fetchCount++ % NEWEST_FIRST_PERIOD == 0 && lane == Lane.BACKLOG;
+    long firstOffset =
+        newestFirst
+            ? candidates.getEndOffset(stream) - 1
+            : candidates.getRanges(stream).getFirst().start();
+    var source =
+        selectRandomElement(
+            inventories.entrySet().stream()
+                .filter(entry -> entry.getValue().stored().contains(stream, firstOffset))
+                .toList());
+    List<OffsetRange> ranges =
+        candidates.intersection(source.getValue().stored()).getRanges(stream);
+    OffsetRange range = newestFirst ? ranges.getLast() : ranges.getFirst();
+    long batchCount = Math.clamp((long) (chunkBytes / meanBatchBytes), 1L, range.size());
+    long startOffset = newestFirst ? range.end() - batchCount : range.start();
+    return new Fetch(
+        fetchCount,
+        source.getKey(),
+        new BatchRun(stream, startOffset, startOffset + batchCount),
+        (long) (batchCount * meanBatchBytes),
+        context.getNowMs());
+  }
+
+  private void startFetch(Fetch fetch, int maxBytes) {
+    fetches.add(fetch);
+    OffsetRange range = fetch.run().range();
+    // A site node serves requests that may wait before those that may not.
+    var request =
+        new LogProtocol.FetchRequest(
+            fetch.run().stream(), range.start(), range.end(), maxBytes, lane == Lane.FRESH ? 1 : 0);
+    long requestTimeoutMs = timeoutMs;
+    context
+        .environment()
+        .loop()
+        .haltOnFailure(
+            context
+                .client()
+                .fetchRecords(fetch.nodeName(), lane, request, requestTimeoutMs)
+                .exceptionally(
+                    failure -> {
+                      LOGGER.debug(
+                          "Fetching {} from node={} failed: {}",
+                          fetch.run(),
+                          fetch.nodeName(),
+                          failure.toString());
+                      if (Futures.unwrap(failure) instanceof TimeoutException
+                          && fetches.contains(fetch)) {
+                        // The node answers, so the link may be too slow for one batch within the
+                        // timeout.
+                        timeoutMs = Math.min(MAX_TIMEOUT_MS, 2 * requestTimeoutMs);
+                      }
+                      return List.of();
+                    })
+                .thenAccept(records -> acceptRecords(fetch, records)));
+  }
+
+  private void acceptRecords(Fetch fetch, List<LogRecord> records) {
+    EventLoop loop = context.environment().loop();
+    if (records.isEmpty()) {
+      loop.schedule(RETRY_DELAY_MS, () -> finishFetch(fetch));
+      return;
+    }
+    long byteCount = records.stream().mapToLong(LogRecord::getSizeBytes).sum();
+    double batchBytes = (double) byteCount / records.size();
+    meanBatchBytes = fetchedBytes == 0 ? batchBytes : (meanBatchBytes + batchBytes) / 2;
+    fetchedBytes += byteCount;
+    timeoutMs =
+        Math.clamp(
+            4 * (context.getNowMs() - fetch.startMs()),
+            Math.max(MIN_TIMEOUT_MS, timeoutMs * 7 / 8),
+            MAX_TIMEOUT_MS);
+    Supplier<Chunk> splitter = () -> Chunk.create(fetch.run().stream(), records, context.ranges());
+    CompletableFuture<Chunk> result =
+        context.ranges().size() == 1
+            ? CompletableFuture.completedFuture(splitter.get())
+            : loop.offload(WorkerPool.FOLD, splitter::get);
+    loop.haltOnFailure(
+        result.thenAccept(
+            chunk -> {
+              if (context.index().addChunk(chunk)) {
+                listener.acceptChunk(chunk, byteCount);
+              }
+              finishFetch(fetch);
+            }));
+  }
+
+  private void finishFetch(Fetch fetch) {
+    fetches.remove(fetch);
+    listener.resumeFetching();
+  }
+
+  private <T> T selectRandomElement(List<T> elements) {
+    return elements.get(context.environment().random().nextInt(elements.size()));
+  }
+}

@@ -1,0 +1,45 @@
+package com.caravel.adrollup.mirror;
+
+import com.caravel.adrollup.transport.Message;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Collects one shard's part of several chunks for a response. */
+final class Delivery {
+  private static final int MAX_PAYLOAD_BYTES = Message.MAX_PAYLOAD_BYTES / 4;
+
+  private final int shardIndex;
+  private final int maxBytes;
+  private final List<Chunk> chunks = new ArrayList<>();
+  private int byteCount;
+
+  Delivery(int shardIndex, int maxBytes) {
+    this.shardIndex = shardIndex;
+    this.maxBytes = Math.min(maxBytes, MAX_PAYLOAD_BYTES);
+  }
+
+  /** Adds chunk and returns true, unless the response is full. */
+  boolean offerChunk(Chunk chunk) {
+    int length = chunk.getFrames(shardIndex).length;
+    if (byteCount >= maxBytes || (byteCount > 0 && length > MAX_PAYLOAD_BYTES)) {
+      return false;
+    }
+    chunks.add(chunk);
+    byteCount += length;
+    return true;
+  }
+
+  List<BatchRun> getRuns() {
+    return chunks.stream().map(Chunk::getRun).toList();
+  }
+
+  ByteBuffer createPayload() {
+    if (chunks.size() == 1) {
+      return ByteBuffer.wrap(chunks.getFirst().getFrames(shardIndex));
+    }
+    ByteBuffer payload = ByteBuffer.allocate(byteCount);
+    chunks.forEach(chunk -> payload.put(chunk.getFrames(shardIndex)));
+    return payload.flip();
+  }
+}

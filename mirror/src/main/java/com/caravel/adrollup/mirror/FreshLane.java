@@ -1,0 +1,165 @@
+package com.caravel.adrollup.mirror;
+
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.transport.Lane;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches the batches that each inventory round adds, and keeps them in arrival order, so that a
+ * reader's state is one sequence number. What this lane skips or evicts, a reader requests from the
+ * backlog lane. Event loop only.
+ */
+final class FreshLane implements ChunkFetcher.Listener {
+  /** Batches that were unknown or unfetched for longer than this are backlog. */
+  private static final long MAX_FRESH_AGE_MS = 3_000;
+
+  private static final long RETENTION_MS = 60_000;
+
+  private record Increment(long timeMs, Coverage coverage) {}
+
+  private record Entry(long timeMs, Chunk chunk) {}
+
+  private final MirrorContext context;
+  private final ChunkFetcher fetcher;
+  private final Runnable incrementListener;
+  private final Deque<Increment> increments = new ArrayDeque<>();
+  private final NavigableMap<Long, Entry> entriesBySequence = new TreeMap<>();
+  private @Nullable Increment previouslyKnown;
+  private long nextSequence;
+  private long unreadSequence;
+  private long cachedBytes;
+  private long capacityBytes;
+
+  /** Creates a lane that calls incrementListener whenever a round's batches are all cached. */
+  FreshLane(MirrorContext context, Runnable incrementListener) {
+    this.context = context;
+    this.incrementListener = incrementListener;
+    fetcher = new ChunkFetcher(context, Lane.FRESH, this);
+  }
+
+  /** Fetches what known adds to the previous call's value, unless that call was long ago. */
+  void updateKnown(Coverage known) {
+    long nowMs = context.getNowMs();
+    Increment previous = previouslyKnown;
+    previouslyKnown =
+        new Increment(nowMs, previous == null ? known : previous.coverage().union(known));
+    if (previous != null && !isExpired(previous)) {
+      Coverage added = known.difference(previous.coverage());
+      if (!added.isEmpty()) {
+        increments.add(new Increment(nowMs, added));
+        resumeFetching();
+      }
+    }
+  }
+
+  void runMaintenance(long newCapacityBytes) {
+    capacityBytes = newCapacityBytes;
+    increments.removeIf(this::isExpired);
+    evictEntries();
+    resumeFetching();
+  }
+
+  /** Offers the chunks from sequence onward to delivery, and returns the first one not taken. */
+  long fillDelivery(long sequence, Delivery delivery) {
+    long endSequence = nextSequence;
+    for (var entry : entriesBySequence.tailMap(sequence, true).entrySet()) {
+      if (!delivery.offerChunk(entry.getValue().chunk())) {
+        endSequence = entry.getKey();
+        break;
+      }
+    }
+    unreadSequence = Math.max(unreadSequence, endSequence);
+    return endSequence;
+  }
+
+  long getNextSequence() {
+    return nextSequence;
+  }
+
+  /** Returns the batches that a reader at sequence can expect from this lane. */
+  Coverage getPending(long sequence) {
+    return getUnfetched()
+        .union(
+            BatchRun.uniteAll(
+                entriesBySequence.tailMap(sequence, true).values().stream()
+                    .map(entry -> entry.chunk().getRun())));
+  }
+
+  /** Returns the batches that this lane is fetching or about to fetch. */
+  Coverage getUnfetched() {
+    return uniteIncrements()
+        .union(fetcher.getOutstanding())
+        .difference(context.index().getCoverage());
+  }
+
+  /** Returns for how long the oldest incomplete increment has been known. */
+  long getDelayMs() {
+    return increments.isEmpty() ? 0 : context.getNowMs() - increments.getFirst().timeMs();
+  }
+
+  boolean isIdle() {
+    return increments.isEmpty();
+  }
+
+  long getCachedBytes() {
+    return cachedBytes;
+  }
+
+  long getFetchedBytes() {
+    return fetcher.getFetchedBytes();
+  }
+
+  @Override
+  public void acceptChunk(Chunk chunk, long fetchedBytes) {
+    entriesBySequence.put(nextSequence++, new Entry(context.getNowMs(), chunk));
+    cachedBytes += chunk.getSizeBytes();
+    boolean completed =
+        increments.removeIf(
+            increment -> context.index().getCoverage().containsAll(increment.coverage()));
+    if (completed || getUnreadBytes() > capacityBytes / 4) {
+      incrementListener.run();
+    }
+    evictEntries();
+  }
+
+  @Override
+  public void resumeFetching() {
+    // If no reader keeps up, chunks would be evicted unread and cross the link a second time.
+    if (!increments.isEmpty() && getUnreadBytes() < capacityBytes / 2) {
+      fetcher.fetchBatches(uniteIncrements(), capacityBytes / 4);
+    }
+  }
+
+  private long getUnreadBytes() {
+    return entriesBySequence.tailMap(unreadSequence, true).values().stream()
+        .mapToLong(entry -> entry.chunk().getSizeBytes())
+        .sum();
+  }
+
+  private Coverage uniteIncrements() {
+    return increments.stream().map(Increment::coverage).reduce(Coverage.EMPTY, Coverage::union);
+  }
+
+  private boolean isExpired(Increment increment) {
+    return context.getNowMs() - increment.timeMs() > context.scaleTimeoutMs(MAX_FRESH_AGE_MS);
+  }
+
+  private void evictEntries() {
+    for (Iterator<Entry> entries = entriesBySequence.values().iterator(); entries.hasNext(); ) {
+      Entry entry = entries.next();
+      boolean overCapacity = cachedBytes > capacityBytes && entries.hasNext();
+      if (!overCapacity
+          && context.getNowMs() - entry.timeMs() < context.scaleTimeoutMs(RETENTION_MS)) {
+        return;
+      }
+      entries.remove();
+      cachedBytes -= entry.chunk().getSizeBytes();
+      context.index().removeChunk(entry.chunk());
+    }
+  }
+}

@@ -1,0 +1,244 @@
+package com.caravel.adrollup.mirror;
+
+import com.caravel.adrollup.log.Inventory;
+import com.caravel.adrollup.log.LogClient;
+import com.caravel.adrollup.mirror.MirrorProtocol.BacklogRequest;
+import com.caravel.adrollup.mirror.MirrorProtocol.BacklogResponse;
+import com.caravel.adrollup.mirror.MirrorProtocol.Cursor;
+import com.caravel.adrollup.mirror.MirrorProtocol.FreshRequest;
+import com.caravel.adrollup.mirror.MirrorProtocol.FreshResponse;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.model.topology.SiteGroup;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.transport.Message;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Mirrors one site group for one fixed list of shards. Event loop only. */
+final class GroupMirror {
+  private static final long READER_TIMEOUT_MS = 2_000;
+  private static final long IDLE_TIMEOUT_MS = 5_000;
+
+  private record Waiter(
+      FreshRequest request, long sequence, CompletableFuture<Message<FreshResponse>> response) {}
+
+  private final NodeEnvironment environment;
+  private final String groupName;
+  private final List<Integer> shardIds;
+  private final long sessionId;
+  private final MirrorContext context;
+  private final InventoryPoller poller;
+  private final FreshLane freshLane;
+  private final BacklogLane backlogLane;
+  private final Releaser releaser;
+  private final CoverageDelta.Encoder encoder;
+  private final Map<String, Waiter> waitersByNode = new TreeMap<>();
+  private Coverage known = Coverage.EMPTY;
+  private Connectivity connectivity = Connectivity.UNREACHABLE;
+  private @Nullable String problem;
+  private long updateCount;
+  private long lastUpdateMs;
+  private long readerExpiryMs;
+  private long idleExpiryMs;
+
+  GroupMirror(NodeEnvironment environment, LogClient client, SiteGroup group) {
+    this.environment = environment;
+    groupName = group.name();
+    shardIds = listShardIds(environment.topology());
+    sessionId = environment.random().nextLong(1, Long.MAX_VALUE);
+    poller = new InventoryPoller(environment, client, group.nodes(), this::processInventories);
+    context =
+        new MirrorContext(
+            environment,
+            client,
+            poller,
+            new ChunkIndex(),
+            environment.topology().getFoldingShards().stream().map(Shard::range).toList());
+    freshLane = new FreshLane(context, this::notifyReaders);
+    backlogLane = new BacklogLane(context, freshLane);
+    releaser = new Releaser(context);
+    encoder = new CoverageDelta.Encoder(environment);
+  }
+
+  CompletableFuture<Message<FreshResponse>> readFresh(String nodeName, FreshRequest request) {
+    getShardIndex(request.shardId());
+    readerExpiryMs = context.getNowMs() + context.scaleTimeoutMs(READER_TIMEOUT_MS);
+    Cursor cursor = request.cursor();
+    boolean resumed = cursor.sessionId() == sessionId;
+    Waiter waiter =
+        new Waiter(
+            request,
+            resumed ? cursor.sequence() : freshLane.getNextSequence(),
+            new CompletableFuture<>());
+    boolean hasData = request.maxBytes() > 0 && waiter.sequence() < freshLane.getNextSequence();
+    Waiter answerable =
+        !resumed || hasData || cursor.updateCount() != updateCount
+            ? waiter
+            : waitersByNode.put(nodeName, waiter);
+    if (answerable != null) {
+      sendResponse(answerable);
+    }
+    return waiter.response();
+  }
+
+  CompletableFuture<Message<BacklogResponse>> readBacklog(String nodeName, BacklogRequest request) {
+    return backlogLane.readBatches(
+        nodeName,
+        request.missing(),
+        new Delivery(getShardIndex(request.shardId()), request.maxBytes()));
+  }
+
+  Connectivity getConnectivity() {
+    return poller.getConnectivity();
+  }
+
+  /** Postpones the time at which this mirror ends for lack of requests. */
+  void recordRequest() {
+    idleExpiryMs = context.getNowMs() + context.scaleTimeoutMs(IDLE_TIMEOUT_MS);
+  }
+
+  boolean isIdle() {
+    return context.getNowMs() > idleExpiryMs;
+  }
+
+  boolean isCompatibleWith(Topology topology) {
+    return topology.findGroup(groupName) != null && shardIds.equals(listShardIds(topology));
+  }
+
+  /** Runs once per poll interval. */
+  void runMaintenance(long capacityBytes) {
+    poller.startRound();
+    freshLane.runMaintenance(capacityBytes / 2);
+    backlogLane.runMaintenance(capacityBytes / 2);
+    Topology topology = environment.topology();
+    // Batches keep flowing while too few nodes have caught up for a checkpoint.
+    if (!poller.hasCheckpointWithin(2 * MirrorSettings.getPollIntervalMs(topology))
+        && !poller.getInventories().isEmpty()) {
+      processInventories();
+    }
+    if (context.getNowMs() - lastUpdateMs >= MirrorSettings.getHeartbeatIntervalMs(topology)) {
+      notifyReaders();
+    }
+    if (hasReaders()) {
+      releaser.runMaintenance();
+    }
+  }
+
+  /** Answers all waiting readers. Their next requests reach a new instance. */
+  void close() {
+    readerExpiryMs = 0;
+    notifyReaders();
+    backlogLane.close();
+  }
+
+  MirrorStatus.Group createStatus() {
+    Checkpoint checkpoint = poller.getCheckpoint();
+    return new MirrorStatus.Group(
+        groupName,
+        hasReaders(),
+        connectivity,
+        problem,
+        checkpoint == null ? null : checkpoint.timeMs(),
+        poller.getRoundTripMs(),
+        freshLane.getCachedBytes() + backlogLane.getCachedBytes(),
+        backlogLane.getWindowBytes(),
+        poller.getInventories().values().stream()
+            .mapToLong(Inventory::unreleasedBytes)
+            .max()
+            .orElse(0),
+        findUnavailable());
+  }
+
+  MirrorStatus.Traffic getTraffic() {
+    return new MirrorStatus.Traffic(freshLane.getFetchedBytes(), backlogLane.getFetchedBytes());
+  }
+
+  private boolean hasReaders() {
+    return context.getNowMs() < readerExpiryMs;
+  }
+
+  private void processInventories() {
+    Checkpoint checkpoint = poller.getCheckpoint();
+    known =
+        poller
+            .uniteInventories(Inventory::getCoverage)
+            .union(checkpoint == null ? Coverage.EMPTY : checkpoint.coverage());
+    if (hasReaders()) {
+      freshLane.updateKnown(known);
+    }
+    // Otherwise the checkpoint travels with the batches that it names, which halves the responses.
+    if (freshLane.isIdle()
+        && context.getNowMs() - lastUpdateMs
+            >= MirrorSettings.getIdleIntervalMs(environment.topology())) {
+      notifyReaders();
+    }
+  }
+
+  private void notifyReaders() {
+    updateCount++;
+    lastUpdateMs = context.getNowMs();
+    connectivity = poller.getConnectivity();
+    problem = describeProblem();
+    List<Waiter> waiters = List.copyOf(waitersByNode.values());
+    waitersByNode.clear();
+    waiters.forEach(this::sendResponse);
+  }
+
+  private void sendResponse(Waiter waiter) {
+    FreshRequest request = waiter.request();
+    Delivery delivery = new Delivery(getShardIndex(request.shardId()), request.maxBytes());
+    long sequence = freshLane.fillDelivery(waiter.sequence(), delivery);
+    Checkpoint checkpoint = poller.getCheckpoint();
+    FreshResponse response =
+        new FreshResponse(
+            new Cursor(sessionId, sequence, updateCount),
+            delivery.getRuns(),
+            encoder.encodeCoverage(known, request.baseId()),
+            freshLane.getPending(sequence),
+            checkpoint == null ? null : checkpoint.timeMs(),
+            checkpoint == null ? Coverage.EMPTY : known.difference(checkpoint.coverage()),
+            connectivity,
+            problem);
+    waiter.response().complete(new Message<>(response, delivery.createPayload()));
+  }
+
+  /** Returns the batches that a replica lacks and no answering node stores. */
+  private Coverage findUnavailable() {
+    Coverage demand = backlogLane.getDemand();
+    return demand.isEmpty() || poller.getInventories().isEmpty()
+        ? Coverage.EMPTY
+        : demand
+            .difference(context.index().getCoverage())
+            .difference(poller.uniteInventories(Inventory::stored));
+  }
+
+  private @Nullable String describeProblem() {
+    Coverage unavailable = findUnavailable();
+    return unavailable.isEmpty()
+        ? poller.describeProblem()
+        : "none of the site nodes %s stores the batches %s"
+            .formatted(poller.getInventories().keySet(), unavailable);
+  }
+
+  private int getShardIndex(int shardId) {
+    int index = Collections.binarySearch(shardIds, shardId);
+    if (index < 0) {
+      throw ServiceException.unavailable(
+          "unknown_shard",
+          "shard=%d is not among the folding shards %s".formatted(shardId, shardIds),
+          0);
+    }
+    return index;
+  }
+
+  private static List<Integer> listShardIds(Topology topology) {
+    return topology.getFoldingShards().stream().map(Shard::id).toList();
+  }
+}

@@ -1,0 +1,176 @@
+package com.caravel.adrollup.mirror;
+
+import com.caravel.adrollup.log.Inventory;
+import com.caravel.adrollup.log.LogClient;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a group's inventories and derives checkpoints. Rounds overlap, so their rate does not
+ * depend on the round trip. Event loop only.
+ */
+final class InventoryPoller {
+  private static final long REQUEST_TIMEOUT_MS = 10_000;
+  private static final long GROUP_TIMEOUT_MS = 3_000;
+
+  /** A node whose last response is this much older than another node's is paused or cut off. */
+  private static final long NODE_TIMEOUT_MS = 800;
+
+  private record Response(long roundNumber, long receivedMs, Inventory inventory) {}
+
+  private final class Round {
+    final long number = ++roundCount;
+    // Read before the requests are sent, so the responses cover everything acknowledged earlier.
+    final long wallTimeMs = environment.clock().getWallTimeMs();
+    final long startMs = getNowMs();
+    final List<Inventory> caughtUpInventories = new ArrayList<>();
+    boolean answered;
+  }
+
+  private final NodeEnvironment environment;
+  private final LogClient client;
+  private final List<String> nodeNames;
+  private final Runnable checkpointListener;
+  private final Map<String, Response> responsesByNode = new TreeMap<>();
+  private long roundCount;
+  private long lastResponseMs;
+  private long roundTripMs;
+  private @Nullable Checkpoint checkpoint;
+  private long checkpointRoundNumber;
+  private long checkpointCreatedMs;
+
+  InventoryPoller(
+      NodeEnvironment environment,
+      LogClient client,
+      List<String> nodeNames,
+      Runnable checkpointListener) {
+    this.environment = environment;
+    this.client = client;
+    this.nodeNames = nodeNames;
+    this.checkpointListener = checkpointListener;
+  }
+
+  void startRound() {
+    Round round = new Round();
+    for (String nodeName : nodeNames) {
+      environment
+          .loop()
+          .haltOnFailure(
+              client
+                  .getInventory(nodeName, REQUEST_TIMEOUT_MS)
+                  .handle(
+                      (inventory, failure) -> {
+                        Response previous = responsesByNode.get(nodeName);
+                        if (previous != null && previous.roundNumber() > round.number) {
+                          return false;
+                        } else if (failure == null) {
+                          acceptInventory(round, nodeName, inventory);
+                        } else {
+                          responsesByNode.remove(nodeName);
+                        }
+                        return true;
+                      }));
+    }
+  }
+
+  /** Returns the latest inventory of each node that currently answers, by node name. */
+  Map<String, Inventory> getInventories() {
+    long oldestMs =
+        Math.max(
+            getNowMs() - scaleTimeoutMs(GROUP_TIMEOUT_MS),
+            lastResponseMs - scaleTimeoutMs(NODE_TIMEOUT_MS));
+    Map<String, Inventory> inventories = new TreeMap<>();
+    responsesByNode.forEach(
+        (nodeName, response) -> {
+          if (response.receivedMs() >= oldestMs) {
+            inventories.put(nodeName, response.inventory());
+          }
+        });
+    return inventories;
+  }
+
+  /** Returns the union of one part of the current inventories. */
+  Coverage uniteInventories(Function<Inventory, Coverage> part) {
+    return getInventories().values().stream().map(part).reduce(Coverage.EMPTY, Coverage::union);
+  }
+
+  @Nullable Checkpoint getCheckpoint() {
+    return checkpoint;
+  }
+
+  boolean hasCheckpointWithin(long ageMs) {
+    return checkpoint != null && getNowMs() - checkpointCreatedMs <= ageMs;
+  }
+
+  /** Returns the latency of the first response of the latest answered round. */
+  long getRoundTripMs() {
+    return roundTripMs;
+  }
+
+  Connectivity getConnectivity() {
+    if (getInventories().isEmpty()) {
+      return Connectivity.UNREACHABLE;
+    }
+    return hasCheckpointWithin(scaleTimeoutMs(GROUP_TIMEOUT_MS))
+        ? Connectivity.CONNECTED
+        : Connectivity.NO_QUORUM;
+  }
+
+  /** Names the nodes that prevent checkpoints, or returns null if checkpoints are being made. */
+  @Nullable String describeProblem() {
+    if (getConnectivity() == Connectivity.CONNECTED) {
+      return null;
+    }
+    Map<String, Inventory> inventories = getInventories();
+    List<String> causes = new ArrayList<>();
+    for (String nodeName : nodeNames) {
+      Inventory inventory = inventories.get(nodeName);
+      if (inventory == null) {
+        causes.add(nodeName + " does not answer");
+      } else if (!inventory.caughtUp()) {
+        causes.add(
+            "%s has not caught up with %s"
+                .formatted(nodeName, String.join(" and ", inventory.awaitedPeers())));
+      }
+    }
+    return "mirror %s needs two caught-up site nodes: %s"
+        .formatted(environment.nodeName(), String.join(", ", causes));
+  }
+
+  private void acceptInventory(Round round, String nodeName, Inventory inventory) {
+    lastResponseMs = getNowMs();
+    responsesByNode.put(nodeName, new Response(round.number, lastResponseMs, inventory));
+    if (!round.answered) {
+      round.answered = true;
+      roundTripMs = lastResponseMs - round.startMs;
+    }
+    if (!inventory.caughtUp()) {
+      return;
+    }
+    round.caughtUpInventories.add(inventory);
+    if (round.caughtUpInventories.size() == 2 && round.number > checkpointRoundNumber) {
+      Inventory first = round.caughtUpInventories.getFirst();
+      // With the minimum of three clocks, one fast clock cannot overstate the watermark.
+      long timeMs =
+          Math.min(round.wallTimeMs, Math.min(first.wallTimeMs(), inventory.wallTimeMs()));
+      checkpoint = new Checkpoint(timeMs, first.getCoverage().union(inventory.getCoverage()));
+      checkpointRoundNumber = round.number;
+      checkpointCreatedMs = lastResponseMs;
+      checkpointListener.run();
+    }
+  }
+
+  private long scaleTimeoutMs(long defaultMs) {
+    return MirrorSettings.scaleTimeoutMs(environment.topology(), defaultMs);
+  }
+
+  private long getNowMs() {
+    return environment.clock().getMonotonicMs();
+  }
+}

@@ -1,0 +1,123 @@
+package com.caravel.adrollup.mirror;
+
+import com.caravel.adrollup.log.LogClient;
+import com.caravel.adrollup.mirror.MirrorProtocol.ProbeResponse;
+import com.caravel.adrollup.model.error.ErrorCategory;
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.topology.SiteGroup;
+import com.caravel.adrollup.transport.Message;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.Rpc;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/**
+ * Ships site logs to shard replicas. A node mirrors a group for as long as replicas ask it to; all
+ * of its state is in memory and can be rebuilt from the site.
+ */
+public final class Mirror {
+  private final NodeEnvironment environment;
+  private final LogClient client;
+  private final Map<String, GroupMirror> mirrorsByGroup = new TreeMap<>();
+  private final Map<String, MirrorStatus.Traffic> closedTrafficByGroup = new TreeMap<>();
+  private volatile MirrorStatus status = new MirrorStatus(List.of(), Map.of());
+  private boolean maintenanceScheduled;
+
+  public Mirror(NodeEnvironment environment) {
+    this.environment = environment;
+    client = new LogClient(environment.rpc());
+  }
+
+  /** Starts serving replicas. Call it once, on any thread. */
+  public void start() {
+    Rpc rpc = environment.rpc();
+    environment
+        .topologyStore()
+        .addListener(topology -> closeMirrors(mirror -> !mirror.isCompatibleWith(topology)));
+    rpc.register(
+        MirrorProtocol.READ_FRESH,
+        (caller, request) ->
+            openMirror(request.body().group()).readFresh(caller.nodeName(), request.body()));
+    rpc.register(
+        MirrorProtocol.READ_BACKLOG,
+        (caller, request) ->
+            openMirror(request.body().group()).readBacklog(caller.nodeName(), request.body()));
+    rpc.register(
+        MirrorProtocol.PROBE,
+        (_, request) ->
+            CompletableFuture.completedFuture(
+                Message.of(
+                    new ProbeResponse(openMirror(request.body().group()).getConnectivity()))));
+  }
+
+  /** Returns the state as of the last poll. Thread-safe. */
+  public MirrorStatus getStatus() {
+    return status;
+  }
+
+  private GroupMirror openMirror(String groupName) {
+    GroupMirror mirror = mirrorsByGroup.get(groupName);
+    if (mirror == null) {
+      SiteGroup group = environment.topology().findGroup(groupName);
+      if (group == null) {
+        throw new ServiceException(
+            ErrorCategory.NOT_FOUND,
+            "unknown_group",
+            "group=%s is not in topology version=%d"
+                .formatted(groupName, environment.topology().version()));
+      }
+      mirror = new GroupMirror(environment, client, group);
+      mirrorsByGroup.put(groupName, mirror);
+      mirror.runMaintenance(getCapacityBytesPerGroup());
+      scheduleMaintenance();
+    }
+    mirror.recordRequest();
+    return mirror;
+  }
+
+  private void scheduleMaintenance() {
+    if (!maintenanceScheduled && !mirrorsByGroup.isEmpty()) {
+      maintenanceScheduled = true;
+      environment
+          .loop()
+          .schedule(MirrorSettings.getPollIntervalMs(environment.topology()), this::runMaintenance);
+    }
+  }
+
+  private void runMaintenance() {
+    maintenanceScheduled = false;
+    closeMirrors(GroupMirror::isIdle);
+    Map<String, MirrorStatus.Traffic> trafficByGroup = new TreeMap<>(closedTrafficByGroup);
+    mirrorsByGroup.forEach(
+        (groupName, mirror) -> {
+          mirror.runMaintenance(getCapacityBytesPerGroup());
+          trafficByGroup.merge(groupName, mirror.getTraffic(), MirrorStatus.Traffic::plus);
+        });
+    status =
+        new MirrorStatus(
+            mirrorsByGroup.values().stream().map(GroupMirror::createStatus).toList(),
+            Collections.unmodifiableMap(trafficByGroup));
+    scheduleMaintenance();
+  }
+
+  private void closeMirrors(Predicate<GroupMirror> condition) {
+    for (var entries = mirrorsByGroup.entrySet().iterator(); entries.hasNext(); ) {
+      var entry = entries.next();
+      if (condition.test(entry.getValue())) {
+        closedTrafficByGroup.merge(
+            entry.getKey(), entry.getValue().getTraffic(), MirrorStatus.Traffic::plus);
+        entry.getValue().close();
+        entries.remove();
+      }
+    }
+  }
+
+  private long getCapacityBytesPerGroup() {
+    return MirrorSettings.getCacheBytes(environment.settings())
+        / Math.max(1, mirrorsByGroup.size());
+  }
+}

@@ -1,0 +1,90 @@
+package com.caravel.adrollup.mirror;
+
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.transport.Access;
+import com.caravel.adrollup.transport.Endpoint;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The operations between replicas and mirrors. */
+public final class MirrorProtocol {
+  /** Long poll for a group's newest batches and checkpoint. The payload is {@link BatchFrames}. */
+  public static final Endpoint<FreshRequest, FreshResponse> READ_FRESH =
+      new Endpoint<>("mirror.read_fresh", FreshRequest.class, FreshResponse.class, Access.CENTRAL);
+
+  /** Long poll for any part of a coverage. The payload is {@link BatchFrames}. */
+  public static final Endpoint<BacklogRequest, BacklogResponse> READ_BACKLOG =
+      new Endpoint<>(
+          "mirror.read_backlog", BacklogRequest.class, BacklogResponse.class, Access.CENTRAL);
+
+  /** Makes a candidate read a group's inventories for a few seconds, without fetching batches. */
+  public static final Endpoint<ProbeRequest, ProbeResponse> PROBE =
+      new Endpoint<>("mirror.probe", ProbeRequest.class, ProbeResponse.class, Access.CENTRAL);
+
+  /** Served by replicas: returns the candidates that two replicas had on disk at the same time. */
+  public static final Endpoint<ReleasableRequest, ReleasableResponse> GET_RELEASABLE =
+      new Endpoint<>(
+          "replica.get_releasable",
+          ReleasableRequest.class,
+          ReleasableResponse.class,
+          Access.CENTRAL);
+
+  private MirrorProtocol() {}
+
+  /**
+   * A reader's position in a mirror's fresh lane.
+   *
+   * @param sessionId identifies the mirror's state; any other value restarts the reader
+   * @param sequence the next chunk to read
+   * @param updateCount the number of notifications that the reader has seen
+   */
+  public record Cursor(long sessionId, long sequence, long updateCount) {
+    public static final Cursor START = new Cursor(0, 0, 0);
+  }
+
+  /**
+   * Reads the rows of one shard.
+   *
+   * @param maxBytes the payload limit, which the last chunk may exceed; 0 asks for no batches
+   */
+  public record FreshRequest(String group, int shardId, Cursor cursor, long baseId, int maxBytes) {}
+
+  /**
+   * New batches and the mirror's view of the group.
+   *
+   * @param known the batches that the group's nodes store or have released
+   * @param pending the batches that later responses will deliver, so the reader need not ask
+   * @param checkpointTimeMs the time of the newest checkpoint, or null if there is none
+   * @param afterCheckpoint the part of known that is not in that checkpoint
+   * @param problem why checkpoints or batches cannot be obtained, or null
+   */
+  public record FreshResponse(
+      Cursor cursor,
+      List<BatchRun> runs,
+      CoverageDelta known,
+      Coverage pending,
+      @Nullable Long checkpointTimeMs,
+      Coverage afterCheckpoint,
+      Connectivity connectivity,
+      @Nullable String problem) {}
+
+  /**
+   * Names everything that the caller lacks, so that the mirror keeps what it fetches for others.
+   */
+  public record BacklogRequest(String group, int shardId, Coverage missing, int maxBytes) {}
+
+  /** Lists the payload's batches: none after a timeout, and possibly some that were not missing. */
+  public record BacklogResponse(List<BatchRun> runs) {}
+
+  /** Names the group to probe. */
+  public record ProbeRequest(String group) {}
+
+  /** The candidate's current access to the group. */
+  public record ProbeResponse(Connectivity connectivity) {}
+
+  /** Lists the batches that are not released yet. */
+  public record ReleasableRequest(Coverage candidates) {}
+
+  /** A shard's report, with the topology version that the replica had after it asked its peers. */
+  public record ReleasableResponse(Coverage durable, long topologyVersion) {}
+}

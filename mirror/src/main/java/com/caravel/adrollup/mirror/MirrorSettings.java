@@ -1,0 +1,71 @@
+package com.caravel.adrollup.mirror;
+
+import com.caravel.adrollup.model.settings.Setting;
+import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.model.topology.Topology;
+import java.time.Duration;
+import java.util.List;
+
+/** The cluster settings of mirrors, and the timeouts that follow from them. */
+public final class MirrorSettings {
+  public static final Setting<Duration> POLL_INTERVAL =
+      Setting.ofDuration(
+          "mirror_poll_interval",
+          "250ms",
+          "Interval at which a mirror reads a site's inventories; failover timeouts are multiples of it.");
+  public static final Setting<Long> CACHE_SIZE =
+      Setting.ofBytes(
+          "mirror_cache_size",
+          "0B",
+          "Heap that a central node uses for mirrored batches; 0 means an eighth of the heap, up to 4GiB.");
+  public static final Setting<Duration> MAX_ROUND_TRIP =
+      Setting.ofDuration(
+          "mirror_max_round_trip",
+          "600ms",
+          "Round trip to a site, queueing included, above which a mirror slows the backlog down.");
+
+  public static final List<Setting<?>> ALL = List.of(POLL_INTERVAL, CACHE_SIZE, MAX_ROUND_TRIP);
+
+  private static final long MIN_POLL_INTERVAL_MS = 10;
+  private static final long MIN_TIMEOUT_UNIT_MS = 250;
+  private static final long MAX_IDLE_INTERVAL_MS = 1_000;
+  private static final long MIN_CACHE_BYTES = 64 << 10;
+  private static final long MAX_DEFAULT_CACHE_BYTES = 4L << 30;
+
+  private MirrorSettings() {}
+
+  public static long getPollIntervalMs(Topology topology) {
+    return Math.max(MIN_POLL_INTERVAL_MS, topology.settings().getMillis(POLL_INTERVAL));
+  }
+
+  /** Returns defaultMs, increased in proportion if the poll interval is above its default. */
+  public static long scaleTimeoutMs(Topology topology, long defaultMs) {
+    return defaultMs
+        * Math.max(MIN_TIMEOUT_UNIT_MS, getPollIntervalMs(topology))
+        / MIN_TIMEOUT_UNIT_MS;
+  }
+
+  /** Returns the longest time for which a live mirror leaves a read unanswered. */
+  public static long getMaxResponseDelayMs(Topology topology) {
+    return getHeartbeatIntervalMs(topology) + getPollIntervalMs(topology);
+  }
+
+  static long getHeartbeatIntervalMs(Topology topology) {
+    return Math.max(getIdleIntervalMs(topology), getPollIntervalMs(topology) * 3 / 2);
+  }
+
+  /** Returns the minimum time between responses without data: about 1,000 a second per mirror. */
+  static long getIdleIntervalMs(Topology topology) {
+    return Math.min(
+        MAX_IDLE_INTERVAL_MS, (long) Topology.REPLICATION_FACTOR * topology.shards().size());
+  }
+
+  static long getCacheBytes(Settings settings) {
+    long configuredBytes = settings.get(CACHE_SIZE);
+    return Math.max(
+        MIN_CACHE_BYTES,
+        configuredBytes > 0
+            ? configuredBytes
+            : Math.min(MAX_DEFAULT_CACHE_BYTES, Runtime.getRuntime().maxMemory() / 8));
+  }
+}

@@ -1,0 +1,45 @@
+package com.caravel.adrollup.mirror;
+
+import com.caravel.adrollup.model.coverage.Coverage;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of one central node's mirror.
+ *
+ * @param groups the groups whose inventories the node currently reads
+ * @param trafficByGroup counters since the process started
+ */
+public record MirrorStatus(List<Group> groups, Map<String, Traffic> trafficByGroup) {
+  /**
+   * The mirroring of one site group.
+   *
+   * @param serving whether replicas read from this mirror, as opposed to only probing it
+   * @param problem why checkpoints or batches cannot be obtained, or null
+   * @param unreleasedBytes the largest size of unreleased batches on one of the group's nodes
+   * @param unavailable the batches that a replica lacks and no answering site node stores
+   */
+  public record Group(
+      String group,
+      boolean serving,
+      Connectivity connectivity,
+      @Nullable String problem,
+      @Nullable Long checkpointTimeMs,
+      long roundTripMs,
+      long cachedBytes,
+      long backlogWindowBytes,
+      long unreleasedBytes,
+      Coverage unavailable) {}
+
+  /** The bytes of log records that were fetched over the link, by lane. */
+  public record Traffic(long freshBytes, long backlogBytes) {
+    public Traffic plus(Traffic other) {
+      return new Traffic(freshBytes + other.freshBytes, backlogBytes + other.backlogBytes);
+    }
+
+    public long getTotalBytes() {
+      return freshBytes + backlogBytes;
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package com.caravel.adrollup.mirror;
+
+import com.caravel.adrollup.log.LogProtocol;
+import com.caravel.adrollup.log.LogSettings;
+import com.caravel.adrollup.mirror.MirrorProtocol.ReleasableRequest;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.Lane;
+import com.caravel.adrollup.transport.Message;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Tells a site group which batches every shard has on two disks. Event loop only. */
+final class Releaser {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Releaser.class);
+  private static final long INTERVAL_MS = 2_000;
+  private static final int MIN_ROUNDS_PER_OUTAGE = 30;
+  private static final long REPORT_TIMEOUT_MS = 2_000;
+  private static final long RELEASE_TIMEOUT_MS = 10_000;
+
+  private final MirrorContext context;
+  private final NodeEnvironment environment;
+  private long nextRoundMs;
+  private long roundCount;
+  private boolean running;
+
+  Releaser(MirrorContext context) {
+    this.context = context;
+    environment = context.environment();
+  }
+
+  /** Starts a round if one is due. A group without unreleased batches causes no message. */
+  void runMaintenance() {
+    if (running || context.getNowMs() < nextRoundMs) {
+      return;
+    }
+    Topology topology = environment.topology();
+    nextRoundMs =
+        context.getNowMs()
+            + Math.min(
+                context.scaleTimeoutMs(INTERVAL_MS),
+                topology.settings().getMillis(LogSettings.MAX_OUTAGE) / MIN_ROUNDS_PER_OUTAGE);
+    Coverage candidates =
+        context
+            .poller()
+            .uniteInventories(inventory -> inventory.stored().difference(inventory.released()));
+    if (candidates.isEmpty()) {
+      return;
+    }
+    running = true;
+    roundCount++;
+    List<CompletableFuture<Coverage>> reports =
+        topology.getFoldingShards().stream()
+            .map(shard -> requestReport(topology.version(), shard, candidates, 0))
+            .toList();
+    environment
+        .loop()
+        .haltOnFailure(
+            Futures.collectAll(reports)
+                .thenAccept(
+                    coverages -> {
+                      running = false;
+                      sendRelease(
+                          coverages.stream().reduce(candidates, Coverage::intersection),
+                          topology.version());
+                    }));
+  }
+
+  /** Asks the replicas in turn. Each round starts with another, so a lagging one blocks nothing. */
+  private CompletableFuture<Coverage> requestReport(
+      long topologyVersion, Shard shard, Coverage candidates, int attempt) {
+    if (attempt == shard.replicas().size()) {
+      return CompletableFuture.completedFuture(Coverage.EMPTY);
+    }
+    String nodeName =
+        shard.replicas().get(Math.floorMod(roundCount + attempt, shard.replicas().size()));
+    return environment
+        .rpc()
+        .call(
+            nodeName,
+            Lane.CONTROL,
+            MirrorProtocol.GET_RELEASABLE,
+            Message.of(new ReleasableRequest(candidates)),
+            REPORT_TIMEOUT_MS)
+        // A newer version may have shards that this round does not ask.
+        .thenApply(
+            response ->
+                response.body().topologyVersion() == topologyVersion
+                    ? response.body().durable()
+                    : Coverage.EMPTY)
+        .exceptionallyCompose(_ -> requestReport(topologyVersion, shard, candidates, attempt + 1));
+  }
+
+  private void sendRelease(Coverage released, long topologyVersion) {
+    if (released.isEmpty()) {
+      return;
+    }
+    for (String nodeName : context.poller().getInventories().keySet()) {
+      var _ =
+          context
+              .client()
+              .releaseBatches(
+                  nodeName,
+                  new LogProtocol.ReleaseRequest(released, topologyVersion),
+                  RELEASE_TIMEOUT_MS)
+              .whenComplete(
+                  (_, failure) -> {
+                    if (failure != null) {
+                      LOGGER.debug(
+                          "The next round repeats a release to node={}: {}",
+                          nodeName,
+                          failure.toString());
+                    }
+                  });
+    }
+  }
+}

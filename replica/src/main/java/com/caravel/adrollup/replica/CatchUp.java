@@ -1,0 +1,108 @@
+package com.caravel.adrollup.replica;
+
+import com.caravel.adrollup.model.coverage.Coverage;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when a started or repaired replica may answer, and when it is ready. Event loop only. */
+final class CatchUp {
+  private enum Phase {
+    BEHIND,
+    ANSWERING,
+    FLUSHING,
+    READY
+  }
+
+  private final ReplicaContext context;
+  private final Collection<PeerMonitor> peers;
+  private final Runnable readyListener;
+  private volatile Phase phase = Phase.BEHIND;
+
+  /** Creates the state machine over a live view of peers. */
+  CatchUp(ReplicaContext context, Collection<PeerMonitor> peers, Runnable readyListener) {
+    this.context = context;
+    this.peers = peers;
+    this.readyListener = readyListener;
+  }
+
+  /** Thread-safe. */
+  boolean isAnswering() {
+    return phase != Phase.BEHIND && !context.isCorrupt();
+  }
+
+  boolean isReady() {
+    return phase == Phase.READY && !context.isCorrupt();
+  }
+
+  /** Advances the phase; freshWatermarks says whether every group has a current checkpoint. */
+  void updatePhase(boolean freshWatermarks) {
+    if (context.isCorrupt()) {
+      if (phase != Phase.BEHIND) {
+        phase = Phase.BEHIND;
+        peers.forEach(PeerMonitor::restartCatchUp);
+      }
+      return;
+    }
+    if (phase == Phase.READY
+        || phase == Phase.FLUSHING
+        || !peers.stream().allMatch(PeerMonitor::isAttempted)
+        || !listPeersAhead().isEmpty()) {
+      return;
+    }
+    long reachableCount = peers.stream().filter(PeerMonitor::isReachable).count();
+    if (reachableCount == 0) {
+      return;
+    }
+    phase = Phase.ANSWERING;
+    if (reachableCount == peers.size() || freshWatermarks) {
+      phase = Phase.FLUSHING;
+      context
+          .getLoop()
+          .haltOnFailure(
+              context
+                  .store()
+                  .flush()
+                  .handle(
+                      (_, failure) -> {
+                        if (phase == Phase.FLUSHING) {
+                          phase = failure == null ? Phase.READY : Phase.ANSWERING;
+                          readyListener.run();
+                        }
+                        return true;
+                      }));
+    }
+  }
+
+  /** Says what the replica waits for, or returns null if it is ready. */
+  @Nullable String describeWait() {
+    if (context.isCorrupt()) {
+      return "the store must be repaired from a peer: " + context.store().getCorruption();
+    } else if (phase == Phase.READY) {
+      return null;
+    } else if (phase == Phase.FLUSHING) {
+      return "writing the caught-up state to disk";
+    }
+    List<String> peersAhead = listPeersAhead();
+    if (!peersAhead.isEmpty()) {
+      return "catching up with " + String.join(" and ", peersAhead);
+    }
+    String silentPeers =
+        peers.stream()
+            .filter(peer -> !peer.isAttempted() || !peer.isReachable())
+            .map(PeerMonitor::getNodeName)
+            .collect(Collectors.joining(", "));
+    return "waiting for an answer from "
+        + silentPeers
+        + (phase == Phase.ANSWERING ? ", or for a current checkpoint of every site" : "");
+  }
+
+  private List<String> listPeersAhead() {
+    Coverage settled = context.getSettledCoverage();
+    return peers.stream()
+        .filter(peer -> peer.isReachable() && !settled.containsAll(peer.getCatchUpTarget()))
+        .map(PeerMonitor::getNodeName)
+        .toList();
+  }
+}

@@ -1,0 +1,119 @@
+package com.caravel.adrollup.replica;
+
+import com.caravel.adrollup.replica.ReplicaProtocol.ReadFileRequest;
+import com.caravel.adrollup.replica.ReplicaProtocol.SessionRequest;
+import com.caravel.adrollup.store.ShardStore;
+import com.caravel.adrollup.store.SnapshotDescriptor;
+import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
+import com.caravel.adrollup.store.SnapshotImport;
+import com.caravel.adrollup.transport.Empty;
+import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.Message;
+import com.caravel.adrollup.transport.WorkerPool;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * Replaces an empty, stale or corrupt store with a copy of a peer's files, without decoding them.
+ */
+final class FileRepair extends Repair {
+  private static final int CONCURRENT_FILE_COUNT = 4;
+  private static final int BLOCKS_IN_FLIGHT = 3;
+
+  private final Deque<FileEntry> remainingFiles = new ArrayDeque<>();
+
+  FileRepair(ReplicaContext context, PeerMonitor source) {
+    super(context, source, "bytes");
+  }
+
+  @Override
+  CompletableFuture<Boolean> copySnapshot() {
+    return callSource(ReplicaProtocol.OPEN_FILES, new SessionRequest(sessionId))
+        .thenCompose(response -> importFiles(response.body()));
+  }
+
+  private CompletableFuture<Boolean> importFiles(SnapshotDescriptor descriptor) {
+    ShardStore store = context.store();
+    if (!descriptor.coverage().containsAll(store.getCoverage())) {
+      return CompletableFuture.completedFuture(false);
+    }
+    recordSnapshot(
+        descriptor.coverage(), descriptor.files().stream().mapToLong(FileEntry::sizeBytes).sum());
+    descriptor.files().stream()
+        .sorted(Comparator.comparingLong(FileEntry::sizeBytes))
+        .forEach(remainingFiles::addFirst);
+    SnapshotImport target = store.beginImport(descriptor);
+    List<CompletableFuture<Void>> workers =
+        IntStream.range(0, CONCURRENT_FILE_COUNT)
+            .mapToObj(_ -> Futures.repeatWhile(context.getLoop(), () -> copyNextFile(target)))
+            .toList();
+    return Futures.collectAll(workers)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                target.close();
+              }
+            })
+        .thenCompose(_ -> store.installImport(target));
+  }
+
+  private CompletableFuture<Boolean> copyNextFile(SnapshotImport target) {
+    FileEntry file = remainingFiles.poll();
+    if (file == null) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return Futures.repeatWhile(context.getLoop(), new FileCopy(file, target)::copyBlock)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                remainingFiles.clear();
+              }
+            })
+        .thenApply(_ -> true);
+  }
+
+  /** Reads the blocks of one file ahead, and writes them in order. */
+  private final class FileCopy {
+    private final FileEntry file;
+    private final SnapshotImport target;
+    private final Deque<CompletableFuture<Message<Empty>>> reads = new ArrayDeque<>();
+    private long readOffset;
+    private long writeOffset;
+
+    FileCopy(FileEntry file, SnapshotImport target) {
+      this.file = file;
+      this.target = target;
+    }
+
+    /** Completes with whether another block follows. An empty file has one empty block. */
+    CompletableFuture<Boolean> copyBlock() {
+      while (reads.size() < BLOCKS_IN_FLIGHT && readOffset < Math.max(1, file.sizeBytes())) {
+        reads.add(
+            callSource(
+                ReplicaProtocol.READ_FILE,
+                new ReadFileRequest(sessionId, file.name(), readOffset)));
+        readOffset += ReplicaProtocol.FILE_BLOCK_BYTES;
+      }
+      long offset = writeOffset;
+      writeOffset += ReplicaProtocol.FILE_BLOCK_BYTES;
+      return reads
+          .remove()
+          .thenCompose(
+              block -> {
+                recordProgress(block.payload().remaining());
+                return context
+                    .getLoop()
+                    .offload(
+                        WorkerPool.DISK,
+                        () -> {
+                          target.writeFile(file.name(), offset, block.payload());
+                          return offset + ReplicaProtocol.FILE_BLOCK_BYTES < file.sizeBytes();
+                        });
+              });
+    }
+  }
+}

@@ -1,0 +1,186 @@
+package com.caravel.adrollup.replica;
+
+import com.caravel.adrollup.mirror.BatchFrames;
+import com.caravel.adrollup.mirror.BatchRun;
+import com.caravel.adrollup.model.batch.BatchCodec;
+import com.caravel.adrollup.model.batch.CorruptBatchException;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.coverage.OffsetRange;
+import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.Lane;
+import com.caravel.adrollup.transport.WorkerPool;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decodes received batches in parallel and folds them. Each lane has its own queue and its own
+ * budget of decoded rows, so a backlog neither delays fresh batches nor starves. Event loop only.
+ */
+final class FoldQueue {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FoldQueue.class);
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+  private static final int MAX_QUEUED_BYTES = Math.clamp(HEAP_BYTES / 64, 2 << 20, 64 << 20);
+  private static final int MAX_FRESH_ROWS = Math.clamp(HEAP_BYTES / 4_096, 1 << 15, 1 << 18);
+  private static final int TASK_ROWS = 8_192;
+  private static final long RETRY_DELAY_MS = 2_000;
+
+  /** Consecutive batches that one worker decodes and one fold adds. */
+  private record Task(BatchRun run, List<ByteBuffer> batches, long rowCount) {
+    long getSizeBytes() {
+      return batches.stream().mapToLong(ByteBuffer::remaining).sum();
+    }
+  }
+
+  private static final class LaneQueue {
+    final int maxActiveRows;
+    final Deque<Task> tasks = new ArrayDeque<>();
+    final Deque<Runnable> waiters = new ArrayDeque<>();
+    long queuedBytes;
+    long activeRows;
+
+    LaneQueue(int maxActiveRows) {
+      this.maxActiveRows = maxActiveRows;
+    }
+  }
+
+  private final ReplicaContext context;
+  private final WatermarkTracker watermarks;
+  private final LaneQueue freshQueue = new LaneQueue(MAX_FRESH_ROWS);
+  private final LaneQueue backlogQueue = new LaneQueue(MAX_FRESH_ROWS / 2);
+  private Coverage queued = Coverage.EMPTY;
+  private Coverage undecodable = Coverage.EMPTY;
+
+  FoldQueue(ReplicaContext context, WatermarkTracker watermarks) {
+    this.context = context;
+    this.watermarks = watermarks;
+  }
+
+  /** Returns the payload size that one request on lane may ask for; 0 if its queue is full. */
+  int getRequestBytes(Lane lane) {
+    return getQueue(lane).queuedBytes < MAX_QUEUED_BYTES ? MAX_QUEUED_BYTES / 4 : 0;
+  }
+
+  /** Runs callback once, when the full queue of lane has room again. */
+  void awaitCapacity(Lane lane, Runnable callback) {
+    getQueue(lane).waiters.add(callback);
+  }
+
+  /** Returns the batches that need not be requested: folded, queued or declared lost. */
+  Coverage getReceived() {
+    return context.getSettledCoverage().union(queued);
+  }
+
+  /** Returns the batches that are still missing because they could not be decoded. */
+  Coverage getUndecodable() {
+    return undecodable.isEmpty()
+        ? undecodable
+        : undecodable.difference(context.getSettledCoverage());
+  }
+
+  /** Queues those batches of a mirror's response that are new. */
+  void addBatches(Lane lane, List<BatchRun> runs, ByteBuffer payload) {
+    for (BatchRun run : runs) {
+      List<ByteBuffer> batches =
+          Stream.generate(() -> BatchFrames.readFrame(payload)).limit(run.range().size()).toList();
+      Coverage added = run.toCoverage().difference(getReceived());
+      queued = queued.union(added);
+      long firstOffset = run.range().start();
+      for (OffsetRange range : added.getRanges(run.stream())) {
+        addTasks(
+            getQueue(lane),
+            new BatchRun(run.stream(), range),
+            batches.subList((int) (range.start() - firstOffset), (int) (range.end() - firstOffset)),
+            TASK_ROWS);
+      }
+    }
+    startTasks(getQueue(lane));
+  }
+
+  private static void addTasks(
+      LaneQueue queue, BatchRun run, List<ByteBuffer> batches, int taskRows) {
+    int startIndex = 0;
+    long rowCount = 0;
+    for (int endIndex = 1; endIndex <= batches.size(); endIndex++) {
+      rowCount += countRows(batches.get(endIndex - 1));
+      if (rowCount >= taskRows || endIndex == batches.size()) {
+        Task task =
+            new Task(
+                new BatchRun(
+                    run.stream(), run.range().start() + startIndex, run.range().start() + endIndex),
+                batches.subList(startIndex, endIndex),
+                rowCount);
+        queue.tasks.add(task);
+        queue.queuedBytes += task.getSizeBytes();
+        startIndex = endIndex;
+        rowCount = 0;
+      }
+    }
+  }
+
+  /** Returns at least 1, so that the row budget also bounds empty and undecodable batches. */
+  private static int countRows(ByteBuffer batch) {
+    try {
+      return Math.max(1, BatchCodec.readRowCount(batch));
+    } catch (CorruptBatchException e) {
+      return 1;
+    }
+  }
+
+  private void startTasks(LaneQueue queue) {
+    while (!queue.tasks.isEmpty() && queue.activeRows < queue.maxActiveRows) {
+      Task task = queue.tasks.remove();
+      queue.queuedBytes -= task.getSizeBytes();
+      queue.activeRows += task.rowCount();
+      context
+          .getLoop()
+          .haltOnFailure(
+              context
+                  .getLoop()
+                  .offload(
+                      WorkerPool.FOLD,
+                      () -> task.batches().stream().map(BatchCodec::decode).toList())
+                  .thenCompose(
+                      batches -> context.store().fold(batches, task.run().toCoverage(), Map.of()))
+                  .handle(
+                      (_, failure) -> {
+                        finishTask(queue, task, failure);
+                        return true;
+                      }));
+    }
+    if (queue.queuedBytes < MAX_QUEUED_BYTES) {
+      List<Runnable> waiters = List.copyOf(queue.waiters);
+      queue.waiters.clear();
+      waiters.forEach(Runnable::run);
+    }
+  }
+
+  private void finishTask(LaneQueue queue, Task task, @Nullable Throwable failure) {
+    queue.activeRows -= task.rowCount();
+    Coverage coverage = task.run().toCoverage();
+    boolean corruptBatch =
+        failure != null && Futures.unwrap(failure) instanceof CorruptBatchException;
+    if (failure == null) {
+      queued = queued.difference(coverage);
+      watermarks.advanceWatermarks();
+    } else if (corruptBatch && task.batches().size() > 1) {
+      addTasks(queue, task.run(), task.batches(), 1);
+    } else {
+      // The batches stay outside the coverage, so they hold the watermark and are requested again.
+      LOGGER.warn("Folding {} failed: {}", coverage, Futures.unwrap(failure).toString());
+      undecodable = corruptBatch ? undecodable.union(coverage) : undecodable;
+      context.getLoop().schedule(RETRY_DELAY_MS, () -> queued = queued.difference(coverage));
+    }
+    startTasks(queue);
+  }
+
+  private LaneQueue getQueue(Lane lane) {
+    return lane == Lane.FRESH ? freshQueue : backlogQueue;
+  }
+}

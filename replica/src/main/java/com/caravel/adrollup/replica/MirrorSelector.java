@@ -1,0 +1,123 @@
+package com.caravel.adrollup.replica;
+
+import com.caravel.adrollup.mirror.Connectivity;
+import com.caravel.adrollup.mirror.MirrorAssignment;
+import com.caravel.adrollup.mirror.MirrorProtocol;
+import com.caravel.adrollup.mirror.MirrorProtocol.ProbeRequest;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.Lane;
+import com.caravel.adrollup.transport.Message;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Chooses a replica's mirror for one group: the best-ranked candidate among those with the best
+ * access to the site. All replicas apply this rule, so they converge on one mirror. Event loop
+ * only.
+ */
+final class MirrorSelector {
+  private static final long PROBE_INTERVAL_MS = 1_000;
+  private static final long PROBE_TIMEOUT_MS = 1_000;
+
+  /**
+   * How long a candidate must be preferable, since mirrors notice a link change at different times.
+   */
+  private static final int CONFIRMATION_ROUNDS = 2;
+
+  private final ReplicaContext context;
+  private final String group;
+  private List<String> candidates = List.of();
+  private long topologyVersion;
+  private String mirror = "";
+  private String proposedMirror = "";
+  private int confirmationCount;
+  private long nextProbeMs;
+
+  MirrorSelector(ReplicaContext context, String group) {
+    this.context = context;
+    this.group = group;
+    updateCandidates();
+  }
+
+  String getMirror() {
+    return mirror;
+  }
+
+  /** Moves on at once from a mirror that did not answer. */
+  void recordFailure(String nodeName) {
+    if (nodeName.equals(mirror)) {
+      selectMirror(candidates.get((candidates.indexOf(mirror) + 1) % candidates.size()));
+    }
+  }
+
+  /** Probes the candidates, unless the preferred one is in use and has full connectivity. */
+  void runMaintenance(Connectivity connectivity) {
+    updateCandidates();
+    boolean connected = connectivity == Connectivity.CONNECTED;
+    if (context.getNowMs() < nextProbeMs || (connected && mirror.equals(candidates.getFirst()))) {
+      return;
+    }
+    nextProbeMs = context.getNowMs() + context.scaleTimeoutMs(PROBE_INTERVAL_MS);
+    List<String> probed =
+        connected ? candidates.subList(0, candidates.indexOf(mirror) + 1) : candidates;
+    List<CompletableFuture<Optional<Connectivity>>> probes =
+        probed.stream().map(this::probeCandidate).toList();
+    context
+        .getLoop()
+        .haltOnFailure(
+            Futures.collectAll(probes)
+                .thenAccept(
+                    results ->
+                        results.stream()
+                            .flatMap(Optional::stream)
+                            .max(Comparator.naturalOrder())
+                            .ifPresent(
+                                best ->
+                                    proposeMirror(
+                                        probed.get(results.indexOf(Optional.of(best)))))));
+  }
+
+  private CompletableFuture<Optional<Connectivity>> probeCandidate(String nodeName) {
+    return context
+        .environment()
+        .rpc()
+        .call(
+            nodeName,
+            Lane.CONTROL,
+            MirrorProtocol.PROBE,
+            Message.of(new ProbeRequest(group)),
+            PROBE_TIMEOUT_MS)
+        .handle(
+            (response, failure) ->
+                failure == null ? Optional.of(response.body().connectivity()) : Optional.empty());
+  }
+
+  private void proposeMirror(String nodeName) {
+    confirmationCount = nodeName.equals(proposedMirror) ? confirmationCount + 1 : 1;
+    proposedMirror = nodeName;
+    if (confirmationCount >= CONFIRMATION_ROUNDS && candidates.contains(nodeName)) {
+      selectMirror(nodeName);
+    }
+  }
+
+  private void selectMirror(String nodeName) {
+    mirror = nodeName;
+    confirmationCount = 0;
+    nextProbeMs = context.getNowMs() + context.scaleTimeoutMs(PROBE_INTERVAL_MS);
+  }
+
+  private void updateCandidates() {
+    Topology topology = context.environment().topology();
+    if (topology.version() != topologyVersion) {
+      topologyVersion = topology.version();
+      candidates =
+          MirrorAssignment.rankCandidates(topology, group, context.environment().nodeName());
+      if (!candidates.contains(mirror)) {
+        selectMirror(candidates.getFirst());
+      }
+    }
+  }
+}

@@ -1,0 +1,151 @@
+package com.caravel.adrollup.replica;
+
+import com.caravel.adrollup.mirror.Checkpoint;
+import com.caravel.adrollup.mirror.CoverageDelta;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.replica.ReplicaProtocol.StateRequest;
+import com.caravel.adrollup.replica.ReplicaProtocol.StateResponse;
+import com.caravel.adrollup.transport.Lane;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Polls what one other replica holds, and takes over its checkpoints. Event loop only. */
+final class PeerMonitor {
+  private static final long POLL_INTERVAL_MS = 1_000;
+  private static final long REQUEST_TIMEOUT_MS = 1_500;
+
+  /** A peer's state at one instant. */
+  record State(
+      boolean ready, Coverage coverage, Coverage durable, Map<String, Long> watermarksMs) {}
+
+  private final ReplicaContext context;
+  private final WatermarkTracker watermarks;
+  private final String nodeName;
+  private final boolean sameShard;
+  private CoverageDelta.Base base = CoverageDelta.Base.EMPTY;
+  private @Nullable State state;
+  private @Nullable Coverage catchUpTarget;
+  private Coverage earlierCoverage = Coverage.EMPTY;
+  private boolean attempted;
+  private long nextPollMs;
+
+  PeerMonitor(
+      ReplicaContext context, WatermarkTracker watermarks, String nodeName, boolean sameShard) {
+    this.context = context;
+    this.watermarks = watermarks;
+    this.nodeName = nodeName;
+    this.sameShard = sameShard;
+  }
+
+  /** Polls if that is due, and runs listener once the result is stored. */
+  void runMaintenance(Runnable listener) {
+    if (context.getNowMs() >= nextPollMs) {
+      long startMs = context.getNowMs();
+      nextPollMs = Long.MAX_VALUE;
+      requestState(
+          newState -> {
+            nextPollMs =
+                newState == null ? startMs : startMs + context.scaleTimeoutMs(POLL_INTERVAL_MS);
+            acceptState(newState);
+            listener.run();
+          });
+    }
+  }
+
+  /** Passes the peer's current state to callback; null if the peer is unreachable or corrupt. */
+  void requestState(Consumer<@Nullable State> callback) {
+    CoverageDelta.Base requestBase = base;
+    context.sendRequest(
+        nodeName,
+        Lane.CONTROL,
+        ReplicaProtocol.GET_STATE,
+        new StateRequest(requestBase.id()),
+        REQUEST_TIMEOUT_MS,
+        message -> {
+          if (message == null) {
+            callback.accept(null);
+            return;
+          }
+          StateResponse response = message.body();
+          base = response.coverage().resolveBase(requestBase);
+          Coverage coverage = response.coverage().decodeCoverage(requestBase);
+          callback.accept(
+              new State(
+                  response.ready(),
+                  coverage,
+                  coverage.difference(response.unflushed()),
+                  response.watermarksMs()));
+        });
+  }
+
+  String getNodeName() {
+    return nodeName;
+  }
+
+  /** Returns false for a replica of the parent shard during a split. */
+  boolean isSameShard() {
+    return sameShard;
+  }
+
+  /** Returns whether a poll has ended, successfully or not, since catch-up began. */
+  boolean isAttempted() {
+    return attempted;
+  }
+
+  boolean isReachable() {
+    return state != null;
+  }
+
+  /** Returns the peer's coverage; empty unless it is reachable. */
+  Coverage getCoverage() {
+    return state == null ? Coverage.EMPTY : state.coverage();
+  }
+
+  Map<String, Long> getWatermarksMs() {
+    return state == null ? Map.of() : state.watermarksMs();
+  }
+
+  /**
+   * Returns what the peer has held for a poll interval, which is no longer in transit to others.
+   */
+  Coverage getEarlierCoverage() {
+    return earlierCoverage;
+  }
+
+  /** Returns what the peer has held ever since this replica first reached it. */
+  Coverage getCatchUpTarget() {
+    return catchUpTarget == null ? Coverage.EMPTY : catchUpTarget;
+  }
+
+  /** Discards what is known about the peer, as a restart of this replica would. */
+  void restartCatchUp() {
+    catchUpTarget = null;
+    attempted = false;
+  }
+
+  ReplicaStatus.Peer createStatus() {
+    return new ReplicaStatus.Peer(nodeName, state != null, state != null && state.ready());
+  }
+
+  private void acceptState(@Nullable State newState) {
+    Coverage previousCoverage = getCoverage();
+    attempted = true;
+    state = newState;
+    earlierCoverage = previousCoverage.intersection(getCoverage());
+    if (newState != null) {
+      // A restarted peer has lost its unflushed batches, which may exist nowhere else.
+      catchUpTarget =
+          catchUpTarget == null
+              ? newState.coverage()
+              : catchUpTarget.intersection(newState.coverage());
+      newState
+          .watermarksMs()
+          .forEach(
+              (group, timeMs) ->
+                  watermarks.addCheckpoint(
+                      group, new Checkpoint(timeMs, newState.coverage().filterByGroup(group))));
+      watermarks.advanceWatermarks();
+    }
+  }
+}

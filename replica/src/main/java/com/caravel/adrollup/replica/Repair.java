@@ -1,0 +1,96 @@
+package com.caravel.adrollup.replica;
+
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.replica.ReplicaProtocol.SessionRequest;
+import com.caravel.adrollup.transport.Endpoint;
+import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.Lane;
+import com.caravel.adrollup.transport.Message;
+import java.util.concurrent.CompletableFuture;
+
+/** One copy from a snapshot that a peer has pinned. Event loop only. */
+abstract sealed class Repair permits FileRepair, RowRepair {
+  private static final long INITIAL_TIMEOUT_MS = 3_000;
+  private static final long MAX_TIMEOUT_MS = 600_000;
+
+  final ReplicaContext context;
+  final long sessionId;
+  private final PeerMonitor source;
+  private final String unit;
+  private final DrainEstimator drainEstimator = new DrainEstimator();
+  private Coverage coverage;
+  private long completedCount;
+  private long totalCount;
+
+  Repair(ReplicaContext context, PeerMonitor source, String unit) {
+    this.context = context;
+    this.source = source;
+    this.unit = unit;
+    sessionId = context.environment().random().nextLong();
+    coverage = source.getCoverage();
+  }
+
+  /** Completes with whether the store now contains the snapshot's coverage. */
+  final CompletableFuture<Boolean> run() {
+    return Futures.invokeSafely(this::copySnapshot)
+        .whenComplete(
+            (_, _) ->
+                // If this request is lost, the session expires.
+                context.sendRequest(
+                    source.getNodeName(),
+                    Lane.BACKLOG,
+                    ReplicaProtocol.CLOSE_SESSION,
+                    new SessionRequest(sessionId),
+                    INITIAL_TIMEOUT_MS,
+                    _ -> {}));
+  }
+
+  /** Returns the batches that this copy is expected to supply. */
+  final Coverage getCoverage() {
+    return coverage;
+  }
+
+  final ReplicaStatus.Repair createStatus() {
+    return new ReplicaStatus.Repair(
+        source.getNodeName(),
+        unit,
+        completedCount,
+        totalCount,
+        drainEstimator.estimateRemainingMs(
+            context.getNowMs(), Math.max(0, totalCount - completedCount)));
+  }
+
+  abstract CompletableFuture<Boolean> copySnapshot();
+
+  final void recordSnapshot(Coverage snapshotCoverage, long snapshotCount) {
+    coverage = snapshotCoverage;
+    totalCount = snapshotCount;
+  }
+
+  final void recordProgress(long count) {
+    completedCount += count;
+  }
+
+  /** Calls an idempotent endpoint, with longer and longer timeouts while the peer is reachable. */
+  final <Q, R> CompletableFuture<Message<R>> callSource(Endpoint<Q, R> endpoint, Q request) {
+    return callSource(endpoint, request, INITIAL_TIMEOUT_MS);
+  }
+
+  private <Q, R> CompletableFuture<Message<R>> callSource(
+      Endpoint<Q, R> endpoint, Q request, long timeoutMs) {
+    return context
+        .environment()
+        .rpc()
+        .call(source.getNodeName(), Lane.BACKLOG, endpoint, Message.of(request), timeoutMs)
+        .exceptionallyCompose(
+            failure -> {
+              boolean alive = timeoutMs == INITIAL_TIMEOUT_MS || source.isReachable();
+              return alive
+                      && timeoutMs < MAX_TIMEOUT_MS
+                      && !(Futures.unwrap(failure) instanceof ServiceException)
+                  ? callSource(endpoint, request, 2 * timeoutMs)
+                  : CompletableFuture.failedFuture(failure);
+            });
+  }
+}

@@ -1,0 +1,98 @@
+package com.caravel.adrollup.replica;
+
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.store.CorruptStoreException;
+import com.caravel.adrollup.store.ShardStore;
+import com.caravel.adrollup.store.StoreSnapshot;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of a shard. It owns the node's {@link ShardStore}, fills it from mirrors and peers,
+ * and lets queries read it once it has caught up. Thread-safe.
+ */
+public final class Replica {
+  private static final long RETRY_AFTER_MS = 1_000;
+
+  private final NodeEnvironment environment;
+  private final Shard shard;
+  private volatile @Nullable ReplicaNode node;
+  private volatile ReplicaStatus status;
+
+  public Replica(NodeEnvironment environment) {
+    this.environment = environment;
+    shard = environment.topology().getShardOfNode(environment.nodeName());
+    status =
+        new ReplicaStatus(
+            shard.id(), false, false, "opening the store", List.of(), List.of(), null, 0, null);
+  }
+
+  /** Opens the store and starts catching up. The result does not wait for the catch-up. */
+  public CompletableFuture<Void> start() {
+    return CompletableFuture.completedFuture(environment)
+        .thenComposeAsync(ShardStore::open, environment.loop())
+        .thenAcceptAsync(
+            store -> {
+              ReplicaNode started =
+                  new ReplicaNode(
+                      new ReplicaContext(environment, shard.id(), shard.range(), store),
+                      newStatus -> status = newStatus);
+              node = started;
+              started.start();
+            },
+            environment.loop());
+  }
+
+  /**
+   * Pins the current contents for a query. The caller closes the snapshot.
+   *
+   * @throws ServiceException {@code replica_catching_up} or {@code replica_corrupt}
+   */
+  public StoreSnapshot pinSnapshot() {
+    ReplicaNode current = getNode();
+    current.getContext().checkIntact();
+    if (!current.isAnswering()) {
+      throw createCatchingUpError();
+    }
+    try {
+      return current.getContext().store().pinSnapshot();
+    } catch (CorruptStoreException e) {
+      current.getContext().checkIntact();
+      throw e;
+    }
+  }
+
+  /**
+   * Returns the store, caught up or not, for maintenance such as scrubbing and backup.
+   *
+   * @throws ServiceException {@code replica_catching_up} until the result of {@link #start} is
+   *     complete
+   */
+  public ShardStore getStore() {
+    return getNode().getContext().store();
+  }
+
+  /** Returns the protocol state as of the last poll interval, and the store's current counters. */
+  public ReplicaStatus getStatus() {
+    ReplicaNode current = node;
+    return current == null ? status : status.withStore(current.getContext().store().getStatus());
+  }
+
+  private ReplicaNode getNode() {
+    ReplicaNode current = node;
+    if (current == null) {
+      throw createCatchingUpError();
+    }
+    return current;
+  }
+
+  private ServiceException createCatchingUpError() {
+    return ServiceException.unavailable(
+        "replica_catching_up",
+        "node=%s cannot answer yet: %s".formatted(environment.nodeName(), status.notReadyReason()),
+        RETRY_AFTER_MS);
+  }
+}

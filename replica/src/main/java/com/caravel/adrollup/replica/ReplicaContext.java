@@ -1,0 +1,79 @@
+package com.caravel.adrollup.replica;
+
+import com.caravel.adrollup.mirror.MirrorSettings;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.topology.HashRange;
+import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.model.topology.ShardState;
+import com.caravel.adrollup.store.ShardStore;
+import com.caravel.adrollup.transport.Endpoint;
+import com.caravel.adrollup.transport.EventLoop;
+import com.caravel.adrollup.transport.Lane;
+import com.caravel.adrollup.transport.Message;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What the parts of one replica share. */
+record ReplicaContext(NodeEnvironment environment, int shardId, HashRange range, ShardStore store) {
+  private static final long RETRY_AFTER_MS = 1_000;
+
+  EventLoop getLoop() {
+    return environment.loop();
+  }
+
+  long getNowMs() {
+    return environment.clock().getMonotonicMs();
+  }
+
+  long scaleTimeoutMs(long defaultMs) {
+    return MirrorSettings.scaleTimeoutMs(environment.topology(), defaultMs);
+  }
+
+  boolean isCorrupt() {
+    return store.getCorruption() != null;
+  }
+
+  /** Returns whether a split has made this replica obsolete. */
+  boolean isRetired() {
+    Shard shard = environment.topology().findShard(shardId);
+    return shard == null || shard.state() == ShardState.RETIRING;
+  }
+
+  /** Returns the batches that no watermark waits for: the folded ones and those declared lost. */
+  Coverage getSettledCoverage() {
+    return store.getCoverage().union(environment.topology().getLostCoverage());
+  }
+
+  /** Throws unless the store holds every event of its coverage. Thread-safe. */
+  void checkIntact() {
+    String corruption = store.getCorruption();
+    if (corruption != null) {
+      throw ServiceException.unavailable(
+          "replica_corrupt",
+          "node=%s awaits repair from a peer: %s".formatted(environment.nodeName(), corruption),
+          RETRY_AFTER_MS);
+    }
+  }
+
+  /** Calls endpoint, and passes the response, or null after a failure, to callback. */
+  <Q, R> void sendRequest(
+      String nodeName,
+      Lane lane,
+      Endpoint<Q, R> endpoint,
+      Q request,
+      long timeoutMs,
+      Consumer<@Nullable Message<R>> callback) {
+    getLoop()
+        .haltOnFailure(
+            environment
+                .rpc()
+                .call(nodeName, lane, endpoint, Message.of(request), timeoutMs)
+                .handle(
+                    (response, failure) -> {
+                      callback.accept(failure == null ? response : null);
+                      return true;
+                    }));
+  }
+}

@@ -1,0 +1,162 @@
+package com.caravel.adrollup.replica;
+
+import com.caravel.adrollup.mirror.CoverageDelta;
+import com.caravel.adrollup.mirror.MirrorProtocol;
+import com.caravel.adrollup.mirror.MirrorSettings;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.model.topology.SiteGroup;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.replica.ReplicaProtocol.StateRequest;
+import com.caravel.adrollup.replica.ReplicaProtocol.StateResponse;
+import com.caravel.adrollup.transport.Message;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Connects the parts of a replica whose store is open, and drives their timers. Event loop only.
+ */
+final class ReplicaNode {
+  private final ReplicaContext context;
+  private final Consumer<ReplicaStatus> statusListener;
+  private final Map<String, PeerMonitor> peersByNode = new TreeMap<>();
+  private final Map<String, GroupSubscription> subscriptionsByGroup = new TreeMap<>();
+  private final WatermarkTracker watermarks;
+  private final FoldQueue foldQueue;
+  private final CatchUp catchUp;
+  private final AntiEntropy antiEntropy;
+  private final SnapshotServer snapshotServer;
+  private final ReleaseReporter releaseReporter;
+  private final CoverageDelta.Encoder encoder;
+
+  ReplicaNode(ReplicaContext context, Consumer<ReplicaStatus> statusListener) {
+    this.context = context;
+    this.statusListener = statusListener;
+    watermarks = new WatermarkTracker(context);
+    foldQueue = new FoldQueue(context, watermarks);
+    catchUp = new CatchUp(context, peersByNode.values(), this::publishStatus);
+    antiEntropy = new AntiEntropy(context, peersByNode.values(), foldQueue, catchUp);
+    snapshotServer = new SnapshotServer(context);
+    releaseReporter = new ReleaseReporter(context, peersByNode.values());
+    encoder = new CoverageDelta.Encoder(context.environment());
+  }
+
+  void start() {
+    NodeEnvironment environment = context.environment();
+    environment
+        .rpc()
+        .register(
+            ReplicaProtocol.GET_STATE,
+            (_, request) ->
+                CompletableFuture.completedFuture(Message.of(describeState(request.body()))));
+    environment.rpc().register(MirrorProtocol.GET_RELEASABLE, releaseReporter);
+    snapshotServer.start();
+    environment.topologyStore().addListener(this::applyTopology);
+    applyTopology(environment.topology());
+    runMaintenance();
+  }
+
+  /** Thread-safe. */
+  ReplicaContext getContext() {
+    return context;
+  }
+
+  /** Thread-safe. */
+  boolean isAnswering() {
+    return catchUp.isAnswering();
+  }
+
+  private void applyTopology(Topology topology) {
+    updatePeers(topology);
+    List<SiteGroup> groups = context.isRetired() ? List.of() : topology.groups();
+    Set<String> removedNames = new TreeSet<>(subscriptionsByGroup.keySet());
+    for (SiteGroup group : groups) {
+      if (!removedNames.remove(group.name())) {
+        GroupSubscription subscription =
+            new GroupSubscription(context, group, foldQueue, watermarks, antiEntropy);
+        subscriptionsByGroup.put(group.name(), subscription);
+        subscription.start();
+      }
+    }
+    removedNames.forEach(name -> Objects.requireNonNull(subscriptionsByGroup.remove(name)).close());
+  }
+
+  private void updatePeers(Topology topology) {
+    Shard shard = topology.findShard(context.shardId());
+    if (shard == null) {
+      peersByNode.clear();
+      return;
+    }
+    Shard parent = topology.findParent(shard);
+    List<String> nodeNames = new ArrayList<>(shard.getPeers(context.environment().nodeName()));
+    nodeNames.addAll(parent == null ? List.of() : parent.replicas());
+    peersByNode.keySet().retainAll(nodeNames);
+    nodeNames.forEach(
+        nodeName ->
+            peersByNode.computeIfAbsent(
+                nodeName,
+                _ ->
+                    new PeerMonitor(
+                        context, watermarks, nodeName, shard.replicas().contains(nodeName))));
+  }
+
+  private void runMaintenance() {
+    peersByNode.values().forEach(peer -> peer.runMaintenance(this::updateRecovery));
+    subscriptionsByGroup.values().forEach(GroupSubscription::runMaintenance);
+    snapshotServer.runMaintenance();
+    releaseReporter.runMaintenance();
+    updateRecovery();
+    publishStatus();
+    context
+        .getLoop()
+        .schedule(
+            MirrorSettings.getPollIntervalMs(context.environment().topology()),
+            this::runMaintenance);
+  }
+
+  private void updateRecovery() {
+    if (!catchUp.isReady()) {
+      catchUp.updatePhase(
+          context.environment().topology().getReportedGroups().stream()
+              .map(group -> subscriptionsByGroup.get(group.name()))
+              .allMatch(subscription -> subscription != null && subscription.hasFreshWatermark()));
+    }
+    antiEntropy.runMaintenance(subscriptionsByGroup);
+  }
+
+  private StateResponse describeState(StateRequest request) {
+    context.checkIntact();
+    // All three only grow, so in this order the response never overstates a watermark or
+    // durability.
+    Map<String, Long> watermarksMs = context.store().getWatermarksMs();
+    Coverage durable = context.store().getDurableCoverage();
+    Coverage coverage = context.store().getCoverage();
+    return new StateResponse(
+        catchUp.isReady(),
+        encoder.encodeCoverage(coverage, request.baseId()),
+        coverage.difference(durable),
+        watermarksMs);
+  }
+
+  private void publishStatus() {
+    statusListener.accept(
+        new ReplicaStatus(
+            context.shardId(),
+            catchUp.isAnswering(),
+            catchUp.isReady(),
+            catchUp.describeWait(),
+            subscriptionsByGroup.values().stream().map(GroupSubscription::createStatus).toList(),
+            peersByNode.values().stream().map(PeerMonitor::createStatus).toList(),
+            antiEntropy.createStatus(),
+            antiEntropy.getCompletedRepairCount(),
+            null));
+  }
+}

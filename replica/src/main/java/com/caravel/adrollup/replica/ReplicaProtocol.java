@@ -1,0 +1,64 @@
+package com.caravel.adrollup.replica;
+
+import com.caravel.adrollup.mirror.CoverageDelta;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.topology.HashRange;
+import com.caravel.adrollup.store.HourDigest;
+import com.caravel.adrollup.store.SnapshotDescriptor;
+import com.caravel.adrollup.transport.Access;
+import com.caravel.adrollup.transport.Empty;
+import com.caravel.adrollup.transport.Endpoint;
+import java.util.List;
+import java.util.Map;
+
+/** The operations between replicas. Only {@link #GET_STATE} is meant for other modules. */
+public final class ReplicaProtocol {
+  /** Fails with {@code replica_corrupt} if the replica's coverage cannot be trusted. */
+  public static final Endpoint<StateRequest, StateResponse> GET_STATE =
+      new Endpoint<>("replica.get_state", StateRequest.class, StateResponse.class, Access.CENTRAL);
+
+  static final Endpoint<OpenRowsRequest, OpenRowsResponse> OPEN_ROWS =
+      new Endpoint<>(
+          "replica.open_rows", OpenRowsRequest.class, OpenRowsResponse.class, Access.CENTRAL);
+
+  /** The payload is one encoded batch, or empty after the last page. */
+  static final Endpoint<ReadRowsRequest, Empty> READ_ROWS =
+      new Endpoint<>("replica.read_rows", ReadRowsRequest.class, Empty.class, Access.CENTRAL);
+
+  static final Endpoint<SessionRequest, SnapshotDescriptor> OPEN_FILES =
+      new Endpoint<>(
+          "replica.open_files", SessionRequest.class, SnapshotDescriptor.class, Access.CENTRAL);
+  static final Endpoint<ReadFileRequest, Empty> READ_FILE =
+      new Endpoint<>("replica.read_file", ReadFileRequest.class, Empty.class, Access.CENTRAL);
+  static final Endpoint<SessionRequest, Empty> CLOSE_SESSION =
+      new Endpoint<>("replica.close_session", SessionRequest.class, Empty.class, Access.CENTRAL);
+
+  static final int FILE_BLOCK_BYTES = 1 << 20;
+
+  private ReplicaProtocol() {}
+
+  /** Names the base coverage that the caller has cached. */
+  public record StateRequest(long baseId) {}
+
+  /**
+   * What a replica holds.
+   *
+   * @param unflushed the part of coverage that is not on disk
+   * @param watermarksMs by group; each forms a checkpoint with that group's part of coverage
+   */
+  public record StateResponse(
+      boolean ready, CoverageDelta coverage, Coverage unflushed, Map<String, Long> watermarksMs) {}
+
+  /** Identifies a pinned snapshot by a random number that the caller chose. */
+  record SessionRequest(long sessionId) {}
+
+  /** Selects the rows of range in every hour for which digests has no equal digest. */
+  record OpenRowsRequest(long sessionId, HashRange range, List<HourDigest> digests) {}
+
+  record OpenRowsResponse(Coverage coverage, long estimatedRowCount) {}
+
+  /** Pages are read in order; the latest one may be read again. */
+  record ReadRowsRequest(long sessionId, long pageIndex) {}
+
+  record ReadFileRequest(long sessionId, String name, long offset) {}
+}

@@ -1,0 +1,47 @@
+package com.caravel.adrollup.replica;
+
+import com.caravel.adrollup.mirror.Checkpoint;
+import com.caravel.adrollup.model.coverage.Coverage;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Raises each group's watermark to its newest checkpoint that is folded. Event loop only. */
+final class WatermarkTracker {
+  private final ReplicaContext context;
+  private final Map<String, PendingCheckpoints> pendingByGroup = new TreeMap<>();
+
+  WatermarkTracker(ReplicaContext context) {
+    this.context = context;
+  }
+
+  /** Stores checkpoint for later calls of {@link #advanceWatermarks}. */
+  void addCheckpoint(String group, Checkpoint checkpoint) {
+    if (checkpoint.timeMs()
+        > context.store().getWatermarksMs().getOrDefault(group, Long.MIN_VALUE)) {
+      pendingByGroup
+          .computeIfAbsent(group, _ -> new PendingCheckpoints())
+          .addCheckpoint(checkpoint);
+    }
+  }
+
+  /** Only completed folds count, so no snapshot or manifest has a watermark without its events. */
+  void advanceWatermarks() {
+    if (context.isCorrupt()) {
+      return;
+    }
+    Coverage settled = context.getSettledCoverage();
+    Map<String, Long> watermarksMs = new TreeMap<>();
+    pendingByGroup.forEach(
+        (group, pending) -> {
+          Long timeMs = pending.takeNewestContained(settled);
+          if (timeMs != null) {
+            watermarksMs.put(group, timeMs);
+          }
+        });
+    if (!watermarksMs.isEmpty()) {
+      // After a failure, the next checkpoint supersedes this one.
+      var _ = context.store().fold(List.of(), Coverage.EMPTY, watermarksMs);
+    }
+  }
+}
