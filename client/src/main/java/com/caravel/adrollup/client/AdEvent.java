@@ -121,4 +121,9 @@ public final class AdEvent {
     this.isVoid = isVoid;
     return this;
   }
+
+  /** Returns the event as the JSON object that is sent. */
+  public String toJson() {
+    return AdEventEncoder.formatEvent(this);
+  }
 }

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.client;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes events as single-line JSON into a reused buffer, omitting defaults. Not thread-safe. */
 final class AdEventEncoder {
+  private static final JsonFactory JSON_FACTORY = new JsonFactory();
   private static final SerializedString EVENT_ID = new SerializedString("event_id");
   private static final SerializedString EVENT_TIME = new SerializedString("event_time");
   private static final SerializedString TYPE = new SerializedString("type");
@@ -36,7 +38,18 @@ final class AdEventEncoder {
   private final JsonGenerator generator;
 
   AdEventEncoder() throws IOException {
-    generator = new JsonFactory().createGenerator(buffer).setRootValueSeparator(null);
+    generator = JSON_FACTORY.createGenerator(buffer).setRootValueSeparator(null);
+  }
+
+  static String formatEvent(AdEvent event) {
+    try {
+      AdEventEncoder encoder = new AdEventEncoder();
+      int length = encoder.encodeEvent(event);
+      encoder.generator.close();
+      return new String(encoder.getBytes(), 0, length, UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Writes event at the start of {@link #getBytes}, and returns its length. */

@@ -9,10 +9,12 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ScheduledExecutorService;
@@ -23,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Delivers batches with retries, hedging and failover. Confined to the scheduler's one thread. */
 final class BatchSender implements AutoCloseable {
-  private static final System.Logger LOGGER = System.getLogger(EventProducer.class.getName());
+
   private static final long WARNING_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
 
   private final ConnectionConfig connection;
@@ -33,6 +35,8 @@ final class BatchSender implements AutoCloseable {
   private final NodeSelector selector;
   private final String path;
   private long nextWarningTimeNanos = System.nanoTime();
+  private final Set<Delivery> deliveries = new HashSet<>();
+  private boolean isAborted;
 
   BatchSender(
       ConnectionConfig connection, ProducerOptions options, ScheduledExecutorService scheduler)
@@ -54,7 +58,15 @@ final class BatchSender implements AutoCloseable {
 
   /** Starts to deliver batch, and later passes one result per event to resultHandler, once. */
   void deliverBatch(ProducerBatch batch, Consumer<List<SendResult>> resultHandler) {
-    new Delivery(batch, resultHandler).advance();
+    Delivery delivery = new Delivery(batch, resultHandler);
+    deliveries.add(delivery);
+    delivery.advance();
+  }
+
+  /** Fails all current and future deliveries. */
+  void abortDeliveries() {
+    isAborted = true;
+    List.copyOf(deliveries).forEach(Delivery::advance);
   }
 
   @Override
@@ -65,7 +77,8 @@ final class BatchSender implements AutoCloseable {
   private void logWarning(String message) {
     if (System.nanoTime() - nextWarningTimeNanos >= 0) {
       nextWarningTimeNanos = System.nanoTime() + WARNING_INTERVAL_NANOS;
-      LOGGER.log(System.Logger.Level.WARNING, message);
+      // A separate task, so that an exception from the handler cannot stop a delivery.
+      scheduler.execute(() -> options.warningHandler.accept(message));
     }
   }
 
@@ -90,6 +103,11 @@ final class BatchSender implements AutoCloseable {
     /** Starts another attempt if a node is eligible, and schedules the next call. */
     void advance() {
       cancelTimer();
+      if (isAborted) {
+        failBatch(
+            "producer_closed", "The producer was closed before an acknowledgement. " + lastError);
+        return;
+      }
       long remainingNanos = options.deliveryTimeout.toNanos() - batch.getAgeNanos();
       if (remainingNanos <= 0) {
         failBatch(
@@ -183,6 +201,7 @@ final class BatchSender implements AutoCloseable {
 
     private void finishBatch(List<SendResult> results) {
       isFinished = true;
+      deliveries.remove(this);
       cancelTimer();
       attemptsByNode.values().forEach(attempt -> attempt.cancel(true));
       resultHandler.accept(results);

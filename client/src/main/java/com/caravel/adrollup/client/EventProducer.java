@@ -1,6 +1,7 @@
 package com.caravel.adrollup.client;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -126,6 +127,14 @@ public final class EventProducer implements AutoCloseable {
     flush();
     sender.close();
     scheduler.shutdownNow();
+  }
+
+  /** Like {@link #close()}, but events without a result after timeout become FAILED. */
+  public void close(Duration timeout) {
+    if (!scheduler.isShutdown()) {
+      var _ = scheduler.schedule(sender::abortDeliveries, timeout.toNanos(), TimeUnit.NANOSECONDS);
+      close();
+    }
   }
 
   private Thread createThread(Runnable task) {

@@ -3,6 +3,7 @@ package com.caravel.adrollup.client;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** The tuning of an {@link EventProducer}. Do not change it after creating the producer. */
 public final class ProducerOptions {
@@ -20,6 +21,25 @@ public final class ProducerOptions {
   Duration requestTimeout = Duration.ofSeconds(30);
   Duration deliveryTimeout = Duration.ofMinutes(10);
   Duration maxBlockTime = Duration.ofMinutes(10);
+
+  Consumer<String> warningHandler =
+      message ->
+          System.getLogger(EventProducer.class.getName()).log(System.Logger.Level.WARNING, message);
+
+  /** Returns options that favor throughput: a busy node is not hedged, which would add load. */
+  public static ProducerOptions forBulkTransfer() {
+    return new ProducerOptions()
+        .setHedgeDelay(Duration.ofSeconds(3))
+        .setLinger(Duration.ofMillis(50))
+        .setMaxBatchEvents(MAX_BATCH_EVENTS)
+        .setMaxBufferedBytes(12 << 20);
+  }
+
+  /** Replaces the System.Logger that receives retry warnings, at most one in ten seconds. */
+  public ProducerOptions setWarningHandler(Consumer<String> handler) {
+    warningHandler = handler;
+    return this;
+  }
 
   /** Sets nodes of other sites, which are used while the own site's nodes fail or stall. */
   public ProducerOptions setFailoverUrls(List<URI> urls) {

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 /** Reads the records of one CSV text. Titles, blank rows and repeated headers are skipped. */
 final class CsvEventReader {
   private final CsvHeader header;
-  private final CsvHeader.Column[] columns;
+  private final InputColumn[] columns;
   private final EventRecord event;
   private final EventSink sink;
   private final CsvRow row = new CsvRow();
@@ -24,7 +24,7 @@ final class CsvEventReader {
 
   private CsvEventReader(CsvHeader header, EventRecord event, EventSink sink) {
     this.header = header;
-    this.columns = header.columns().toArray(CsvHeader.Column[]::new);
+    this.columns = header.columns().toArray(InputColumn[]::new);
     this.event = event;
     this.sink = sink;
     this.rowText = () -> row.formatRecord(header.delimiter());
@@ -96,7 +96,7 @@ final class CsvEventReader {
 
   private void copyCells() {
     for (int index = 0; index < columns.length; index++) {
-      CsvHeader.Column column = columns[index];
+      InputColumn column = columns[index];
       EventField field = column.field();
       if (field != null) {
         row.copyCell(index, field, event);
@@ -119,7 +119,7 @@ final class CsvEventReader {
     return IntStream.range(0, columns.length)
         .allMatch(
             index ->
-                CsvHeader.normalizeName(row.getCell(index))
-                    .equals(CsvHeader.normalizeName(columns[index].name())));
+                InputColumn.normalizeName(row.getCell(index))
+                    .equals(InputColumn.normalizeName(columns[index].name())));
   }
 }

@@ -7,31 +7,19 @@ import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The header row of a CSV text, which also determines the delimiter.
  *
  * @param line the header's line number, from 1
  */
-record CsvHeader(char delimiter, int line, List<Column> columns) {
+record CsvHeader(char delimiter, int line, List<InputColumn> columns) {
   /** The header must be within this many characters and lines of the start. */
   static final int MAX_PREFIX_CHARS = 32 << 10;
 
   private static final int MAX_PREFIX_LINES = 100;
   private static final String DELIMITERS = ",;\t|";
   private static final int MIN_KNOWN_COLUMNS = 2;
-  private static final Pattern NAME_SEPARATORS = Pattern.compile("[\\h\\v_.\\x{FEFF}-]+");
-  private static final Map<String, EventField> FIELDS_BY_NORMALIZED_NAME =
-      EventField.ALL.stream()
-          .collect(Collectors.toMap(field -> normalizeName(field.getFieldName()), field -> field));
-
-  /** A column, whose field is null if the column is ignored or unknown. */
-  record Column(String name, @Nullable EventField field, boolean isIgnored) {}
 
   /** Returns the first line of prefix that names event fields, or throws if there is none. */
   static CsvHeader findHeader(String prefix, ReadOptions options) {
@@ -40,8 +28,10 @@ record CsvHeader(char delimiter, int line, List<Column> columns) {
       String text = lines.next();
       for (int index = 0; index < DELIMITERS.length(); index++) {
         char delimiter = DELIMITERS.charAt(index);
-        List<Column> columns =
-            splitLine(text, delimiter).stream().map(name -> resolveColumn(name, options)).toList();
+        List<InputColumn> columns =
+            splitLine(text, delimiter).stream()
+                .map(name -> InputColumn.fromName(name, options))
+                .toList();
         if (columns.stream().filter(column -> column.field() != null).count()
             >= MIN_KNOWN_COLUMNS) {
           return new CsvHeader(delimiter, line, columns);
@@ -78,25 +68,5 @@ record CsvHeader(char delimiter, int line, List<Column> columns) {
       // A line that is malformed under this delimiter is not the header.
       return List.of();
     }
-  }
-
-  private static Column resolveColumn(String name, ReadOptions options) {
-    String normalizedName = normalizeName(name);
-    if (options.ignoredFields().stream()
-        .map(CsvHeader::normalizeName)
-        .anyMatch(normalizedName::equals)) {
-      return new Column(name, null, true);
-    }
-    for (Map.Entry<String, EventField> mapping : options.fieldsBySourceName().entrySet()) {
-      if (normalizeName(mapping.getKey()).equals(normalizedName)) {
-        return new Column(name, mapping.getValue(), false);
-      }
-    }
-    return new Column(name, FIELDS_BY_NORMALIZED_NAME.get(normalizedName), false);
-  }
-
-  /** Maps "Event Id", "event-id" and "eventId" to one key. */
-  static String normalizeName(String name) {
-    return NAME_SEPARATORS.matcher(name).replaceAll("").toLowerCase(Locale.ROOT);
   }
 }

@@ -8,6 +8,7 @@ import java.io.InputStreamReader;
 import java.io.PushbackReader;
 import java.io.Reader;
 import java.nio.charset.Charset;
+import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CodingErrorAction;
 
 /** Streams the records of a text of any size to a sink, in bounded memory. Thread-safe. */
@@ -52,16 +53,16 @@ public final class EventReader {
     POOL.release(reader);
   }
 
+  static CharsetDecoder createDecoder(Charset charset) {
+    return charset
+        .newDecoder()
+        .onMalformedInput(CodingErrorAction.REPLACE)
+        .onUnmappableCharacter(CodingErrorAction.REPLACE)
+        .replaceWith(MALFORMED_INPUT_MARKER);
+  }
+
   private static Reader decodeText(InputStream input, Charset charset) throws IOException {
-    PushbackReader text =
-        new PushbackReader(
-            new InputStreamReader(
-                input,
-                charset
-                    .newDecoder()
-                    .onMalformedInput(CodingErrorAction.REPLACE)
-                    .onUnmappableCharacter(CodingErrorAction.REPLACE)
-                    .replaceWith(MALFORMED_INPUT_MARKER)));
+    PushbackReader text = new PushbackReader(new InputStreamReader(input, createDecoder(charset)));
     int firstChar = text.read();
     if (firstChar >= 0 && firstChar != BYTE_ORDER_MARK) {
       text.unread(firstChar);

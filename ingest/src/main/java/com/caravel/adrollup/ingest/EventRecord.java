@@ -45,7 +45,7 @@ public final class EventRecord {
   private EventRules rules;
   private boolean isCsv;
 
-  public EventRecord(ReadOptions options, EventRules rules) {
+  EventRecord(ReadOptions options, EventRules rules) {
     this.options = options;
     this.rules = rules;
   }
@@ -59,7 +59,7 @@ public final class EventRecord {
   }
 
   /** Sets field from its text form. */
-  public void setText(EventField field, String text) {
+  void setText(EventField field, String text) {
     setText(field, text.toCharArray(), 0, text.length());
   }
 
@@ -93,7 +93,7 @@ public final class EventRecord {
     values[EventField.VOID.index] = isVoid ? 1 : 0;
   }
 
-  public void rejectUnknownField(String name) {
+  void rejectUnknownField(String name) {
     if (isRejected()) {
       return;
     }
@@ -117,7 +117,7 @@ public final class EventRecord {
   }
 
   /** Validates the record as a whole, passes it or its error to sink, and starts the next. */
-  public void finishRecord(long line, EventSink sink, Supplier<String> recordText) {
+  void finishRecord(long line, EventSink sink, Supplier<String> recordText) {
     if (!options.defaultValues().isEmpty()) {
       options.defaultValues().forEach(this::applyDefault);
     }

@@ -1,0 +1,152 @@
+package com.caravel.adrollup.cli.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.caravel.adrollup.cli.ConnectionOptions;
+import com.caravel.adrollup.cli.local.ClusterFile;
+import com.caravel.adrollup.client.Compression;
+import com.caravel.adrollup.client.ConnectionConfig;
+import com.caravel.adrollup.client.EventProducer;
+import com.caravel.adrollup.client.ProducerOptions;
+import com.caravel.adrollup.ingest.DateOrder;
+import com.caravel.adrollup.ingest.EventField;
+import com.caravel.adrollup.ingest.EventFiles;
+import com.caravel.adrollup.ingest.InputFormat;
+import com.caravel.adrollup.ingest.ReadOptions;
+import com.caravel.adrollup.model.topology.NodeRole;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.charset.Charset;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** The {@code load} command. */
+@Command(
+    name = "load",
+    description = {
+      "Send events from CSV, NDJSON, JSON or Parquet files, plain, gzip or zstd.",
+      "Each event counts once, so a load can be repeated after any failure. With --data-dir it uses the backfill token. It exits with 1 unless every record is saved."
+    })
+public final class LoadCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+  @Mixin private ConnectionOptions connection;
+
+  @Parameters(
+      paramLabel = "PATH",
+      description = "Files, directories, or - for standard input (the default).")
+  private List<Path> paths = new ArrayList<>();
+
+  @Option(
+      names = "--format",
+      paramLabel = "FORMAT",
+      description =
+          "csv, ndjson or json. Default: by extension or first character. Parquet is always detected.")
+  private @Nullable InputFormat format;
+
+  @Option(
+      names = "--map",
+      paramLabel = "COLUMN=FIELD",
+      description = "Read an input column as an event field, such as ts=event_time.")
+  private Map<String, EventField> fieldsByColumn = new LinkedHashMap<>();
+
+  @Option(
+      names = "--default",
+      paramLabel = "FIELD=VALUE",
+      description = "A value for records that lack the field, such as type=click.")
+  private Map<EventField, String> defaultValues = new LinkedHashMap<>();
+
+  @Option(
+      names = "--ignore-fields",
+      paramLabel = "COLUMN",
+      split = ",",
+      description = "Input columns to drop. Any other unknown column is an error.")
+  private Set<String> ignoredFields = new HashSet<>();
+
+  @Option(
+      names = "--time-zone",
+      paramLabel = "ZONE",
+      description = "The zone of times without an offset, such as Europe/Berlin.")
+  private @Nullable ZoneId timeZone;
+
+  @Option(
+      names = "--date-order",
+      paramLabel = "ORDER",
+      description = "dmy or mdy, for CSV dates such as 01/02/2027.")
+  private DateOrder dateOrder = DateOrder.UNSPECIFIED;
+
+  @Option(
+      names = "--charset",
+      paramLabel = "NAME",
+      description = "The character encoding of text. Default: UTF-8.")
+  private Charset charset = UTF_8;
+
+  @Option(
+      names = "--rejected-file",
+      paramLabel = "FILE",
+      description = "Write each rejected record and its error to this file, as NDJSON.")
+  private @Nullable Path rejectedFile;
+
+  @Option(
+      names = "--compression",
+      paramLabel = "NAME",
+      description = "The compression of requests: none, gzip or zstd. Default: none.")
+  private Compression compression = Compression.NONE;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      description = "Stop if an event is not acknowledged within this time. Default: 2m.")
+  private Duration timeout = Duration.ofMinutes(2);
+
+  @Option(names = "--quiet", description = "Print no progress.")
+  private boolean isQuiet;
+
+  @Override
+  public Integer call() throws IOException {
+    PrintWriter errorOutput = spec.commandLine().getErr();
+    LoadInputs inputs = LoadInputs.findInputs(paths, rejectedFile, errorOutput);
+    ConnectionConfig config = connection.createConfig(NodeRole.SITE, ClusterFile.Tokens::backfill);
+    ProducerOptions producerOptions =
+        ProducerOptions.forBulkTransfer()
+            .setCompression(compression)
+            .setDeliveryTimeout(timeout)
+            .setWarningHandler(errorOutput::println);
+    EventFiles reader =
+        new EventFiles(
+            format,
+            charset,
+            new ReadOptions(ignoredFields, fieldsByColumn, defaultValues, timeZone, dateOrder));
+    try (RejectionLog rejections = new RejectionLog(rejectedFile, errorOutput);
+        EventProducer producer = new EventProducer(config, producerOptions)) {
+      FileLoader loader = new FileLoader(reader, producer, rejections, errorOutput);
+      LoadProgress progress = new LoadProgress(inputs, producer, rejections);
+      boolean isComplete;
+      try (progress) {
+        if (!isQuiet) {
+          progress.startPrinting(errorOutput);
+        }
+        isComplete = loader.loadInputs(inputs);
+      }
+      rejections.printSummary();
+      spec.commandLine()
+          .getOut()
+          .println(progress.formatCounts() + (isComplete ? "" : "; the load is incomplete"));
+      return isComplete && rejections.getCount() == 0 ? 0 : 1;
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package com.caravel.adrollup.cli.load;
+
+import com.caravel.adrollup.ingest.EventFiles;
+import java.io.FileInputStream;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintWriter;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The files of one load, and how much of them has been read. */
+final class LoadInputs {
+  static final Path STANDARD_INPUT = Path.of("-");
+
+  private final Map<Path, Long> sizesByFile;
+  private final AtomicLong readByteCount = new AtomicLong();
+  private long openedByteCount;
+
+  private LoadInputs(Map<Path, Long> sizesByFile) {
+    this.sizesByFile = sizesByFile;
+  }
+
+  /** Expands directories, and fails before anything is sent if a path does not exist. */
+  static LoadInputs findInputs(
+      List<Path> paths, @Nullable Path rejectedFile, PrintWriter errorOutput) throws IOException {
+    Map<Path, Long> sizesByFile = new LinkedHashMap<>();
+    for (Path path : paths.isEmpty() ? List.of(STANDARD_INPUT) : paths) {
+      if (path.equals(STANDARD_INPUT)) {
+        sizesByFile.put(path, 0L);
+        continue;
+      }
+      for (Path file : Files.isDirectory(path) ? listDirectory(path, errorOutput) : List.of(path)) {
+        if (rejectedFile == null
+            || !Files.exists(rejectedFile)
+            || !Files.isSameFile(file, rejectedFile)) {
+          sizesByFile.put(file, Files.size(file));
+        }
+      }
+    }
+    if (sizesByFile.isEmpty()) {
+      throw new IllegalArgumentException(
+          "No CSV, NDJSON, JSON or Parquet input was found in "
+              + paths
+              + (rejectedFile == null ? "" : ", apart from --rejected-file"));
+    }
+    return new LoadInputs(sizesByFile);
+  }
+
+  Set<Path> getFiles() {
+    return sizesByFile.keySet();
+  }
+
+  /** Opens the next file. All earlier ones then count as completely read. */
+  InputStream openFile(Path file) throws IOException {
+    readByteCount.set(openedByteCount);
+    openedByteCount += sizesByFile.getOrDefault(file, 0L);
+    return new FilterInputStream(
+        file.equals(STANDARD_INPUT) ? System.in : new FileInputStream(file.toFile())) {
+      @Override
+      public int read(byte[] target, int offset, int length) throws IOException {
+        int count = super.read(target, offset, length);
+        readByteCount.addAndGet(Math.max(count, 0));
+        return count;
+      }
+    };
+  }
+
+  /** Returns the share of bytes that has been read, if the total size is known. Thread-safe. */
+  OptionalInt getPercentRead() {
+    long totalByteCount = sizesByFile.values().stream().mapToLong(Long::longValue).sum();
+    return totalByteCount == 0 || sizesByFile.containsKey(STANDARD_INPUT)
+        ? OptionalInt.empty()
+        : OptionalInt.of((int) Math.min(100, 100 * readByteCount.get() / totalByteCount));
+  }
+
+  private static List<Path> listDirectory(Path directory, PrintWriter errorOutput)
+      throws IOException {
+    List<Path> files = new ArrayList<>();
+    try (Stream<Path> tree = Files.walk(directory, FileVisitOption.FOLLOW_LINKS)) {
+      for (Path file :
+          tree.filter(Files::isRegularFile)
+              .filter(path -> !isMetadata(directory.relativize(path)))
+              .sorted()
+              .toList()) {
+        if (EventFiles.hasKnownExtension(file)) {
+          files.add(file);
+        } else {
+          errorOutput.println(
+              file + ": skipped because of its extension; name the file to load it");
+        }
+      }
+    }
+    return files;
+  }
+
+  /** Spark and Hive mark checksums, markers and unfinished output with these prefixes. */
+  private static boolean isMetadata(Path relativePath) {
+    for (Path name : relativePath) {
+      if (name.toString().startsWith(".") || name.toString().startsWith("_")) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,127 @@
+package com.caravel.adrollup.ingest;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.caravel.adrollup.model.error.ServiceException;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Reads files and streams of events. Magic numbers identify gzip, Zstandard and Parquet. */
+public final class EventFiles {
+  private static final Pattern FILE_NAME =
+      Pattern.compile("(?is).*\\.(csv|tsv|ndjson|jsonl|json|parquet)(\\.(gz|gzip|zst|zstd))?");
+
+  // Each character of these patterns stands for one byte.
+  private static final Pattern GZIP_MAGIC = Pattern.compile("\\x1f\\x8b");
+  private static final Pattern ZSTD_MAGIC =
+      Pattern.compile("\\x28\\xb5\\x2f\\xfd|[\\x50-\\x5f]\\x2a\\x4d\\x18");
+  private static final Pattern JSON_START =
+      Pattern.compile("(?:\\xef\\xbb\\xbf)?\\s*(\\{|\\[\\s*[{\\]])");
+  private static final String PARQUET_MAGIC = "PAR1";
+
+  private static final int PREFIX_BYTES = 256;
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  private final @Nullable InputFormat textFormat;
+  private final Charset charset;
+  private final ReadOptions options;
+
+  /** Creates a reader. If textFormat is null, a text's extension or first character decides it. */
+  public EventFiles(@Nullable InputFormat textFormat, Charset charset, ReadOptions options) {
+    this.textFormat = textFormat;
+    this.charset = charset;
+    this.options = options;
+  }
+
+  /** Returns whether file has the extension of a supported format. */
+  public static boolean hasKnownExtension(Path file) {
+    return FILE_NAME.matcher(file.toString()).matches();
+  }
+
+  /**
+   * Passes each record of content to sink, and closes content. Checks that depend on the token or
+   * the current time are left to the site that receives the events.
+   *
+   * @param file the origin of content, or null if it has none
+   */
+  public void readEvents(InputStream content, @Nullable Path file, EventSink sink)
+      throws IOException {
+    try (BufferedInputStream rawInput = new BufferedInputStream(content, BUFFER_BYTES)) {
+      ContentEncoding encoding = detectEncoding(peekPrefix(rawInput));
+      try (BufferedInputStream input = new BufferedInputStream(encoding.decompress(rawInput))) {
+        String prefix = peekPrefix(input);
+        if (!prefix.startsWith(PARQUET_MAGIC)) {
+          EventReader.readEvents(
+              input,
+              textFormat != null ? textFormat : detectTextFormat(file, prefix),
+              charset,
+              options,
+              EventRules.UNRESTRICTED,
+              sink);
+        } else if (encoding == ContentEncoding.IDENTITY
+            && file != null
+            && Files.isRegularFile(file)) {
+          ParquetEventReader.readFile(file, options, sink);
+        } else {
+          readParquetStream(input, sink);
+        }
+      }
+    }
+  }
+
+  /** Parquet needs random access, because its metadata is at the end. */
+  private void readParquetStream(InputStream input, EventSink sink) throws IOException {
+    Path temporaryFile = Files.createTempFile("adrollup-load-", ".parquet");
+    try {
+      try (OutputStream output = Files.newOutputStream(temporaryFile)) {
+        input.transferTo(output);
+      }
+      ParquetEventReader.readFile(temporaryFile, options, sink);
+    } finally {
+      Files.delete(temporaryFile);
+    }
+  }
+
+  private static String peekPrefix(BufferedInputStream input) throws IOException {
+    input.mark(PREFIX_BYTES);
+    String prefix = new String(input.readNBytes(PREFIX_BYTES), ISO_8859_1);
+    input.reset();
+    return prefix;
+  }
+
+  private static ContentEncoding detectEncoding(String prefix) {
+    if (GZIP_MAGIC.matcher(prefix).lookingAt()) {
+      return ContentEncoding.GZIP;
+    }
+    return ZSTD_MAGIC.matcher(prefix).lookingAt() ? ContentEncoding.ZSTD : ContentEncoding.IDENTITY;
+  }
+
+  private static InputFormat detectTextFormat(@Nullable Path file, String prefix) {
+    Matcher name = FILE_NAME.matcher(file == null ? "" : file.toString());
+    Matcher jsonStart = JSON_START.matcher(prefix);
+    return switch (name.matches() ? name.group(1).toLowerCase(Locale.ROOT) : "") {
+      case "csv", "tsv" -> InputFormat.CSV;
+      case "ndjson", "jsonl" -> InputFormat.NDJSON;
+      case "json" -> InputFormat.JSON;
+      case "parquet" ->
+          throw ServiceException.invalidRequest(
+              "malformed_parquet",
+              "The file does not start with Parquet's magic number " + PARQUET_MAGIC);
+      default -> {
+        if (!jsonStart.lookingAt()) {
+          yield InputFormat.CSV;
+        }
+        yield jsonStart.group(1).equals("{") ? InputFormat.NDJSON : InputFormat.JSON;
+      }
+    };
+  }
+}

@@ -1,0 +1,119 @@
+package com.caravel.adrollup.ingest;
+
+import static com.caravel.adrollup.ingest.IngestFixture.NOW_MS;
+import static com.caravel.adrollup.ingest.IngestFixture.assertRefused;
+import static com.caravel.adrollup.ingest.IngestFixture.createEvent;
+import static com.caravel.adrollup.ingest.IngestFixture.createLine;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.caravel.adrollup.model.batch.EventBatchBuilder;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** DuckDB wrote the Parquet fixture from events.sql, which is beside it. */
+class EventFilesTest implements EventSink {
+  private final EventBatchBuilder builder = new EventBatchBuilder();
+  private final List<String> rejections = new ArrayList<>();
+
+  @Override
+  public void acceptEvent(long line, EventRecord event) {
+    event.appendTo(builder);
+  }
+
+  @Override
+  public void rejectRecord(LineError error, Supplier<String> recordText) {
+    rejections.add(error.line() + " " + error.code() + " " + recordText.get());
+  }
+
+  private void readContent(byte[] content, ReadOptions options) throws IOException {
+    new EventFiles(null, UTF_8, options).readEvents(new ByteArrayInputStream(content), null, this);
+  }
+
+  private static byte[] readFixture() throws IOException {
+    try (InputStream input = EventFilesTest.class.getResourceAsStream("/events.parquet")) {
+      return input.readAllBytes();
+    }
+  }
+
+  @Test
+  void detectsTextFormatsAndAppliesMappingsAndDefaults() throws IOException {
+    String json = createLine("a").replace("event_id", "id").replace(":7", ":null");
+    for (String text :
+        List.of(
+            json + "\n{\n",
+            " [" + json + "]",
+            "[title]\nID;event_time;type\na;" + NOW_MS + ";click\n\"b;\";1")) {
+      readContent(
+          text.getBytes(UTF_8),
+          new ReadOptions(
+              Set.of(),
+              Map.of("id", EventField.EVENT_ID),
+              Map.of(EventField.ADVERTISER, "7", EventField.TYPE, "impression"),
+              null,
+              DateOrder.UNSPECIFIED));
+    }
+    assertThat(builder.build().toEvents())
+        .isEqualTo(Collections.nCopies(3, createEvent("a").build()));
+    assertThat(rejections).containsExactly("2 malformed_json {", "4 wrong_column_count \"b;\";1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"utc_time", "local_time", "local_nanos", "epoch_ms"})
+  void readsParquetTypes(String timeColumn) throws IOException {
+    Set<String> ignoredFields =
+        new HashSet<>(List.of("tags", "utc_time", "local_time", "local_nanos", "epoch_ms"));
+    ignoredFields.remove(timeColumn);
+    readContent(
+        readFixture(),
+        new ReadOptions(
+            ignoredFields,
+            Map.of(timeColumn, EventField.EVENT_TIME),
+            Map.of(),
+            ZoneId.of("Europe/Berlin"),
+            DateOrder.UNSPECIFIED));
+    assertThat(builder.build().toEvents())
+        .as("%s", rejections)
+        .containsExactly(
+            createEvent("123e4567-e89b-12d3-a456-426614174000")
+                .setCampaign(12)
+                .setCountry("北京")
+                .setCostMicros(4_000_000_000L)
+                .setRevenueMicros(150)
+                .build());
+    assertThat(rejections).hasSize(2);
+    assertThat(rejections.get(0)).startsWith("2 invalid_value").contains("\"campaign\":\"1.2E17\"");
+    assertThat(rejections.get(1))
+        .startsWith("3 invalid_value")
+        .contains("\"revenue_micros\":\"1.5\"");
+  }
+
+  @Test
+  void refusesUnknownColumnsAndTruncatedParquet() {
+    assertRefused(
+        "unknown_field",
+        () -> {
+          readContent(readFixture(), ReadOptions.DEFAULTS);
+          return null;
+        });
+    assertRefused(
+        "malformed_parquet",
+        () -> {
+          readContent(Arrays.copyOf(readFixture(), 500), ReadOptions.DEFAULTS);
+          return null;
+        });
+  }
+}
