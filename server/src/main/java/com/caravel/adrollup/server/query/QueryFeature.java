@@ -1,0 +1,82 @@
+package com.caravel.adrollup.server.query;
+
+import com.caravel.adrollup.model.settings.Setting;
+import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.query.QueryService;
+import com.caravel.adrollup.query.QuerySettings;
+import com.caravel.adrollup.query.QueryStatus;
+import com.caravel.adrollup.replica.Replica;
+import com.caravel.adrollup.server.metrics.MetricSink;
+import com.caravel.adrollup.server.node.Feature;
+import com.caravel.adrollup.server.node.NodeContext;
+import java.util.List;
+
+/**
+ * Interactive reports on central nodes. Adds the components QueryService and {@link
+ * ResponseMemory}.
+ */
+public final class QueryFeature implements Feature {
+  @Override
+  public List<Setting<?>> getSettings() {
+    return QuerySettings.ALL;
+  }
+
+  @Override
+  public void install(NodeContext node) {
+    if (node.getRole() != NodeRole.CENTRAL) {
+      return;
+    }
+    QueryService service =
+        new QueryService(node.getEnvironment(), node.getComponent(Replica.class)::pinSnapshot);
+    ResponseMemory responseMemory = new ResponseMemory(Runtime.getRuntime().maxMemory() / 4);
+    node.addComponent(QueryService.class, service);
+    node.addComponent(ResponseMemory.class, responseMemory);
+    new QueryRoutes(service, responseMemory).addRoutes(node.getRouter());
+    node.addStatusSection("query", () -> service.fetchStatus().join());
+    node.getMetrics().addSource(sink -> addMetrics(service.fetchStatus().join(), sink));
+  }
+
+  private static void addMetrics(QueryStatus status, MetricSink sink) {
+    status
+        .countsByOutcome()
+        .forEach(
+            (outcome, count) ->
+                sink.addCounter(
+                    "adrollup_queries_total",
+                    "Queries that this node has coordinated.",
+                    count,
+                    "outcome",
+                    outcome.toString()));
+    sink.addGauge(
+        "adrollup_running_queries",
+        "Queries that this node is coordinating.",
+        status.runningQueryCount());
+    sink.addGauge(
+        "adrollup_query_sessions",
+        "Queries that are reading this node's replica.",
+        status.sessionCount());
+    sink.addCounter(
+        "adrollup_query_hedges_total",
+        "Shard calls also sent to another replica.",
+        status.hedgeCount());
+    sink.addCounter(
+        "adrollup_query_failovers_total",
+        "Shard calls sent to another replica after a failure or refusal.",
+        status.failoverCount());
+    for (QueryStatus.QueueStatus queue : status.queues()) {
+      String label = queue.queryClass().toString();
+      sink.addGauge(
+          "adrollup_query_tasks_queued",
+          "Shard tasks that wait for a slot.",
+          queue.queuedCount(),
+          "class",
+          label);
+      sink.addGauge(
+          "adrollup_query_tasks_running",
+          "Shard tasks that hold a slot.",
+          queue.runningCount(),
+          "class",
+          label);
+    }
+  }
+}

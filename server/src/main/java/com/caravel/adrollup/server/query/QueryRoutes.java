@@ -1,0 +1,99 @@
+package com.caravel.adrollup.server.query;
+
+import com.caravel.adrollup.model.error.ErrorCategory;
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.query.Metric;
+import com.caravel.adrollup.model.query.QueryLimits;
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.model.query.ReportQueryParser;
+import com.caravel.adrollup.model.query.RequestValue;
+import com.caravel.adrollup.query.QueryService;
+import com.caravel.adrollup.query.output.CsvRowWriter;
+import com.caravel.adrollup.query.output.JsonReportWriter;
+import com.caravel.adrollup.query.output.ReportHeaders;
+import com.caravel.adrollup.query.output.RowWriter;
+import com.caravel.adrollup.query.report.SuggestionParser;
+import com.caravel.adrollup.query.result.Report;
+import com.caravel.adrollup.server.auth.Scope;
+import com.caravel.adrollup.server.http.Exchange;
+import com.caravel.adrollup.server.http.Router;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Map;
+
+/** The routes for reports, value suggestions and running queries. */
+public final class QueryRoutes {
+  private static final String JSON = "application/json";
+  private static final String CSV = "text/csv";
+
+  private final QueryService service;
+  private final ResponseMemory responseMemory;
+
+  QueryRoutes(QueryService service, ResponseMemory responseMemory) {
+    this.service = service;
+    this.responseMemory = responseMemory;
+  }
+
+  /** Reads the JSON body of a request that selects events. */
+  public static RequestValue readRequest(Exchange exchange) throws IOException {
+    exchange.checkQueryParameters();
+    return RequestValue.parseBody(
+        ByteBuffer.wrap(exchange.readBody(QueryLimits.MAX_REQUEST_BYTES)));
+  }
+
+  void addRoutes(Router router) {
+    router.addRoute("POST", "/v1/query", Scope.REPORT, this::answerQuery);
+    router.addRoute("POST", "/v1/suggestions", Scope.REPORT, this::suggestValues);
+    router.addRoute(
+        "GET",
+        "/v1/queries",
+        Scope.ADMIN,
+        exchange ->
+            exchange.sendJson(200, Map.of("queries", exchange.awaitResult(service.listQueries()))));
+    router.addRoute("DELETE", "/v1/queries/{id}", Scope.ADMIN, this::cancelQuery);
+  }
+
+  private void answerQuery(Exchange exchange) throws IOException, InterruptedException {
+    ReportQuery query = ReportQueryParser.parseQuery(readRequest(exchange));
+    Report report = executeQuery(exchange, query);
+    long byteCount =
+        (long) Long.BYTES * report.rows().size() * (query.groupBy().size() + Metric.SUMS.size());
+    if (exchange.selectMediaType(JSON, CSV).equals(JSON)) {
+      responseMemory.sendResponse(
+          exchange, byteCount, JSON, output -> JsonReportWriter.writeReport(report, output));
+      return;
+    }
+    ReportHeaders.createHeaders(report).forEach(exchange::setHeader);
+    responseMemory.sendResponse(
+        exchange,
+        byteCount,
+        CSV + "; charset=utf-8",
+        output -> {
+          RowWriter writer = new CsvRowWriter(query, output);
+          writer.writeRows(report.rows());
+          writer.finishOutput();
+        });
+  }
+
+  private void suggestValues(Exchange exchange) throws IOException, InterruptedException {
+    Report report = executeQuery(exchange, SuggestionParser.parseRequest(readRequest(exchange)));
+    exchange.sendStream(200, JSON, output -> JsonReportWriter.writeValues(report, output));
+  }
+
+  private Report executeQuery(Exchange exchange, ReportQuery query)
+      throws IOException, InterruptedException {
+    exchange.getPrincipal().checkAdvertiser(query.advertiser());
+    return exchange.awaitResult(service.execute(query));
+  }
+
+  private void cancelQuery(Exchange exchange) throws IOException, InterruptedException {
+    String queryId = exchange.getPathParameter("id");
+    if (!exchange.awaitResult(service.cancelQuery(queryId))) {
+      throw new ServiceException(
+          ErrorCategory.NOT_FOUND,
+          "query_not_found",
+          "This node is not running a query with id=" + queryId);
+    }
+    exchange.sendJson(200, Map.of("id", queryId));
+  }
+}

@@ -1,0 +1,204 @@
+paths:
+  /v1/query:
+    post:
+      operationId: runQuery
+      summary: Answers a report, with its completeness.
+      security: [{token: [report]}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ReportQuery"}}}
+      responses:
+        "200":
+          description: The report. With CSV, the Adrollup-* headers carry its completeness.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Report"}}
+            text/csv: {schema: {type: string}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/suggestions:
+    post:
+      operationId: suggestValues
+      summary: Lists a dimension's values, those with the most impressions first.
+      security: [{token: [report]}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf: [{$ref: "#/components/schemas/EventSelection"}]
+              required: [dimension]
+              properties:
+                dimension: {$ref: "#/components/schemas/Dimension"}
+                search: {type: string}
+                limit: {type: integer, minimum: 1, maximum: 1000, default: 20}
+      responses:
+        "200":
+          description: The values.
+          content:
+            application/json:
+              schema:
+                allOf: [{$ref: "#/components/schemas/AnswerMetadata"}]
+                required: [values]
+                properties:
+                  values: {type: array, items: {type: [string, integer]}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/queries:
+    get:
+      operationId: listQueries
+      summary: Lists the queries that this node is coordinating.
+      security: [{token: [admin]}]
+      responses:
+        "200":
+          description: The queries, oldest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [queries]
+                properties:
+                  queries:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, elapsed_ms, query]
+                      properties:
+                        id: {type: string}
+                        elapsed_ms: {type: integer}
+                        query: {$ref: "#/components/schemas/ReportQuery"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/queries/{id}:
+    delete:
+      operationId: cancelQuery
+      summary: Stops a query on every node. Its client receives query_cancelled.
+      security: [{token: [admin]}]
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200":
+          description: The query is cancelled.
+          content: {application/json: {schema: {type: object, properties: {id: {type: string}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+components:
+  schemas:
+    Dimension:
+      enum: [advertiser, campaign, ad_group, creative, publisher, placement, country, region,
+             device, os, browser, ad_format]
+    Metric:
+      enum: [impressions, clicks, conversions, cost_micros, revenue_micros, ctr, cpc_micros,
+             cpm_micros, cpa_micros, conversion_rate, roas]
+    RequestTime:
+      type: [string, integer]
+      description: An RFC 3339 time, a date in time_zone, or epoch milliseconds.
+    Watermark: {type: [string, "null"], format: date-time}
+    Filter:
+      type: object
+      description: Has exactly one of any, all and not, or else dimension, op and values or value.
+      additionalProperties: false
+      properties:
+        any: {type: array, items: {$ref: "#/components/schemas/Filter"}}
+        all: {type: array, items: {$ref: "#/components/schemas/Filter"}}
+        not: {$ref: "#/components/schemas/Filter"}
+        dimension: {$ref: "#/components/schemas/Dimension"}
+        op: {enum: [in, not_in, starts_with, contains]}
+        values: {type: array, items: {type: [string, integer]}}
+        value: {type: [string, integer]}
+    EventSelection:
+      type: object
+      required: [from, to]
+      properties:
+        advertiser:
+          type: [integer, string, "null"]
+          description: Required unless the token has the scope billing or admin.
+        from: {$ref: "#/components/schemas/RequestTime"}
+        to: {$ref: "#/components/schemas/RequestTime"}
+        time_zone: {type: string, default: UTC}
+        filters: {type: array, items: {$ref: "#/components/schemas/Filter"}}
+        require_complete: {type: boolean}
+        require_closed: {type: boolean}
+        min_watermark: {$ref: "#/components/schemas/RequestTime"}
+        integers_as_strings: {type: boolean}
+    ReportQuery:
+      allOf: [{$ref: "#/components/schemas/EventSelection"}]
+      properties:
+        group_by:
+          type: array
+          items:
+            anyOf:
+              - {$ref: "#/components/schemas/Dimension"}
+              - {enum: [hour, day, week, month, hour_of_day, day_of_week]}
+        metrics: {type: array, items: {$ref: "#/components/schemas/Metric"}}
+        having:
+          type: array
+          items:
+            type: object
+            required: [op, value]
+            properties:
+              metric: {$ref: "#/components/schemas/Metric"}
+              field: {$ref: "#/components/schemas/Metric"}
+              op: {enum: [gt, gte, lt, lte, eq, ne, ">", ">=", "<", "<=", "=", "==", "!="]}
+              value: {type: [number, string]}
+        order_by:
+          type: array
+          items:
+            type: object
+            required: [field]
+            properties:
+              field: {type: string, description: A metric or an element of group_by.}
+              direction: {enum: [asc, desc]}
+        limit: {type: integer, minimum: 1}
+        source: {enum: [auto, raw]}
+        totals: {type: boolean}
+        compare:
+          oneOf:
+            - {const: previous_period}
+            - {$ref: "#/components/schemas/TimeRange"}
+    TimeRange:
+      type: object
+      required: [from, to]
+      properties:
+        from: {$ref: "#/components/schemas/RequestTime"}
+        to: {$ref: "#/components/schemas/RequestTime"}
+    ReportRow:
+      type: object
+      description: The keys and metrics by name. Sums are exact and may exceed 64 bits.
+      properties:
+        previous: {type: object, additionalProperties: {type: [string, number, "null"]}}
+      additionalProperties: {type: [string, number, "null"]}
+    Report:
+      allOf: [{$ref: "#/components/schemas/AnswerMetadata"}]
+      required: [rows]
+      properties:
+        rows: {type: array, items: {$ref: "#/components/schemas/ReportRow"}}
+        totals: {$ref: "#/components/schemas/ReportRow"}
+        comparison: {$ref: "#/components/schemas/TimeRange"}
+    AnswerMetadata:
+      type: object
+      required: [truncated, completeness, stats]
+      properties:
+        truncated: {type: boolean}
+        completeness: {$ref: "#/components/schemas/Completeness"}
+        stats: {$ref: "#/components/schemas/ReportStats"}
+    ReportStats:
+      type: object
+      required: [elapsed_ms, raw_rows_scanned, rollup_rows_scanned]
+      additionalProperties: {type: integer}
+    Completeness:
+      type: object
+      required: [status, watermark, closed_before, sites]
+      properties:
+        status: {enum: [complete, current, partial]}
+        watermark: {$ref: "#/components/schemas/Watermark"}
+        closed_before: {$ref: "#/components/schemas/Watermark"}
+        sites:
+          type: array
+          items:
+            type: object
+            required: [site, watermark, delayed]
+            properties:
+              site: {type: string}
+              watermark: {$ref: "#/components/schemas/Watermark"}
+              delayed: {type: boolean}
+        data_loss:
+          type: array
+          description: The log ranges that an operator has declared lost. Absent if there are none.
+          items:
+            type: object
+            required: [site, group, ranges, whole_group, watermark, declared_at, reason]
