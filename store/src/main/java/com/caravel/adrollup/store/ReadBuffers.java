@@ -1,7 +1,9 @@
 package com.caravel.adrollup.store;
 
+import com.caravel.adrollup.store.column.BlockCache;
+
 /**
  * One thread's cache of the last verified block of each column. Create one per task and use it for
  * any number of scans. It allocates on demand, up to about 100 KB.
  */
-public final class ReadBuffers {}
+public final class ReadBuffers extends BlockCache {}

@@ -11,8 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param advertiser null selects all advertisers
  * @param fromMs inclusive event time
  * @param toMs exclusive event time
- * @param dimensions every dimension that the query groups or filters by; ADVERTISER is ignored,
- *     because each scan has one advertiser
+ * @param dimensions every dimension that the query groups or filters by
  * @param bucketEnd maps a time in [fromMs, toMs) to the exclusive end of its time bucket. No
  *     selected rollup cell crosses such an end
  * @param rawOnly whether rollups must not be used

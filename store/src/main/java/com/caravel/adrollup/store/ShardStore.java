@@ -2,6 +2,7 @@ package com.caravel.adrollup.store;
 
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.store.lifecycle.LogStructuredStore;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +24,7 @@ public interface ShardStore extends AutoCloseable {
    * had, if its manifest is readable.
    */
   static CompletableFuture<ShardStore> open(NodeEnvironment environment) {
-    return CompletableFuture.failedFuture(
-        new UnsupportedOperationException("The store is not implemented yet"));
+    return LogStructuredStore.open(environment);
   }
 
   /**
@@ -38,7 +38,10 @@ public interface ShardStore extends AutoCloseable {
   CompletableFuture<FoldResult> fold(
       List<EventBatch> batches, Coverage coverage, Map<String, Long> watermarksMs);
 
-  /** Makes every completed fold durable, and returns the durable coverage. */
+  /**
+   * Makes every completed fold durable, and returns the durable coverage. Watermarks alone cause no
+   * write, so they may be older after a restart.
+   */
   CompletableFuture<Coverage> flush();
 
   /** Flushes, then completes once no compaction or rollup is left to do, even for an idle store. */
@@ -76,7 +79,23 @@ public interface ShardStore extends AutoCloseable {
    *     moment of the swap; fails, with nothing changed, if a received file is incomplete or
    *     corrupt
    */
-  CompletableFuture<Boolean> installImport(SnapshotImport snapshotImport);
+  default CompletableFuture<Boolean> installImport(SnapshotImport snapshotImport) {
+    return installImport(snapshotImport, false);
+  }
+
+  /**
+   * Works like {@link #installImport(SnapshotImport)}.
+   *
+   * @param discardLocal whether a corrupt store accepts any coverage. Its coverage and watermarks
+   *     may then go back
+   */
+  CompletableFuture<Boolean> installImport(SnapshotImport snapshotImport, boolean discardLocal);
+
+  /**
+   * Rebuilds from raw rows the rollups of the UTC days that overlap [fromMs, toMs), and swaps each
+   * partition's in atomically. Returns the number of partitions.
+   */
+  CompletableFuture<Integer> rebuildRollups(long fromMs, long toMs);
 
   /** Verifies every file's checksum, one file at a time. Returns false if the store is corrupt. */
   CompletableFuture<Boolean> scrub();

@@ -15,6 +15,9 @@ public interface StoreSnapshot extends AutoCloseable {
   /** Returns the watermarks by site group, in epoch milliseconds, sorted by group. */
   Map<String, Long> getWatermarksMs();
 
+  /** Returns the latest 1,000 conflicts that this replica has folded, oldest first. */
+  List<Conflict> getConflicts();
+
   /**
    * Returns non-empty scans that together count each event of request exactly once, from the
    * smallest tables that can answer it. Reads indexes, so call it on a worker.
@@ -24,7 +27,10 @@ public interface StoreSnapshot extends AutoCloseable {
   /** Returns the digests of all non-empty hours, ascending. Call it on a worker. */
   List<HourDigest> computeHourDigests();
 
-  /** Opens a cursor over the winning bodies that request selects, void ones included. */
+  /**
+   * Opens a cursor over the winning bodies that request selects, void ones included. Call it on a
+   * worker.
+   */
   RowExport exportRows(ExportRequest request);
 
   /** Releases the files. No read may be running or follow. Idempotent. */

@@ -1,0 +1,131 @@
+package com.caravel.adrollup.store.column;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A verified heap copy of up to {@link #ROW_COUNT} values of one column, with constant-time access
+ * to each. Value i is {@code base + ((slope * i) >> 8) + packed[i]}, unless an exception replaces
+ * it.
+ *
+ * <pre>
+ * offset  field, little-endian
+ * 0       int32  CRC-32C of the rest of the block
+ * 4       int8   width of the packed values
+ * 5       int8   number of exceptions
+ * 6       int8   width of the exceptions
+ * 7       int8   bit width of the largest magnitude
+ * 8       int64  base
+ * 16      int32  slope
+ * 20      the packed values; then the exceptions' ascending indexes, packed in 9 bits each; then
+ *         their differences from base, packed. Each of the three parts starts at a byte boundary.
+ * </pre>
+ */
+final class Block {
+  static final int ROW_COUNT_BITS = 9;
+  static final int ROW_COUNT = 1 << ROW_COUNT_BITS;
+  static final int WIDTH_OFFSET = 4;
+  static final int EXCEPTION_COUNT_OFFSET = 5;
+  static final int EXCEPTION_WIDTH_OFFSET = 6;
+  static final int MAGNITUDE_OFFSET = 7;
+  static final int BASE_OFFSET = 8;
+  static final int SLOPE_OFFSET = 16;
+  static final int HEADER_BYTES = 20;
+  static final int SLOPE_FRACTION_BITS = 8;
+  static final int MAX_BYTES = HEADER_BYTES + ROW_COUNT * Long.BYTES;
+
+  private byte[] bytes = new byte[0];
+  private @Nullable ByteSource source;
+  private long entryOffset;
+  private int width;
+  private long base;
+  private long slope;
+  private int exceptionCount;
+  private int exceptionIndexOffset;
+  private int exceptionValueOffset;
+
+  /** Loads the block that the index entry at newEntryOffset names, unless it is loaded already. */
+  void load(ByteSource newSource, long tableOffset, long newEntryOffset, int valueCount) {
+    if (newSource == source && newEntryOffset == entryOffset) {
+      return;
+    }
+    source = null;
+    long entry = newSource.getBytes().get(LittleEndian.LONG_LAYOUT, newEntryOffset);
+    long offset = tableOffset + (entry >>> Character.SIZE);
+    int length = (char) entry;
+    if (length < HEADER_BYTES || length > MAX_BYTES || offset + length > newEntryOffset) {
+      throw newSource.reportCorruption("block index entry", newEntryOffset);
+    }
+    if (bytes.length < length + BitPacking.PADDING_BYTES) {
+      bytes = new byte[Math.min(2 * length, MAX_BYTES) + BitPacking.PADDING_BYTES];
+    }
+    MemorySegment.copy(newSource.getBytes(), ValueLayout.JAVA_BYTE, offset, bytes, 0, length);
+    if (Checksums.computeChecksum(bytes, Integer.BYTES, length - Integer.BYTES)
+        != LittleEndian.getInt(bytes, 0)) {
+      throw newSource.reportCorruption("block checksum", offset);
+    }
+    width = bytes[WIDTH_OFFSET];
+    base = LittleEndian.getLong(bytes, BASE_OFFSET);
+    slope = LittleEndian.getInt(bytes, SLOPE_OFFSET);
+    exceptionCount = bytes[EXCEPTION_COUNT_OFFSET];
+    exceptionIndexOffset = HEADER_BYTES + BitPacking.getPackedBytes(valueCount, width);
+    exceptionValueOffset =
+        exceptionIndexOffset + BitPacking.getPackedBytes(exceptionCount, ROW_COUNT_BITS);
+    source = newSource;
+    entryOffset = newEntryOffset;
+  }
+
+  int getMagnitudeBits() {
+    return bytes[MAGNITUDE_OFFSET];
+  }
+
+  long getValue(int index) {
+    for (int exception = 0; exception < exceptionCount; exception++) {
+      if (getExceptionIndex(exception) == index) {
+        return getExceptionValue(exception);
+      }
+    }
+    return base
+        + ((slope * index) >> SLOPE_FRACTION_BITS)
+        + BitPacking.unpackValue(bytes, HEADER_BYTES, width, index);
+  }
+
+  void readLongs(int start, int count, long[] target, int targetStart) {
+    BitPacking.unpackLongs(bytes, HEADER_BYTES, width, base, start, count, target, targetStart);
+    if (slope != 0) {
+      long trend = slope * start;
+      for (int index = targetStart; index < targetStart + count; index++, trend += slope) {
+        target[index] += trend >> SLOPE_FRACTION_BITS;
+      }
+    }
+    for (int exception = 0; exception < exceptionCount; exception++) {
+      int index = getExceptionIndex(exception) - start;
+      if (index >= 0 && index < count) {
+        target[targetStart + index] = getExceptionValue(exception);
+      }
+    }
+  }
+
+  /** Reads a block that has no slope and only int values. */
+  void readInts(int start, int count, int[] target, int targetStart) {
+    BitPacking.unpackInts(
+        bytes, HEADER_BYTES, width, (int) base, start, count, target, targetStart);
+    for (int exception = 0; exception < exceptionCount; exception++) {
+      int index = getExceptionIndex(exception) - start;
+      if (index >= 0 && index < count) {
+        target[targetStart + index] = (int) getExceptionValue(exception);
+      }
+    }
+  }
+
+  private int getExceptionIndex(int exception) {
+    return (int) BitPacking.unpackValue(bytes, exceptionIndexOffset, ROW_COUNT_BITS, exception);
+  }
+
+  private long getExceptionValue(int exception) {
+    return base
+        + BitPacking.unpackValue(
+            bytes, exceptionValueOffset, bytes[EXCEPTION_WIDTH_OFFSET], exception);
+  }
+}

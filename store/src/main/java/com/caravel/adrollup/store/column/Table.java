@@ -1,0 +1,140 @@
+package com.caravel.adrollup.store.column;
+
+import java.util.Objects;
+
+/**
+ * An immutable table of 64-bit integer columns. Every read verifies the blocks that it touches.
+ *
+ * <p>Format: stripes of up to 65,536 rows, each holding one column's {@link Block}s after another;
+ * then the block index, which has for each column and each of its blocks one little-endian int64,
+ * {@code (offset from the table's start << 16) | length}.
+ */
+public final class Table {
+  /** The number of rows per block. Reads that start at a multiple of it are the fastest. */
+  public static final int BLOCK_ROW_COUNT = Block.ROW_COUNT;
+
+  /** The column that ascends within the row ranges that are searched. */
+  public static final int KEY_COLUMN = 0;
+
+  private final ByteSource source;
+  private final long offset;
+  private final long indexOffset;
+  private final int rowCount;
+  private final int blockCount;
+  private final int firstSlot;
+
+  private Table(ByteSource source, TableLocation location, int firstSlot) {
+    this.source = source;
+    this.firstSlot = firstSlot;
+    offset = location.offset();
+    rowCount = location.rowCount();
+    blockCount = Math.ceilDiv(rowCount, Block.ROW_COUNT);
+    indexOffset =
+        offset + location.length() - (long) location.columnCount() * blockCount * Long.BYTES;
+  }
+
+  public static Table open(ByteSource source, TableLocation location) {
+    return new Table(source, location, 0);
+  }
+
+  /**
+   * Opens a table of at most four columns whose cached blocks do not evict those of data tables.
+   */
+  public static Table openDirectory(ByteSource source, TableLocation location) {
+    return new Table(source, location, BlockCache.FIRST_DIRECTORY_SLOT);
+  }
+
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  public long getValue(BlockCache cache, int column, int row) {
+    return loadBlock(cache, column, row).getValue(row % Block.ROW_COUNT);
+  }
+
+  /**
+   * Reads count values from startRow into target, and returns the bit width of their magnitudes.
+   */
+  public int readLongs(BlockCache cache, int column, int startRow, int count, long[] target) {
+    int magnitudeBits = 0;
+    for (int readCount = 0; readCount < count; ) {
+      int start = (startRow + readCount) % Block.ROW_COUNT;
+      int length = Math.min(count - readCount, Block.ROW_COUNT - start);
+      Block block = loadBlock(cache, column, startRow + readCount);
+      block.readLongs(start, length, target, readCount);
+      magnitudeBits = Math.max(magnitudeBits, block.getMagnitudeBits());
+      readCount += length;
+    }
+    return magnitudeBits;
+  }
+
+  /** Reads count values from startRow of a column of ints, other than {@link #KEY_COLUMN}. */
+  public void readInts(BlockCache cache, int column, int startRow, int count, int[] target) {
+    for (int readCount = 0; readCount < count; ) {
+      int start = (startRow + readCount) % Block.ROW_COUNT;
+      int length = Math.min(count - readCount, Block.ROW_COUNT - start);
+      loadBlock(cache, column, startRow + readCount).readInts(start, length, target, readCount);
+      readCount += length;
+    }
+  }
+
+  /** Returns the first row in [startRow, endRow) whose key is at least key, or else endRow. */
+  public int findRow(BlockCache cache, int startRow, int endRow, long key) {
+    int low = startRow;
+    int high = endRow;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (getValue(cache, KEY_COLUMN, middle) < key) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /**
+   * Works like {@link #findRow} for keys that are known to lie in [minKey, maxKey]. Interpolation
+   * loads about two blocks where the keys are evenly spread.
+   */
+  public int findRowInBounds(
+      BlockCache cache, int startRow, int endRow, long key, long minKey, long maxKey) {
+    if (key <= minKey || key > maxKey) {
+      return key <= minKey ? startRow : endRow;
+    }
+    int low = startRow;
+    int high = endRow;
+    long lowKey = minKey;
+    long highKey = maxKey;
+    for (int probeCount = 0; probeCount < 4 && high - low > Block.ROW_COUNT; probeCount++) {
+      int estimate =
+          low + (int) ((high - 1 - low) * ((double) (key - lowKey) / (highKey - lowKey)));
+      int blockStart = Math.max(low, estimate & -Block.ROW_COUNT);
+      int blockEnd = Math.min(high, (estimate & -Block.ROW_COUNT) + Block.ROW_COUNT);
+      long firstKey = getValue(cache, KEY_COLUMN, blockStart);
+      long lastKey = getValue(cache, KEY_COLUMN, blockEnd - 1);
+      if (key <= firstKey) {
+        high = blockStart;
+        highKey = firstKey;
+      } else if (key > lastKey) {
+        low = blockEnd;
+        lowKey = lastKey;
+      } else {
+        low = blockStart;
+        high = blockEnd;
+      }
+    }
+    return findRow(cache, low, high, key);
+  }
+
+  private Block loadBlock(BlockCache cache, int column, int row) {
+    int blockIndex = Objects.checkIndex(row, rowCount) / Block.ROW_COUNT;
+    Block block = cache.getBlock(firstSlot + column);
+    block.load(
+        source,
+        offset,
+        indexOffset + ((long) column * blockCount + blockIndex) * Long.BYTES,
+        Math.min(Block.ROW_COUNT, rowCount - blockIndex * Block.ROW_COUNT));
+    return block;
+  }
+}

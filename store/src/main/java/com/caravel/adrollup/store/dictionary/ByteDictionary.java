@@ -1,0 +1,164 @@
+package com.caravel.adrollup.store.dictionary;
+
+import com.caravel.adrollup.store.column.LittleEndian;
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.VarHandle;
+
+/**
+ * An off-heap, append-only map from byte strings to consecutive codes. Any thread may read without
+ * a lock while one thread adds entries.
+ *
+ * <p>An entry is an int32 code, an int32 length and the bytes, padded to a multiple of 8. A slot of
+ * the open-addressing table is {@code (low 32 bits of the hash << 32) | (entry offset / 8)}, or 0.
+ */
+final class ByteDictionary {
+  /** Hashes are part of stored digests, so this function must never change. */
+  private static final Hasher64 HASHER = Hashing.wyhashFinal4();
+
+  private static final VarHandle SLOT = ValueLayout.JAVA_LONG.varHandle();
+  private static final int ENTRY_HEADER_BYTES = 8;
+  private static final int INITIAL_SLOT_COUNT = 32;
+
+  private final NativeBuffer entries = new NativeBuffer();
+  private final NativeBuffer entryWordsByCode = new NativeBuffer();
+  private volatile MemorySegment slots =
+      NativeBuffer.allocateMemory(INITIAL_SLOT_COUNT * Long.BYTES);
+  private volatile int entryCount;
+
+  /** Starts above 0 so that no used slot is 0. */
+  private long entriesEnd = Long.BYTES;
+
+  static long computeHash(byte[] bytes, int start, int end) {
+    return HASHER.hashBytesToLong(bytes, start, end - start);
+  }
+
+  int getEntryCount() {
+    return entryCount;
+  }
+
+  long getMemoryBytes() {
+    return entries.getMemory().byteSize()
+        + entryWordsByCode.getMemory().byteSize()
+        + slots.byteSize();
+  }
+
+  /** Returns the code of bytes[start, end), whose {@link #computeHash} is hash, or -1. */
+  int findCode(long hash, byte[] bytes, int start, int end) {
+    MemorySegment table = slots;
+    for (int probe = (int) hash; ; probe++) {
+      long slot = readSlot(table, probe);
+      if (slot == 0) {
+        return -1;
+      }
+      if ((int) (slot >>> Integer.SIZE) == (int) hash) {
+        MemorySegment memory = entries.getMemory();
+        long offset = getEntryOffset(slot);
+        long header = memory.get(LittleEndian.LONG_LAYOUT, offset);
+        if ((int) (header >>> Integer.SIZE) == end - start
+            && hasBytes(memory, offset + ENTRY_HEADER_BYTES, bytes, start, end - start)) {
+          return (int) header;
+        }
+      }
+    }
+  }
+
+  /**
+   * Loads the first slot and entry of each hash into the CPU cache. The loops have no dependent
+   * branch, so their cache misses overlap. Overwrites scratch, which keeps the loads alive.
+   */
+  void prefetchEntries(long[] hashes, int start, int end, int[] scratch) {
+    MemorySegment table = slots;
+    for (int index = start; index < end; index++) {
+      scratch[index] = (int) readSlot(table, (int) hashes[index]);
+    }
+    MemorySegment memory = entries.getMemory();
+    for (int index = start; index < end; index++) {
+      scratch[index] = memory.get(LittleEndian.INT_LAYOUT, getEntryOffset(scratch[index]));
+    }
+  }
+
+  /** Adds bytes[start, end), which must be absent, and returns its code. */
+  int addEntry(long hash, byte[] bytes, int start, int end) {
+    int code = entryCount;
+    int length = end - start;
+    long offset = entriesEnd;
+    int entryWord = Math.toIntExact(offset / Long.BYTES);
+    entriesEnd += ENTRY_HEADER_BYTES + ((length + 7) & -8);
+    MemorySegment memory = entries.ensureCapacity(entriesEnd);
+    memory.set(LittleEndian.LONG_LAYOUT, offset, ((long) length << Integer.SIZE) | code);
+    MemorySegment.copy(
+        bytes, start, memory, ValueLayout.JAVA_BYTE, offset + ENTRY_HEADER_BYTES, length);
+    entryWordsByCode
+        .ensureCapacity((code + 1L) * Integer.BYTES)
+        .setAtIndex(LittleEndian.INT_LAYOUT, code, entryWord);
+    entryCount = code + 1;
+    if (2L * Long.BYTES * (code + 1) > slots.byteSize()) {
+      growSlots();
+    }
+    insertSlot(slots, (hash << Integer.SIZE) | entryWord);
+    return code;
+  }
+
+  byte[] getBytes(int code) {
+    long offset =
+        getEntryOffset(entryWordsByCode.getMemory().getAtIndex(LittleEndian.INT_LAYOUT, code));
+    MemorySegment memory = entries.getMemory();
+    byte[] bytes = new byte[memory.get(LittleEndian.INT_LAYOUT, offset + Integer.BYTES)];
+    MemorySegment.copy(
+        memory, ValueLayout.JAVA_BYTE, offset + ENTRY_HEADER_BYTES, bytes, 0, bytes.length);
+    return bytes;
+  }
+
+  private static long getEntryOffset(long slot) {
+    return (slot & Integer.MAX_VALUE) * Long.BYTES;
+  }
+
+  private static long getSlotOffset(MemorySegment table, int probe) {
+    return ((long) probe * Long.BYTES) & (table.byteSize() - Long.BYTES);
+  }
+
+  private static long readSlot(MemorySegment table, int probe) {
+    return (long) SLOT.getAcquire(table, getSlotOffset(table, probe));
+  }
+
+  private static void insertSlot(MemorySegment table, long slot) {
+    int probe = (int) (slot >>> Integer.SIZE);
+    while (readSlot(table, probe) != 0) {
+      probe++;
+    }
+    SLOT.setRelease(table, getSlotOffset(table, probe), slot);
+  }
+
+  private static boolean hasBytes(
+      MemorySegment memory, long offset, byte[] bytes, int start, int length) {
+    long difference = 0;
+    if (length < Long.BYTES) {
+      for (int index = 0; index < length; index++) {
+        difference |= memory.get(ValueLayout.JAVA_BYTE, offset + index) ^ bytes[start + index];
+      }
+    } else {
+      for (int index = 0; index < length; index += Long.BYTES) {
+        int position = Math.min(index, length - Long.BYTES);
+        difference |=
+            memory.get(LittleEndian.LONG_LAYOUT, offset + position)
+                ^ LittleEndian.getLong(bytes, start + position);
+      }
+    }
+    return difference == 0;
+  }
+
+  private void growSlots() {
+    MemorySegment table = slots;
+    MemorySegment grownTable = NativeBuffer.allocateMemory(2 * table.byteSize());
+    for (int probe = 0; probe < table.byteSize() / Long.BYTES; probe++) {
+      long slot = readSlot(table, probe);
+      if (slot != 0) {
+        insertSlot(grownTable, slot);
+      }
+    }
+    slots = grownTable;
+  }
+}

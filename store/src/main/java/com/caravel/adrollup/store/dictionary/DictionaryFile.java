@@ -1,0 +1,161 @@
+package com.caravel.adrollup.store.dictionary;
+
+import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
+import com.caravel.adrollup.store.column.ByteOutput;
+import com.caravel.adrollup.store.column.Checksums;
+import com.caravel.adrollup.store.column.LittleEndian;
+import com.caravel.adrollup.store.file.DataFile;
+import com.caravel.adrollup.store.file.StoreDirectory;
+import com.caravel.adrollup.transport.CorruptFileException;
+import com.caravel.adrollup.transport.Disk;
+import com.caravel.adrollup.transport.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The durable prefix of a dictionary's append-only file. The manifest records its length, so a torn
+ * append is ignored. Adding the file's tuples in order reproduces all tuple and value codes.
+ *
+ * <p>Format, little-endian: a sequence of chunks. A chunk is int32 length of the chunk, int32 magic
+ * {@code ADDC}, int32 format version, int32 group index, for each tuple an int32 length and its
+ * bytes, and int32 CRC-32C of the chunk's preceding bytes.
+ *
+ * @param tupleCounts the number of tuples in the prefix, by group index
+ */
+public record DictionaryFile(Dictionary dictionary, FileEntry entry, List<Integer> tupleCounts) {
+  public static final String EXTENSION = ".dictionary";
+
+  private static final int MAGIC = 0x43444441;
+  private static final int FORMAT_VERSION = 1;
+  private static final int HEADER_BYTES = 4 * Integer.BYTES;
+  private static final int TARGET_CHUNK_BYTES = 1 << 18;
+
+  /** Returns the empty prefix of a new dictionary. The first append creates the file. */
+  public static DictionaryFile createEmpty(StoreDirectory directory, Dictionary dictionary) {
+    return new DictionaryFile(
+        dictionary,
+        new FileEntry(directory.createFileName(EXTENSION), 0),
+        Collections.nCopies(DimensionGroup.COUNT, 0));
+  }
+
+  public static DictionaryFile load(Disk disk, FileEntry entry) throws IOException {
+    Dictionary dictionary = new Dictionary();
+    readChunks(disk, entry, chunk -> addTuples(chunk, dictionary));
+    return new DictionaryFile(dictionary, entry, getTupleCounts(dictionary));
+  }
+
+  /** Reads the prefix and throws unless every checksum is right. */
+  public static void verifyFile(Disk disk, FileEntry entry) throws IOException {
+    readChunks(disk, entry, _ -> {});
+  }
+
+  /** Appends and syncs the tuples that were added since this prefix, and returns the new prefix. */
+  public DictionaryFile appendNewTuples(Disk disk) throws IOException {
+    List<Integer> newCounts = getTupleCounts(dictionary);
+    if (newCounts.equals(tupleCounts)) {
+      return this;
+    }
+    String path = StoreDirectory.getPath(entry.name());
+    try (DiskFile file = entry.sizeBytes() == 0 ? disk.create(path) : disk.open(path)) {
+      checkSize(file, entry);
+      file.truncate(entry.sizeBytes());
+      for (DimensionGroup group : DimensionGroup.ALL) {
+        int endCode = newCounts.get(group.getIndex());
+        for (int code = tupleCounts.get(group.getIndex()); code < endCode; ) {
+          code = appendChunk(file, group, code, endCode);
+        }
+      }
+      file.sync();
+      if (entry.sizeBytes() == 0) {
+        disk.syncDirectory(StoreDirectory.PATH);
+      }
+      return new DictionaryFile(dictionary, new FileEntry(entry.name(), file.size()), newCounts);
+    }
+  }
+
+  private static List<Integer> getTupleCounts(Dictionary dictionary) {
+    return DimensionGroup.ALL.stream().map(dictionary::getTupleCount).toList();
+  }
+
+  /**
+   * Appends one chunk of the tuples in [startCode, endCode), and returns the first code left out.
+   */
+  private int appendChunk(DiskFile file, DimensionGroup group, int startCode, int endCode)
+      throws IOException {
+    ByteOutput chunk = new ByteOutput();
+    chunk.writeInt(0);
+    chunk.writeInt(MAGIC);
+    chunk.writeInt(FORMAT_VERSION);
+    chunk.writeInt(group.getIndex());
+    int code = startCode;
+    while (code < endCode && chunk.getLength() < TARGET_CHUNK_BYTES) {
+      byte[] tuple = dictionary.getGroup(group).getTuple(code++);
+      chunk.writeInt(tuple.length);
+      chunk.writeBytes(tuple, tuple.length);
+    }
+    LittleEndian.setInt(chunk.getBytes(), 0, chunk.getLength() + Integer.BYTES);
+    chunk.writeInt(Checksums.computeChecksum(chunk.getBytes(), 0, chunk.getLength()));
+    file.append(ByteBuffer.wrap(chunk.getBytes(), 0, chunk.getLength()));
+    return code;
+  }
+
+  private static void checkSize(DiskFile file, FileEntry entry) throws IOException {
+    if (file.size() < entry.sizeBytes()) {
+      throw new CorruptFileException(
+          StoreDirectory.getPath(entry.name()),
+          "size=%d, expected at least %d".formatted(file.size(), entry.sizeBytes()));
+    }
+  }
+
+  private static void readChunks(Disk disk, FileEntry entry, Consumer<byte[]> consumer)
+      throws IOException {
+    String path = StoreDirectory.getPath(entry.name());
+    try (DiskFile file = disk.open(path)) {
+      checkSize(file, entry);
+      for (long position = 0; position < entry.sizeBytes(); ) {
+        byte[] chunk = readChunk(path, file, position, entry.sizeBytes() - position);
+        consumer.accept(chunk);
+        position += chunk.length;
+      }
+    }
+  }
+
+  private static byte[] readChunk(String path, DiskFile file, long position, long remainingBytes)
+      throws IOException {
+    byte[] header = new byte[Integer.BYTES];
+    file.read(position, ByteBuffer.wrap(header));
+    int length = LittleEndian.getInt(header, 0);
+    if (length <= HEADER_BYTES || length > Math.min(remainingBytes, 2 * TARGET_CHUNK_BYTES)) {
+      throw new CorruptFileException(
+          path, "chunkLength=%d at offset=%d is out of range".formatted(length, position));
+    }
+    byte[] chunk = new byte[length];
+    file.read(position, ByteBuffer.wrap(chunk));
+    int checksumOffset = length - Integer.BYTES;
+    DataFile.checkChecksum(
+        path,
+        Checksums.computeChecksum(chunk, 0, checksumOffset),
+        LittleEndian.getInt(chunk, checksumOffset));
+    int formatVersion = LittleEndian.getInt(chunk, 2 * Integer.BYTES);
+    if (LittleEndian.getInt(chunk, Integer.BYTES) != MAGIC || formatVersion != FORMAT_VERSION) {
+      throw new IOException(
+          "File %s is not a dictionary of formatVersion=%d".formatted(path, FORMAT_VERSION));
+    }
+    return chunk;
+  }
+
+  private static void addTuples(byte[] chunk, Dictionary dictionary) {
+    GroupDictionary group =
+        dictionary.getGroup(DimensionGroup.ALL.get(LittleEndian.getInt(chunk, 3 * Integer.BYTES)));
+    for (int position = HEADER_BYTES; position < chunk.length - Integer.BYTES; ) {
+      int start = position + Integer.BYTES;
+      position = start + LittleEndian.getInt(chunk, position);
+      group.internTuple(Arrays.copyOfRange(chunk, start, position));
+    }
+  }
+}

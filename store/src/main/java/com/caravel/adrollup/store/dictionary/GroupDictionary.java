@@ -1,0 +1,120 @@
+package com.caravel.adrollup.store.dictionary;
+
+import com.caravel.adrollup.model.batch.TupleTable;
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.model.event.Tuples;
+import com.caravel.adrollup.store.column.LittleEndian;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+
+/**
+ * The tuples of one dimension group, with their hashes and their dimensions' values. Thread-safe.
+ */
+public final class GroupDictionary {
+  private static final int PREFETCH_COUNT = 128;
+
+  private final DimensionGroup group;
+  private final ByteDictionary tuples = new ByteDictionary();
+  private final NativeBuffer tupleHashes = new NativeBuffer();
+  private final ByteDictionary[] values;
+  private final NativeBuffer[] projections;
+
+  GroupDictionary(DimensionGroup group) {
+    this.group = group;
+    values = new ByteDictionary[group.getDimensionCount()];
+    projections = new NativeBuffer[values.length];
+    Arrays.setAll(values, _ -> new ByteDictionary());
+    Arrays.setAll(projections, _ -> new NativeBuffer());
+  }
+
+  public int getTupleCount() {
+    return tuples.getEntryCount();
+  }
+
+  public byte[] getTuple(int tupleCode) {
+    return tuples.getBytes(tupleCode);
+  }
+
+  /** Returns one little-endian int64 per known tuple code: a hash of the tuple's bytes. */
+  public MemorySegment getTupleHashes() {
+    return tupleHashes.getMemory();
+  }
+
+  /** Returns the code of tuple, which is added if it is new. */
+  public int internTuple(byte[] tuple) {
+    return internHashedTuple(
+        ByteDictionary.computeHash(tuple, 0, tuple.length), tuple, 0, tuple.length);
+  }
+
+  /** Returns the code in this dictionary of each tuple of a batch, adding the new ones. */
+  public int[] internTuples(TupleTable table) {
+    byte[] bytes = table.getBytes();
+    int[] codes = new int[table.getTupleCount()];
+    long[] hashes = new long[codes.length];
+    for (int start = 0; start < codes.length; start += PREFETCH_COUNT) {
+      int end = Math.min(codes.length, start + PREFETCH_COUNT);
+      for (int index = start; index < end; index++) {
+        hashes[index] =
+            ByteDictionary.computeHash(bytes, table.getStart(index), table.getEnd(index));
+      }
+      tuples.prefetchEntries(hashes, start, end, codes);
+      for (int index = start; index < end; index++) {
+        codes[index] =
+            internHashedTuple(hashes[index], bytes, table.getStart(index), table.getEnd(index));
+      }
+    }
+    return codes;
+  }
+
+  ByteDictionary getValues(Dimension dimension) {
+    return values[dimension.getIndexInGroup()];
+  }
+
+  /** Returns one little-endian int32 per known tuple code: the code of its value of dimension. */
+  MemorySegment getProjection(Dimension dimension) {
+    return projections[dimension.getIndexInGroup()].getMemory();
+  }
+
+  long getMemoryBytes() {
+    long byteCount = tuples.getMemoryBytes() + tupleHashes.getMemory().byteSize();
+    for (int index = 0; index < values.length; index++) {
+      byteCount += values[index].getMemoryBytes() + projections[index].getMemory().byteSize();
+    }
+    return byteCount;
+  }
+
+  private int internHashedTuple(long hash, byte[] bytes, int start, int end) {
+    int code = tuples.findCode(hash, bytes, start, end);
+    return code >= 0 ? code : addTuple(hash, bytes, start, end);
+  }
+
+  private synchronized int addTuple(long hash, byte[] bytes, int start, int end) {
+    int existingCode = tuples.findCode(hash, bytes, start, end);
+    if (existingCode >= 0) {
+      return existingCode;
+    }
+    long code = tuples.getEntryCount();
+    for (int index = 0; index < values.length; index++) {
+      projections[index]
+          .ensureCapacity((code + 1) * Integer.BYTES)
+          .setAtIndex(LittleEndian.INT_LAYOUT, code, internValue(bytes, start, index));
+    }
+    tupleHashes
+        .ensureCapacity((code + 1) * Long.BYTES)
+        .setAtIndex(LittleEndian.LONG_LAYOUT, code, hash);
+    // The entry comes last because it publishes the code to lock-free readers.
+    return tuples.addEntry(hash, bytes, start, end);
+  }
+
+  private int internValue(byte[] bytes, int tupleStart, int valueIndex) {
+    int start =
+        group.isNumeric()
+            ? tupleStart + valueIndex * Long.BYTES
+            : Tuples.findStringStart(bytes, tupleStart, valueIndex);
+    int end = start + (group.isNumeric() ? Long.BYTES : Tuples.getStringLength(bytes, start));
+    long hash = ByteDictionary.computeHash(bytes, start, end);
+    int code = values[valueIndex].findCode(hash, bytes, start, end);
+    return code >= 0 ? code : values[valueIndex].addEntry(hash, bytes, start, end);
+  }
+}

@@ -1,0 +1,32 @@
+package com.caravel.adrollup.store.dictionary;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+
+/**
+ * Growable, zero-filled off-heap memory that the garbage collector frees. One thread at a time may
+ * write; any may read what was published to it before it called {@link #getMemory}.
+ */
+final class NativeBuffer {
+  private static final int INITIAL_BYTES = 256;
+
+  private volatile MemorySegment memory = allocateMemory(INITIAL_BYTES);
+
+  static MemorySegment allocateMemory(long byteCount) {
+    return Arena.ofAuto().allocate(byteCount, Long.BYTES);
+  }
+
+  MemorySegment getMemory() {
+    return memory;
+  }
+
+  /** Returns the memory, grown to at least byteCount bytes. */
+  MemorySegment ensureCapacity(long byteCount) {
+    MemorySegment current = memory;
+    if (current.byteSize() < byteCount) {
+      current = allocateMemory(byteCount + byteCount / 2).copyFrom(current);
+      memory = current;
+    }
+    return current;
+  }
+}

@@ -1,0 +1,158 @@
+package com.caravel.adrollup.store.file;
+
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
+import com.caravel.adrollup.store.column.ByteSource;
+import com.caravel.adrollup.store.column.Checksums;
+import com.caravel.adrollup.store.column.LittleEndian;
+import com.caravel.adrollup.transport.CorruptFileException;
+import com.caravel.adrollup.transport.Disk;
+import com.caravel.adrollup.transport.DiskFile;
+import com.caravel.adrollup.transport.MappedFile;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
+import java.util.zip.CRC32C;
+
+/**
+ * An immutable, memory-mapped and reference-counted segment or rollup file. Thread-safe.
+ *
+ * <p>Format, little-endian: the body; JSON metadata that locates the body's parts; int32 metadata
+ * length; int32 format version; int32 magic {@code ADRF}; int32 CRC-32C of the metadata and those
+ * three fields; int32 CRC-32C of all preceding bytes.
+ */
+public final class DataFile {
+  static final int MAGIC = 0x46524441;
+  static final int FORMAT_VERSION = 1;
+
+  private static final int TRAILER_BYTES = 5 * Integer.BYTES;
+  private static final int MAX_METADATA_BYTES = 1 << 20;
+  private static final int READ_BUFFER_BYTES = 1 << 18;
+
+  private final StoreDirectory directory;
+  private final FileEntry entry;
+  private final MappedFile mapping;
+  private final ByteSource source;
+  private final AtomicInteger referenceCount = new AtomicInteger(1);
+
+  private DataFile(StoreDirectory directory, FileEntry entry, MappedFile mapping) {
+    this.directory = directory;
+    this.entry = entry;
+    this.mapping = mapping;
+    source =
+        new ByteSource(
+            StoreDirectory.getPath(entry.name()),
+            mapping.segment(),
+            directory.corruptionListener());
+  }
+
+  /**
+   * Maps a file and passes it, with its verified metadata, to factory. The result has one
+   * reference.
+   */
+  public static <M, T> T open(
+      StoreDirectory directory,
+      FileEntry entry,
+      Class<M> metadataType,
+      BiFunction<DataFile, M, T> factory)
+      throws IOException {
+    DataFile file =
+        new DataFile(
+            directory, entry, directory.getDisk().map(StoreDirectory.getPath(entry.name())));
+    try {
+      return factory.apply(file, Json.fromBytes(file.readMetadata(), metadataType));
+    } catch (IOException | RuntimeException e) {
+      file.mapping.close();
+      throw e;
+    }
+  }
+
+  /** Reads the whole file by its name, and throws unless its size and checksum are right. */
+  public static void verifyFile(Disk disk, FileEntry entry) throws IOException {
+    String path = StoreDirectory.getPath(entry.name());
+    try (DiskFile file = disk.open(path)) {
+      checkSize(entry, file.size());
+      long end = entry.sizeBytes() - Integer.BYTES;
+      ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(READ_BUFFER_BYTES, end));
+      CRC32C checksum = new CRC32C();
+      for (long position = 0; position < end; position += buffer.limit()) {
+        file.read(
+            position, buffer.clear().limit((int) Math.min(buffer.capacity(), end - position)));
+        checksum.update(buffer.flip());
+      }
+      file.read(end, buffer.clear().limit(Integer.BYTES));
+      checkChecksum(path, (int) checksum.getValue(), LittleEndian.getInt(buffer.array(), 0));
+    }
+  }
+
+  /** Throws {@link CorruptFileException} unless the two checksums are equal. */
+  public static void checkChecksum(String path, int actualChecksum, int expectedChecksum)
+      throws CorruptFileException {
+    if (actualChecksum != expectedChecksum) {
+      throw new CorruptFileException(
+          path, "checksum=%08x, expected %08x".formatted(actualChecksum, expectedChecksum));
+    }
+  }
+
+  public FileEntry getEntry() {
+    return entry;
+  }
+
+  public ByteSource getSource() {
+    return source;
+  }
+
+  public void retain() {
+    referenceCount.incrementAndGet();
+  }
+
+  /** Drops a reference. The last one unmaps the file, which does not delete it. */
+  public void release() {
+    if (referenceCount.decrementAndGet() == 0) {
+      directory.runLater(mapping::close);
+    }
+  }
+
+  /** Drops the only reference to a file that no manifest names, and deletes it. */
+  public void discard() {
+    release();
+    directory.deleteLater(List.of(entry.name()));
+  }
+
+  private static void checkSize(FileEntry entry, long actualSize) throws CorruptFileException {
+    if (actualSize != entry.sizeBytes() || actualSize < TRAILER_BYTES) {
+      throw new CorruptFileException(
+          StoreDirectory.getPath(entry.name()),
+          "size=%d, expected %d".formatted(actualSize, entry.sizeBytes()));
+    }
+  }
+
+  private ByteBuffer readMetadata() throws IOException {
+    String path = StoreDirectory.getPath(entry.name());
+    MemorySegment bytes = mapping.segment();
+    checkSize(entry, bytes.byteSize());
+    long trailerOffset = bytes.byteSize() - TRAILER_BYTES;
+    int length = bytes.get(LittleEndian.INT_LAYOUT, trailerOffset);
+    if (length < 0 || length > Math.min(trailerOffset, MAX_METADATA_BYTES)) {
+      throw new CorruptFileException(path, "metadataLength=%d is out of range".formatted(length));
+    }
+    byte[] footer = bytes.asSlice(trailerOffset - length).toArray(ValueLayout.JAVA_BYTE);
+    int checksumOffset = length + 3 * Integer.BYTES;
+    checkChecksum(
+        path,
+        Checksums.computeChecksum(footer, 0, checksumOffset),
+        LittleEndian.getInt(footer, checksumOffset));
+    int formatVersion = LittleEndian.getInt(footer, length + Integer.BYTES);
+    int magic = LittleEndian.getInt(footer, length + 2 * Integer.BYTES);
+    if (magic != MAGIC || formatVersion != FORMAT_VERSION) {
+      throw new IOException(
+          "File %s has magic=%08x and formatVersion=%d, but this release reads %08x and %d"
+              .formatted(path, magic, formatVersion, MAGIC, FORMAT_VERSION));
+    }
+    return ByteBuffer.wrap(footer, 0, length);
+  }
+}

@@ -1,0 +1,87 @@
+package com.caravel.adrollup.store.file;
+
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
+import com.caravel.adrollup.store.column.ByteOutput;
+import com.caravel.adrollup.store.column.ByteSink;
+import com.caravel.adrollup.store.column.Checksums;
+import com.caravel.adrollup.transport.DiskFile;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/** Writes a {@link DataFile}. Closing it before {@link #finishFile} deletes the file. */
+public final class DataFileWriter implements ByteSink, Closeable {
+  private static final int BUFFER_BYTES = 1 << 17;
+
+  /** Bounds the dirty pages, whose writeback would delay the fsync calls of other files. */
+  private static final long SYNC_INTERVAL_BYTES = 16 << 20;
+
+  private final StoreDirectory directory;
+  private final String name;
+  private final DiskFile file;
+  private final ByteOutput buffer = new ByteOutput();
+  private final CRC32C checksum = new CRC32C();
+  private long position;
+  private long syncedPosition;
+  private boolean finished;
+
+  public DataFileWriter(StoreDirectory directory, String extension) throws IOException {
+    this.directory = directory;
+    name = directory.createFileName(extension);
+    file = directory.getDisk().create(StoreDirectory.getPath(name));
+  }
+
+  @Override
+  public long getPosition() {
+    return position;
+  }
+
+  @Override
+  public void writeBytes(byte[] source, int byteCount) throws IOException {
+    checksum.update(source, 0, byteCount);
+    position += byteCount;
+    if (buffer.getLength() + (long) byteCount < BUFFER_BYTES) {
+      buffer.writeBytes(source, byteCount);
+      return;
+    }
+    writeBuffer();
+    file.append(ByteBuffer.wrap(source, 0, byteCount));
+    if (position - syncedPosition >= SYNC_INTERVAL_BYTES) {
+      file.sync();
+      syncedPosition = position;
+    }
+  }
+
+  /** Appends the footer and syncs the contents, but not the directory. */
+  public FileEntry finishFile(Object metadata) throws IOException {
+    byte[] json = Json.toBytes(metadata);
+    ByteOutput footer = new ByteOutput();
+    footer.writeBytes(json, json.length);
+    footer.writeInt(json.length);
+    footer.writeInt(DataFile.FORMAT_VERSION);
+    footer.writeInt(DataFile.MAGIC);
+    footer.writeInt(Checksums.computeChecksum(footer.getBytes(), 0, footer.getLength()));
+    footer.drainTo(this);
+    buffer.writeInt((int) checksum.getValue());
+    writeBuffer();
+    file.sync();
+    finished = true;
+    return new FileEntry(name, position + Integer.BYTES);
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (!finished) {
+      directory.deleteLater(List.of(name));
+    }
+    file.close();
+  }
+
+  private void writeBuffer() throws IOException {
+    file.append(ByteBuffer.wrap(buffer.getBytes(), 0, buffer.getLength()));
+    buffer.setLength(0);
+  }
+}

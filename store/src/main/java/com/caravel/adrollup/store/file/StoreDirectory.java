@@ -1,0 +1,63 @@
+package com.caravel.adrollup.store.file;
+
+import com.caravel.adrollup.transport.Disk;
+import com.caravel.adrollup.transport.EventLoop;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.WorkerPool;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.HexFormat;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The directory of a store's files. Thread-safe.
+ *
+ * @param corruptionListener receives a description of each checksum mismatch, on any thread
+ */
+public record StoreDirectory(NodeEnvironment environment, Consumer<String> corruptionListener) {
+  public static final String PATH = "store";
+
+  private static final Logger LOG = LoggerFactory.getLogger(StoreDirectory.class);
+
+  public static String getPath(String fileName) {
+    return PATH + "/" + fileName;
+  }
+
+  public Disk getDisk() {
+    return environment.disk();
+  }
+
+  /** Returns a random name, so that a store restored from an old copy never reuses one. */
+  public String createFileName(String extension) {
+    return HexFormat.of().toHexDigits(environment.random().nextLong()) + extension;
+  }
+
+  /** Deletes files in the background. The next start deletes any that remain. */
+  public void deleteLater(Collection<String> fileNames) {
+    if (!fileNames.isEmpty()) {
+      runLater(() -> fileNames.forEach(this::deleteFile));
+    }
+  }
+
+  /** Runs a blocking cleanup task in the background. */
+  public void runLater(Runnable task) {
+    EventLoop loop = environment.loop();
+    loop.haltOnFailure(
+        loop.offload(
+            WorkerPool.DISK,
+            () -> {
+              task.run();
+              return true;
+            }));
+  }
+
+  private void deleteFile(String fileName) {
+    try {
+      getDisk().delete(getPath(fileName));
+    } catch (IOException e) {
+      LOG.warn("Cannot delete the unused file {}", getPath(fileName), e);
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package com.caravel.adrollup.store.fold;
+
+import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.store.Conflict;
+import com.caravel.adrollup.store.FoldResult;
+import com.caravel.adrollup.store.memtable.Memtable;
+import com.caravel.adrollup.store.row.RowBuffer;
+import com.caravel.adrollup.store.row.RowCodec;
+import com.caravel.adrollup.store.row.Sections;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The serial stage of a fold: adds the new and the winning rows of prepared chunks to a memtable.
+ */
+public final class ChunkInserter {
+  private static final int MAX_REPORTED_CONFLICTS = 1000;
+
+  private final Memtable memtable;
+  private final List<Conflict> conflicts = new ArrayList<>();
+  private long[] scratchWords = new long[0];
+  private long addedCount;
+  private long replacedCount;
+  private long conflictCount;
+
+  public ChunkInserter(Memtable memtable) {
+    this.memtable = memtable;
+  }
+
+  public FoldResult insertChunks(List<PreparedChunk> chunks) {
+    addedCount = 0;
+    replacedCount = 0;
+    conflictCount = 0;
+    long rowCount = 0;
+    for (PreparedChunk chunk : chunks) {
+      rowCount += chunk.rows.getRowCount();
+      if (Arrays.stream(chunk.storedRowIndexes)
+          .anyMatch(index -> index != PreparedChunk.DUPLICATE)) {
+        insertChunk(chunk);
+      }
+    }
+    return new FoldResult(
+        addedCount, rowCount - addedCount - replacedCount, replacedCount, conflictCount);
+  }
+
+  /** Returns the first conflicts of all inserted chunks. */
+  public List<Conflict> getConflicts() {
+    return conflicts;
+  }
+
+  private void insertChunk(PreparedChunk chunk) {
+    int firstStoredReference =
+        chunk.storedRows.getRowCount() == 0 ? -1 : memtable.addChunk(chunk.storedRows);
+    int firstReference = memtable.addChunk(chunk.rows);
+    if (scratchWords.length < chunk.hashes.length) {
+      scratchWords = new long[chunk.hashes.length];
+    }
+    memtable.prefetchSlots(chunk.hashes, scratchWords);
+    for (int row = 0; row < chunk.hashes.length; row++) {
+      int storedRow = chunk.storedRowIndexes[row];
+      if (storedRow == PreparedChunk.DUPLICATE) {
+        continue;
+      }
+      int slot = memtable.findSlot(chunk.rows, row, chunk.advertisers[row], chunk.hashes[row]);
+      // A body in the memtable has displaced any stored one.
+      int winner = memtable.getReference(slot);
+      if (winner < 0 && storedRow != PreparedChunk.ABSENT) {
+        winner = firstStoredReference + storedRow;
+      }
+      long sortKey = RowBuffer.createSortKey(chunk.rows.getTimeMs(row), chunk.hashes[row]);
+      if (winner < 0) {
+        addedCount++;
+      } else if (!retractIfDisplaced(chunk, row, winner, sortKey)) {
+        continue;
+      }
+      memtable.setReference(slot, chunk.hashes[row], firstReference + row);
+      memtable.addRow(
+          getSection(chunk.advertiserCodes[row], chunk.rows.isVoid(row)),
+          sortKey,
+          firstReference + row);
+    }
+  }
+
+  /** Retracts the memtable row with the reference winner if the chunk's row is better. */
+  private boolean retractIfDisplaced(PreparedChunk chunk, int row, int winner, long sortKey) {
+    RowBuffer winnerRows = memtable.getChunk(winner);
+    int winnerRow = Memtable.getChunkRow(winner);
+    if (chunk.rows.hasSameBody(row, winnerRows, winnerRow)) {
+      return false;
+    }
+    boolean displaces = chunk.isBetterBody(chunk.rows, row, winnerRows, winnerRow);
+    if (chunk.rows.getRevision(row) == winnerRows.getRevision(winnerRow)) {
+      conflictCount++;
+      if (conflicts.size() < MAX_REPORTED_CONFLICTS) {
+        Event candidate = RowCodec.decodeEvent(chunk.rows, row, memtable.getDictionary());
+        Event stored = RowCodec.decodeEvent(winnerRows, winnerRow, memtable.getDictionary());
+        conflicts.add(
+            displaces ? new Conflict(candidate, stored) : new Conflict(stored, candidate));
+      }
+    }
+    if (displaces) {
+      replacedCount++;
+      memtable.addRow(
+          Sections.getRetractionSection(
+              getSection(chunk.advertiserCodes[row], winnerRows.isVoid(winnerRow))),
+          sortKey,
+          winner);
+    }
+    return displaces;
+  }
+
+  private static int getSection(int advertiserCode, boolean isVoid) {
+    return isVoid
+        ? Sections.getVoidSection(advertiserCode)
+        : Sections.getLiveSection(advertiserCode);
+  }
+}

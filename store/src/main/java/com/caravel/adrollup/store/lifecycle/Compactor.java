@@ -1,0 +1,250 @@
+package com.caravel.adrollup.store.lifecycle;
+
+import com.caravel.adrollup.store.compaction.CompactionJob;
+import com.caravel.adrollup.store.compaction.CompactionPolicy;
+import com.caravel.adrollup.store.compaction.PartitionWriter;
+import com.caravel.adrollup.store.file.DataFile;
+import com.caravel.adrollup.store.version.Partition;
+import com.caravel.adrollup.transport.WorkerPool;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the jobs of the {@link CompactionPolicy} in the background. For the event loop only. */
+final class Compactor {
+  private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
+
+  /** A day is idle once no flush has written to it for this many flush intervals. */
+  private static final int IDLE_INTERVAL_COUNT = 2;
+
+  /** Bounds the memory of concurrent rollup builds. */
+  private static final int MAX_RUNNING_JOBS = 4;
+
+  private final StoreState state;
+  private final Set<Partition> busyPartitions = new HashSet<>();
+  private final AtomicLong completedJobCount = new AtomicLong();
+  private final AtomicInteger runningJobCount = new AtomicInteger();
+
+  /** The days that may need a job, each with the monotonic time from which it counts as idle. */
+  private final NavigableMap<Long, Long> idleTimesByDay = new TreeMap<>();
+
+  /**
+   * For recently flushed partitions, the monotonic time until which a merge is expected instead.
+   */
+  private final Map<Partition, Long> rollupTimesMs = new HashMap<>();
+
+  private @Nullable CompletableFuture<Boolean> fullCompaction;
+  private @Nullable CompletableFuture<Boolean> pause;
+  private boolean timerScheduled;
+  private boolean awaitingRetry;
+
+  Compactor(StoreState state) {
+    this.state = state;
+  }
+
+  /** Thread-safe. */
+  long getCompletedJobCount() {
+    return completedJobCount.get();
+  }
+
+  /** Thread-safe. */
+  int getRunningJobCount() {
+    return runningJobCount.get();
+  }
+
+  /** Considers the days of partitions, which were just flushed or opened. */
+  void addPartitions(List<Partition> partitions) {
+    long intervalMs = state.getLimits().flushIntervalMs();
+    for (Partition partition : partitions) {
+      idleTimesByDay.put(
+          partition.getDayStartMs(), state.getMonotonicMs() + IDLE_INTERVAL_COUNT * intervalMs);
+      rollupTimesMs.put(partition, state.getMonotonicMs() + intervalMs);
+    }
+    startJobs();
+  }
+
+  /** Treats every day as idle until no job is left, and then completes the result. */
+  CompletableFuture<Boolean> compactFully() {
+    CompletableFuture<Boolean> result =
+        Objects.requireNonNullElseGet(fullCompaction, CompletableFuture::new);
+    fullCompaction = result;
+    startJobs();
+    return result;
+  }
+
+  /** Starts nothing until {@link #resume}. The result completes once no job is running. */
+  CompletableFuture<Boolean> pause() {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    pause = result;
+    startJobs();
+    return result;
+  }
+
+  void resume() {
+    pause = null;
+    startJobs();
+  }
+
+  /** Writes and commits the outputs of job, whose inputs must be current and not in another job. */
+  CompletableFuture<?> runJob(CompactionJob job, List<Partition> replacedPartitions) {
+    StoreLimits limits = state.getLimits();
+    return state
+        .runPinned(
+            _ ->
+                state
+                    .getLoop()
+                    .offload(
+                        WorkerPool.BACKGROUND,
+                        () ->
+                            PartitionWriter.runJob(
+                                state.getDirectory(),
+                                job,
+                                limits.compactionPolicy(),
+                                limits.rollupMemoryBytes())))
+        .thenCompose(
+            outputs ->
+                state
+                    .commitChange(
+                        contents -> contents.replacePartitions(replacedPartitions, outputs),
+                        UnaryOperator.identity())
+                    .thenRun(
+                        () -> {
+                          Partition.listFiles(outputs).forEach(DataFile::release);
+                          completedJobCount.incrementAndGet();
+                        }));
+  }
+
+  private void startJobs() {
+    if (pause != null) {
+      if (runningJobCount.get() == 0) {
+        pause.complete(true);
+      }
+      return;
+    }
+    if (!state.isUsable()) {
+      finishFullCompaction(state.createFailure());
+      return;
+    }
+    long nowMs = fullCompaction == null ? state.getMonotonicMs() : Long.MAX_VALUE;
+    rollupTimesMs.values().removeIf(timeMs -> timeMs <= nowMs);
+    new TreeMap<>(idleTimesByDay)
+        .reversed()
+        .forEach((dayStartMs, idleTimeMs) -> startDayJobs(dayStartMs, idleTimeMs <= nowMs));
+    if (idleTimesByDay.isEmpty()) {
+      finishFullCompaction(null);
+    } else if (!timerScheduled) {
+      timerScheduled = true;
+      state
+          .getLoop()
+          .schedule(
+              Math.ceilDiv(state.getLimits().flushIntervalMs(), 2),
+              () -> {
+                timerScheduled = false;
+                awaitingRetry = false;
+                startJobs();
+              });
+    }
+  }
+
+  private void startDayJobs(long dayStartMs, boolean idle) {
+    List<Partition> day =
+        state
+            .getView()
+            .version()
+            .getDays(dayStartMs, dayStartMs + 1)
+            .getOrDefault(dayStartMs, List.of());
+    while (!awaitingRetry
+        && runningJobCount.get()
+            < Math.min(MAX_RUNNING_JOBS, state.getLoop().getParallelism(WorkerPool.BACKGROUND))) {
+      Optional<CompactionJob> job = selectJob(day, idle);
+      if (job.isEmpty()) {
+        if (idle
+            && busyPartitions.stream()
+                .noneMatch(partition -> partition.getDayStartMs() == dayStartMs)) {
+          idleTimesByDay.remove(dayStartMs);
+        }
+        return;
+      }
+      startJob(job.get());
+    }
+  }
+
+  private Optional<CompactionJob> selectJob(List<Partition> day, boolean idle) {
+    CompactionPolicy policy = state.getLimits().compactionPolicy();
+    List<Partition> available =
+        day.stream().filter(partition -> !busyPartitions.contains(partition)).toList();
+    // While a job runs, its output may soon be merged with the rest, so marginal jobs wait for it.
+    boolean settled = idle && available.size() == day.size();
+    Collection<List<Partition>> generations =
+        available.stream()
+            .collect(
+                Collectors.groupingBy(
+                    Partition::getDictionary, LinkedHashMap::new, Collectors.toList()))
+            .values();
+    Optional<CompactionJob> rewrite =
+        settled && generations.size() == 1 ? policy.selectRewrite(available) : Optional.empty();
+    return rewrite
+        .or(
+            () ->
+                generations.stream()
+                    .flatMap(partitions -> policy.selectMerge(partitions, settled).stream())
+                    .findFirst())
+        .or(
+            () ->
+                available.stream()
+                    .filter(
+                        partition ->
+                            policy.needsRollups(partition) && !rollupTimesMs.containsKey(partition))
+                    .findFirst()
+                    .map(partition -> new CompactionJob(List.of(partition), false)));
+  }
+
+  private void startJob(CompactionJob job) {
+    busyPartitions.addAll(job.inputs());
+    runningJobCount.incrementAndGet();
+    state
+        .getLoop()
+        .haltOnFailure(
+            runJob(job, job.inputs())
+                .handleAsync(
+                    (_, failure) -> {
+                      job.inputs().forEach(busyPartitions::remove);
+                      runningJobCount.decrementAndGet();
+                      if (failure != null) {
+                        LOG.warn(
+                            "A compaction of rowCount={} failed and will be retried",
+                            Partition.countRows(job.inputs()),
+                            failure);
+                        awaitingRetry = true;
+                        finishFullCompaction(failure);
+                      }
+                      startJobs();
+                      return true;
+                    },
+                    state.getLoop()));
+  }
+
+  private void finishFullCompaction(@Nullable Throwable failure) {
+    CompletableFuture<Boolean> result = fullCompaction;
+    fullCompaction = null;
+    if (result != null) {
+      var _ = failure == null ? result.complete(true) : result.completeExceptionally(failure);
+    }
+  }
+}

@@ -1,0 +1,263 @@
+package com.caravel.adrollup.store.lifecycle;
+
+import com.caravel.adrollup.model.batch.EventBatch;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.store.Conflict;
+import com.caravel.adrollup.store.FileSnapshot;
+import com.caravel.adrollup.store.FoldResult;
+import com.caravel.adrollup.store.ShardStore;
+import com.caravel.adrollup.store.SnapshotDescriptor;
+import com.caravel.adrollup.store.SnapshotImport;
+import com.caravel.adrollup.store.StoreSnapshot;
+import com.caravel.adrollup.store.StoreStatus;
+import com.caravel.adrollup.store.compaction.CompactionJob;
+import com.caravel.adrollup.store.file.DataFile;
+import com.caravel.adrollup.store.memtable.MemtableView;
+import com.caravel.adrollup.store.read.PinnedSnapshot;
+import com.caravel.adrollup.store.row.Grain;
+import com.caravel.adrollup.store.transfer.PinnedFiles;
+import com.caravel.adrollup.store.transfer.StagedImport;
+import com.caravel.adrollup.store.version.ConflictLog;
+import com.caravel.adrollup.store.version.Contents;
+import com.caravel.adrollup.store.version.Partition;
+import com.caravel.adrollup.store.version.Progress;
+import com.caravel.adrollup.store.version.Recovery;
+import com.caravel.adrollup.store.version.StoreView;
+import com.caravel.adrollup.store.version.Version;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.WorkerPool;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The implementation of {@link ShardStore}: memtables above immutable, compacted segments. */
+public final class LogStructuredStore implements ShardStore {
+  private static final int STATUS_CONFLICT_COUNT = 10;
+
+  private final StoreState state;
+  private final List<String> unusableFileNames;
+  private final FoldExecutor foldExecutor;
+  private final Compactor compactor;
+  private final Flusher flusher;
+  private final WriteScheduler scheduler;
+  private CompletableFuture<?> lastExclusiveTask = CompletableFuture.completedFuture(true);
+
+  private LogStructuredStore(StoreState state, List<String> unusableFileNames) {
+    this.unusableFileNames = unusableFileNames;
+    this.state = state;
+    foldExecutor = new FoldExecutor(state);
+    compactor = new Compactor(state);
+    flusher = new Flusher(state, compactor::addPartitions);
+    scheduler = new WriteScheduler(state, foldExecutor, flusher);
+    compactor.addPartitions(state.getView().version().getContents().partitions());
+  }
+
+  /** Implements {@link ShardStore#open}. */
+  public static CompletableFuture<ShardStore> open(NodeEnvironment environment) {
+    StoreState state = new StoreState(environment);
+    CompletableFuture<Recovery> recovered =
+        environment
+            .loop()
+            .offload(
+                WorkerPool.DISK,
+                () -> {
+                  Recovery recovery = Recovery.recoverStore(state.getDirectory());
+                  Contents contents = recovery.contents();
+                  state.setView(
+                      StoreView.createFlushed(
+                          new Version(contents),
+                          contents.progress(),
+                          ConflictLog.read(environment.disk())));
+                  Partition.listFiles(contents.partitions()).forEach(DataFile::release);
+                  Optional.ofNullable(recovery.corruption()).ifPresent(state::reportCorruption);
+                  return recovery;
+                });
+    return recovered
+        .thenApply(Recovery::unusableFileNames)
+        .thenApplyAsync(names -> new LogStructuredStore(state, names), environment.loop());
+  }
+
+  @Override
+  public CompletableFuture<FoldResult> fold(
+      List<EventBatch> batches, Coverage coverage, Map<String, Long> watermarksMs) {
+    FoldRequest request =
+        new FoldRequest(
+            List.copyOf(batches), new Progress(coverage, watermarksMs), new CompletableFuture<>());
+    scheduler.submitFold(request);
+    return request.result();
+  }
+
+  @Override
+  public CompletableFuture<Coverage> flush() {
+    return scheduler.requestFlush();
+  }
+
+  @Override
+  public CompletableFuture<StoreStatus> compact() {
+    return flush().thenCompose(_ -> compactor.compactFully()).thenApply(_ -> getStatus());
+  }
+
+  @Override
+  public Coverage getCoverage() {
+    return state.getView().progress().coverage();
+  }
+
+  @Override
+  public Coverage getDurableCoverage() {
+    return state.getView().getDurableCoverage();
+  }
+
+  @Override
+  public Map<String, Long> getWatermarksMs() {
+    return state.getView().progress().watermarksMs();
+  }
+
+  @Override
+  public @Nullable String getCorruption() {
+    return state.getCorruption();
+  }
+
+  @Override
+  public StoreStatus getStatus() {
+    StoreView view = state.getView();
+    Version.Sizes sizes = view.version().getSizes();
+    List<Conflict> conflicts = view.conflictLog().conflicts();
+    return new StoreStatus(
+        sizes.eventCount()
+            + view.listMemtables().stream().mapToLong(MemtableView::getEventCount).sum(),
+        view.listMemtables().stream().mapToLong(MemtableView::getRowCount).sum(),
+        sizes.segmentCount(),
+        sizes.rawBytes(),
+        sizes.filterBytes(),
+        sizes.rollupBytes(),
+        sizes.dictionaryBytes(),
+        flusher.getFlushCount(),
+        compactor.getCompletedJobCount(),
+        compactor.getRunningJobCount(),
+        foldExecutor.getTotals(),
+        conflicts.subList(Math.max(0, conflicts.size() - STATUS_CONFLICT_COUNT), conflicts.size()),
+        state.getCorruption());
+  }
+
+  @Override
+  public StoreSnapshot pinSnapshot() {
+    return new PinnedSnapshot(state.pinView());
+  }
+
+  @Override
+  public FileSnapshot pinFiles() {
+    return new PinnedFiles(state.getDirectory().getDisk(), state.pinView().version());
+  }
+
+  @Override
+  public SnapshotImport beginImport(SnapshotDescriptor descriptor) {
+    return new StagedImport(state.getDirectory(), descriptor);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> installImport(
+      SnapshotImport snapshotImport, boolean discardLocal) {
+    if (!(snapshotImport instanceof StagedImport staged) || !staged.claimFiles()) {
+      return CompletableFuture.failedFuture(
+          new IllegalArgumentException("snapshotImport is closed or not a result of beginImport"));
+    }
+    return state
+        .getLoop()
+        .offload(WorkerPool.DISK, staged::openFiles)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                staged.deleteFiles();
+              }
+            })
+        .thenCompose(
+            contents ->
+                runWithoutCompaction(
+                    () ->
+                        scheduler
+                            .pause()
+                            .thenCompose(_ -> replaceContents(contents, discardLocal))
+                            .thenApply(
+                                installed -> {
+                                  scheduler.resume();
+                                  Partition.listFiles(contents.partitions())
+                                      .forEach(DataFile::release);
+                                  if (!installed) {
+                                    staged.deleteFiles();
+                                  }
+                                  return installed;
+                                })));
+  }
+
+  @Override
+  public CompletableFuture<Integer> rebuildRollups(long fromMs, long toMs) {
+    return runWithoutCompaction(
+        () -> {
+          CompletableFuture<Integer> rebuiltCount = CompletableFuture.completedFuture(0);
+          for (Partition partition : state.getView().version().getContents().partitions()) {
+            if (partition.rollups() != null
+                && partition.getDayStartMs() < toMs
+                && Grain.DAY.getCellEnd(partition.getDayStartMs()) > fromMs) {
+              CompactionJob job =
+                  new CompactionJob(List.of(new Partition(partition.segments(), null)), false);
+              rebuiltCount =
+                  rebuiltCount.thenCompose(
+                      count -> compactor.runJob(job, List.of(partition)).thenApply(_ -> count + 1));
+            }
+          }
+          return rebuiltCount;
+        });
+  }
+
+  @Override
+  public CompletableFuture<Boolean> scrub() {
+    return Scrubber.scrubFiles(state);
+  }
+
+  @Override
+  public void close() {
+    state.close();
+    scheduler.startWork();
+  }
+
+  /** Runs task after earlier such tasks, while no compaction runs. */
+  private <T> CompletableFuture<T> runWithoutCompaction(Supplier<CompletableFuture<T>> task) {
+    CompletableFuture<T> result =
+        lastExclusiveTask
+            .thenCompose(_ -> compactor.pause())
+            .thenComposeAsync(_ -> task.get(), state.getLoop())
+            .whenComplete((_, _) -> compactor.resume());
+    lastExclusiveTask = result.handle((_, _) -> true);
+    return result;
+  }
+
+  /**
+   * Replaces everything by contents, if they cover it. No fold, flush or compaction may be running.
+   */
+  private CompletableFuture<Boolean> replaceContents(Contents contents, boolean discardLocal) {
+    boolean containsLocal = contents.progress().coverage().containsAll(getCoverage());
+    if (!containsLocal && !(discardLocal && getCorruption() != null)) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return state
+        .commitChange(
+            _ -> contents,
+            view ->
+                StoreView.createFlushed(
+                    view.version(),
+                    containsLocal
+                        ? view.progress().union(contents.progress())
+                        : contents.progress(),
+                    view.conflictLog()))
+        .thenApply(
+            _ -> {
+              state.clearCorruption();
+              state.getDirectory().deleteLater(unusableFileNames);
+              compactor.addPartitions(contents.partitions());
+              return true;
+            });
+  }
+}

@@ -1,0 +1,36 @@
+package com.caravel.adrollup.store.lifecycle;
+
+import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.store.StoreSettings;
+import com.caravel.adrollup.store.compaction.CompactionPolicy;
+
+/** The store's settings, with those that are 0 derived from the maximum heap size. */
+record StoreLimits(
+    long flushIntervalMs,
+    int memtableRows,
+    long dictionaryBytes,
+    long rollupMemoryBytes,
+    CompactionPolicy compactionPolicy) {
+  /** Two memtables of about 110 bytes per row then take up to a fifth of the heap. */
+  private static final int HEAP_BYTES_PER_MEMTABLE_ROW = 1024;
+
+  private static final int MAX_DERIVED_MEMTABLE_ROWS = 2_000_000;
+  private static final int MAX_ROWS = 100_000_000;
+  private static final long MAX_DICTIONARY_BYTES = 8L << 30;
+
+  static StoreLimits fromSettings(Settings settings) {
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    int memtableRows = settings.get(StoreSettings.MEMTABLE_ROWS);
+    long dictionaryBytes = settings.get(StoreSettings.DICTIONARY_SIZE);
+    return new StoreLimits(
+        Math.max(1, settings.get(StoreSettings.FLUSH_INTERVAL).toMillis()),
+        memtableRows > 0
+            ? Math.min(memtableRows, MAX_ROWS)
+            : Math.clamp(heapBytes / HEAP_BYTES_PER_MEMTABLE_ROW, 1, MAX_DERIVED_MEMTABLE_ROWS),
+        Math.min(dictionaryBytes > 0 ? dictionaryBytes : heapBytes / 2, MAX_DICTIONARY_BYTES),
+        Math.min(heapBytes / 24, 512 << 20),
+        new CompactionPolicy(
+            Math.clamp(settings.get(StoreSettings.SEGMENT_ROWS).longValue(), 2, MAX_ROWS),
+            settings.get(StoreSettings.ROLLUP_MIN_ROWS)));
+  }
+}

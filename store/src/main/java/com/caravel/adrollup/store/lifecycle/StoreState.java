@@ -1,0 +1,181 @@
+package com.caravel.adrollup.store.lifecycle;
+
+import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.store.CorruptStoreException;
+import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
+import com.caravel.adrollup.store.file.StoreDirectory;
+import com.caravel.adrollup.store.version.ConflictLog;
+import com.caravel.adrollup.store.version.Contents;
+import com.caravel.adrollup.store.version.Manifest;
+import com.caravel.adrollup.store.version.Progress;
+import com.caravel.adrollup.store.version.StoreView;
+import com.caravel.adrollup.store.version.Version;
+import com.caravel.adrollup.transport.EventLoop;
+import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.WorkerPool;
+import java.io.IOException;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The current {@link StoreView} and the manifest behind it. Any thread may read or pin the view;
+ * only the event loop changes it.
+ */
+final class StoreState {
+  private static final Logger LOG = LoggerFactory.getLogger(StoreState.class);
+
+  private final NodeEnvironment environment;
+  private final StoreDirectory directory;
+  private volatile StoreView view =
+      StoreView.createFlushed(
+          new Version(Contents.createEmpty(Progress.EMPTY)), Progress.EMPTY, ConflictLog.EMPTY);
+  private volatile @Nullable String corruption;
+  private volatile boolean closed;
+  private CompletableFuture<?> lastCommit = CompletableFuture.completedFuture(true);
+  private Settings settings;
+  private StoreLimits limits;
+
+  StoreState(NodeEnvironment environment) {
+    this.environment = environment;
+    directory = new StoreDirectory(environment, this::reportCorruption);
+    settings = environment.settings();
+    limits = StoreLimits.fromSettings(settings);
+  }
+
+  EventLoop getLoop() {
+    return environment.loop();
+  }
+
+  long getMonotonicMs() {
+    return environment.clock().getMonotonicMs();
+  }
+
+  StoreDirectory getDirectory() {
+    return directory;
+  }
+
+  /** Returns the limits of the current topology. For the event loop only. */
+  StoreLimits getLimits() {
+    if (!settings.equals(environment.settings())) {
+      settings = environment.settings();
+      limits = StoreLimits.fromSettings(settings);
+    }
+    return limits;
+  }
+
+  /** Returns the current view. Its files may be read only while it is pinned. */
+  StoreView getView() {
+    return view;
+  }
+
+  /** Returns the current view with one reference to its version, or throws unless usable. */
+  synchronized StoreView pinView() {
+    if (!isUsable()) {
+      throw createFailure();
+    }
+    view.version().retain();
+    return view;
+  }
+
+  /** Runs task with a view that stays pinned until it ends. */
+  <T> CompletableFuture<T> runPinned(Function<StoreView, CompletableFuture<T>> task) {
+    return Futures.invokeSafely(
+        () -> {
+          StoreView pinned = pinView();
+          return task.apply(pinned).whenComplete((_, _) -> pinned.version().release());
+        });
+  }
+
+  /** Publishes newView. If its version is new, this takes over the version's reference. */
+  synchronized void setView(StoreView newView) {
+    Version oldVersion = view.version();
+    view = newView;
+    if (newView.version() != oldVersion) {
+      (closed ? newView.version() : oldVersion).release();
+    }
+  }
+
+  /**
+   * Durably replaces the contents by the result of change, after all earlier commits. Then
+   * publishes the new version together with viewChange, and deletes the files that it no longer
+   * names. A failure halts the node, because the manifest's state is then unknown.
+   */
+  CompletableFuture<?> commitChange(
+      UnaryOperator<Contents> change, UnaryOperator<StoreView> viewChange) {
+    lastCommit =
+        lastCommit.thenCompose(
+            _ -> {
+              if (closed) {
+                return new CompletableFuture<Void>();
+              }
+              Contents oldContents = view.version().getContents();
+              Version version = new Version(change.apply(oldContents));
+              return getLoop()
+                  .offload(WorkerPool.DISK, () -> writeManifest(oldContents, version.getContents()))
+                  .thenAccept(
+                      unusedNames -> {
+                        setView(viewChange.apply(view.withVersion(version)));
+                        directory.deleteLater(unusedNames);
+                      });
+            });
+    getLoop().haltOnFailure(lastCommit);
+    return lastCommit;
+  }
+
+  boolean isUsable() {
+    return !closed && corruption == null;
+  }
+
+  /** Returns the exception for an operation on a store that is not usable. */
+  RuntimeException createFailure() {
+    String message = corruption;
+    return message == null
+        ? new IllegalStateException("The store is closed")
+        : new CorruptStoreException(message);
+  }
+
+  @Nullable String getCorruption() {
+    return corruption;
+  }
+
+  synchronized void reportCorruption(String message) {
+    if (corruption == null) {
+      corruption = message;
+      LOG.error(
+          "node={} stops answering until its store is repaired: {}",
+          environment.nodeName(),
+          message);
+    }
+  }
+
+  void clearCorruption() {
+    corruption = null;
+  }
+
+  synchronized void close() {
+    if (!closed) {
+      closed = true;
+      view.version().release();
+    }
+  }
+
+  /** Writes the manifest of newContents, and returns the names that only oldContents has. */
+  private Set<String> writeManifest(Contents oldContents, Contents newContents) throws IOException {
+    Manifest manifest = Manifest.describeContents(newContents);
+    Manifest.FILE.write(environment.disk(), manifest);
+    Set<String> unusedNames =
+        Manifest.describeContents(oldContents).listFiles().stream()
+            .map(FileEntry::name)
+            .collect(Collectors.toCollection(TreeSet::new));
+    manifest.listFiles().forEach(entry -> unusedNames.remove(entry.name()));
+    return unusedNames;
+  }
+}

@@ -1,0 +1,193 @@
+package com.caravel.adrollup.store.memtable;
+
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.store.dictionary.Dictionary;
+import com.caravel.adrollup.store.row.RowBuffer;
+import com.caravel.adrollup.store.row.Sections;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The unflushed rows, in arrival order, with a hash index by identity and a list of rows per
+ * section. One thread at a time may add rows. Others read through {@link MemtableView}s, and may
+ * search the index once no more rows are added.
+ *
+ * <p>A row reference is {@code (chunk index << 12) | row}. An index slot is {@code (low 32 bits of
+ * the identity's hash << 32) | (reference + 1)}, or 0.
+ */
+public final class Memtable {
+  static final int CHUNK_ROW_BITS = 12;
+  public static final int MAX_CHUNK_ROWS = 1 << CHUNK_ROW_BITS;
+
+  private static final int MAX_CHUNK_COUNT = 1 << 17;
+
+  /** Creating a view copies one count per section. */
+  private static final int MAX_SECTION_COUNT = 1 << 17;
+
+  private final Dictionary dictionary;
+  private final Map<Integer, MemtableSection> sectionsById = new ConcurrentHashMap<>();
+
+  /** The writer's faster copy of sectionsById. */
+  private @Nullable MemtableSection[] sectionTable = new MemtableSection[0];
+
+  private MemtableSection[] sections = new MemtableSection[4];
+  private int[] sectionRowCounts = new int[4];
+  private int sectionCount;
+  private RowBuffer[] chunks = new RowBuffer[4];
+  private int chunkCount;
+  private long[] slots;
+  private int identityCount;
+  private long retainedWordCount;
+  private int idWordCount = 1;
+  private long rowCount;
+  private long eventCount;
+
+  public Memtable(Dictionary dictionary, long expectedRowCount) {
+    this.dictionary = dictionary;
+    slots = new long[2 * Integer.highestOneBit(Math.clamp(expectedRowCount * 3 / 2, 8, 1 << 24))];
+  }
+
+  static RowBuffer getChunk(RowBuffer[] chunks, int reference) {
+    return chunks[reference >>> CHUNK_ROW_BITS];
+  }
+
+  /** Returns the chunk that holds the row with reference. */
+  public RowBuffer getChunk(int reference) {
+    return getChunk(chunks, reference);
+  }
+
+  /** Returns the position of the row with reference in its chunk. */
+  public static int getChunkRow(int reference) {
+    return reference & (MAX_CHUNK_ROWS - 1);
+  }
+
+  public Dictionary getDictionary() {
+    return dictionary;
+  }
+
+  /** Returns whether the chunks take as much memory as maxRowCount rows with 16-byte ids. */
+  public boolean isFull(int maxRowCount) {
+    return retainedWordCount >= (RowBuffer.FIRST_ID_WORD + 2L) * maxRowCount
+        || chunkCount >= MAX_CHUNK_COUNT
+        || sectionCount >= MAX_SECTION_COUNT;
+  }
+
+  /**
+   * Retains rows, which must not change afterwards, without making any of them visible. Invalidates
+   * earlier results of {@link #findSlot}.
+   *
+   * @return the reference of the first row; the others follow
+   */
+  public int addChunk(RowBuffer rows) {
+    if (chunkCount == chunks.length) {
+      chunks = Arrays.copyOf(chunks, 2 * chunkCount);
+    }
+    chunks[chunkCount] = rows;
+    retainedWordCount +=
+        (long) rows.getRowCount() * (RowBuffer.FIRST_ID_WORD + rows.getIdWordCount());
+    idWordCount = Math.max(idWordCount, rows.getIdWordCount());
+    while (3L * (identityCount + rows.getRowCount()) > 2L * slots.length) {
+      growSlots();
+    }
+    return Math.multiplyExact(chunkCount++, MAX_CHUNK_ROWS);
+  }
+
+  /** Loads the first slot of each hash, with overlapping cache misses. Overwrites scratch. */
+  public void prefetchSlots(long[] hashes, long[] scratch) {
+    for (int index = 0; index < hashes.length; index++) {
+      scratch[index] = slots[(int) hashes[index] & (slots.length - 1)];
+    }
+  }
+
+  /** Returns the index slot of an identity, which is empty if the identity is absent. */
+  public int findSlot(RowBuffer rows, int row, long advertiser, long hash) {
+    int mask = slots.length - 1;
+    int slot = (int) hash & mask;
+    while (slots[slot] != 0
+        && !((int) (slots[slot] >>> Integer.SIZE) == (int) hash
+            && hasIdentity(getReference(slot), rows, row, advertiser))) {
+      slot = (slot + 1) & mask;
+    }
+    return slot;
+  }
+
+  /** Returns the reference of the winning row in slot, or -1 if the slot is empty. */
+  public int getReference(int slot) {
+    return (int) slots[slot] - 1;
+  }
+
+  public void setReference(int slot, long hash, int reference) {
+    identityCount += slots[slot] == 0 ? 1 : 0;
+    slots[slot] = (hash << Integer.SIZE) | (reference + 1L);
+  }
+
+  /** Adds the row with reference to a section, which makes it visible in later views. */
+  public void addRow(int sectionId, long sortKey, int reference) {
+    MemtableSection section = sectionId < sectionTable.length ? sectionTable[sectionId] : null;
+    if (section == null) {
+      section = addSection(sectionId);
+    }
+    section.setRow(sectionRowCounts[section.getIndex()]++, sortKey, reference);
+    rowCount++;
+    eventCount += Sections.getEventWeight(sectionId);
+  }
+
+  /** Returns an immutable view of the rows added so far. */
+  public MemtableView createView() {
+    return new MemtableView(
+        this,
+        chunks,
+        sections,
+        Arrays.copyOf(sectionRowCounts, sectionCount),
+        idWordCount,
+        rowCount,
+        eventCount);
+  }
+
+  @Nullable MemtableSection findSection(int sectionId) {
+    return sectionsById.get(sectionId);
+  }
+
+  private boolean hasIdentity(int reference, RowBuffer rows, int row, long advertiser) {
+    RowBuffer chunk = getChunk(reference);
+    int chunkRow = getChunkRow(reference);
+    int advertiserCode =
+        dictionary.getValueCode(
+            Dimension.ADVERTISER, chunk.getTupleCode(chunkRow, DimensionGroup.AD.getIndex()));
+    return chunk.hasSameIdentity(chunkRow, rows, row)
+        && dictionary.getLong(Dimension.ADVERTISER, advertiserCode) == advertiser;
+  }
+
+  private MemtableSection addSection(int sectionId) {
+    if (sectionId >= sectionTable.length) {
+      sectionTable = Arrays.copyOf(sectionTable, 2 * sectionId + 1);
+    }
+    if (sectionCount == sections.length) {
+      sections = Arrays.copyOf(sections, 2 * sectionCount);
+      sectionRowCounts = Arrays.copyOf(sectionRowCounts, 2 * sectionCount);
+    }
+    MemtableSection section = new MemtableSection(sectionId, sectionCount);
+    sections[sectionCount++] = section;
+    sectionTable[sectionId] = section;
+    sectionsById.put(sectionId, section);
+    return section;
+  }
+
+  private void growSlots() {
+    long[] grownSlots = new long[2 * slots.length];
+    int mask = grownSlots.length - 1;
+    for (long entry : slots) {
+      if (entry != 0) {
+        int slot = (int) (entry >>> Integer.SIZE) & mask;
+        while (grownSlots[slot] != 0) {
+          slot = (slot + 1) & mask;
+        }
+        grownSlots[slot] = entry;
+      }
+    }
+    slots = grownSlots;
+  }
+}

@@ -1,0 +1,131 @@
+package com.caravel.adrollup.store.memtable;
+
+import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.store.Measure;
+import com.caravel.adrollup.store.ReadBuffers;
+import com.caravel.adrollup.store.Scan;
+import com.caravel.adrollup.store.StoreDictionary;
+import com.caravel.adrollup.store.dictionary.Dictionary;
+import com.caravel.adrollup.store.row.Measures;
+import com.caravel.adrollup.store.row.RowBuffer;
+import com.caravel.adrollup.store.row.Sections;
+
+/** A scan of selected rows of one memtable section, in arrival order. */
+final class MemtableScan implements Scan {
+  private final Dictionary dictionary;
+  private final RowBuffer[] chunks;
+  private final int sectionId;
+  private final long advertiser;
+  private final RowSelection selection;
+  private final int[] references;
+
+  MemtableScan(Dictionary dictionary, RowBuffer[] chunks, int sectionId, RowSelection selection) {
+    this.dictionary = dictionary;
+    this.chunks = chunks;
+    this.sectionId = sectionId;
+    this.selection = selection;
+    advertiser = Sections.getAdvertiser(dictionary, sectionId);
+    references = selection.references();
+  }
+
+  @Override
+  public StoreDictionary getDictionary() {
+    return dictionary;
+  }
+
+  @Override
+  public long getAdvertiser() {
+    return advertiser;
+  }
+
+  @Override
+  public int getRowCount() {
+    return selection.rowCount();
+  }
+
+  @Override
+  public boolean isRollup() {
+    return false;
+  }
+
+  @Override
+  public boolean isRetraction() {
+    return Sections.isRetraction(sectionId);
+  }
+
+  @Override
+  public boolean isTimeOrdered() {
+    return false;
+  }
+
+  @Override
+  public long getMinTimeMs() {
+    return selection.minTimeMs();
+  }
+
+  @Override
+  public long getMaxTimeMs() {
+    return selection.maxTimeMs();
+  }
+
+  @Override
+  public long readTimeMs(ReadBuffers buffers, int row) {
+    return readWord(row, RowBuffer.TIME_WORD);
+  }
+
+  @Override
+  public void readTimesMs(ReadBuffers buffers, int startRow, int rowCount, long[] target) {
+    readWords(RowBuffer.TIME_WORD, startRow, rowCount, target);
+  }
+
+  @Override
+  public void readTupleCodes(
+      ReadBuffers buffers, DimensionGroup group, int startRow, int rowCount, int[] target) {
+    int groupIndex = group.getIndex();
+    for (int index = 0; index < rowCount; index++) {
+      int reference = references[startRow + index];
+      target[index] =
+          Memtable.getChunk(chunks, reference)
+              .getTupleCode(Memtable.getChunkRow(reference), groupIndex);
+    }
+  }
+
+  @Override
+  public void readTypeCodes(ReadBuffers buffers, int startRow, int rowCount, int[] target) {
+    for (int index = 0; index < rowCount; index++) {
+      target[index] = (int) readWord(startRow + index, RowBuffer.HEADER_WORD) & RowBuffer.TYPE_MASK;
+    }
+  }
+
+  @Override
+  public int readMeasure(
+      ReadBuffers buffers, Measure measure, int startRow, int rowCount, long[] target) {
+    int typeCode = Measures.getCountedTypeCode(measure);
+    if (typeCode >= 0) {
+      readWords(RowBuffer.HEADER_WORD, startRow, rowCount, target);
+      Measures.convertTypesToCounts(target, rowCount, typeCode);
+      return 1;
+    }
+    readWords(
+        measure == Measure.COST_MICROS ? RowBuffer.COST_WORD : RowBuffer.REVENUE_WORD,
+        startRow,
+        rowCount,
+        target);
+    long magnitudes = 0;
+    for (int index = 0; index < rowCount; index++) {
+      magnitudes |= target[index] < 0 ? -target[index] : target[index];
+    }
+    return Long.SIZE - Long.numberOfLeadingZeros(magnitudes);
+  }
+
+  private void readWords(int word, int startRow, int rowCount, long[] target) {
+    for (int index = 0; index < rowCount; index++) {
+      target[index] = readWord(startRow + index, word);
+    }
+  }
+
+  private long readWord(int row, int word) {
+    return Memtable.getChunk(chunks, references[row])
+        .getWord(Memtable.getChunkRow(references[row]), word);
+  }
+}

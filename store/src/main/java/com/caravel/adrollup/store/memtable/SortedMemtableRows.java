@@ -1,0 +1,66 @@
+package com.caravel.adrollup.store.memtable;
+
+import com.caravel.adrollup.store.dictionary.Dictionary;
+import com.caravel.adrollup.store.row.RowBuffer;
+import com.caravel.adrollup.store.row.SortedRows;
+
+/** Memtable rows of one section, in the order of their sorted keys. */
+final class SortedMemtableRows implements SortedRows {
+  private final Dictionary dictionary;
+  private final RowBuffer[] chunks;
+  private final int idWordCount;
+  private final long[] sortKeys;
+  private final int[] references;
+
+  SortedMemtableRows(
+      Dictionary dictionary,
+      RowBuffer[] chunks,
+      int idWordCount,
+      long[] sortKeys,
+      int[] references) {
+    this.dictionary = dictionary;
+    this.chunks = chunks;
+    this.idWordCount = idWordCount;
+    this.sortKeys = sortKeys;
+    this.references = references;
+  }
+
+  @Override
+  public Dictionary getDictionary() {
+    return dictionary;
+  }
+
+  @Override
+  public int getIdWordCount() {
+    return idWordCount;
+  }
+
+  @Override
+  public long readTimeMs(int row) {
+    return sortKeys[row] >> RowBuffer.KEY_HASH_BITS;
+  }
+
+  @Override
+  public int findRow(int startRow, int endRow, long timeMs) {
+    int low = startRow;
+    int high = endRow;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (readTimeMs(middle) < timeMs) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  @Override
+  public void readRows(int startRow, int count, RowBuffer target) {
+    target.setRowCount(0);
+    for (int row = startRow; row < startRow + count; row++) {
+      target.appendRows(
+          Memtable.getChunk(chunks, references[row]), Memtable.getChunkRow(references[row]), 1);
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package com.caravel.adrollup.store.read;
+
+import com.caravel.adrollup.store.ScanRequest;
+import com.caravel.adrollup.store.row.Grain;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Covers the part of a query's time range in one UTC day with the coarsest cells that fit inside
+ * its time buckets, finer cells at their edges, and raw rows for the rest. Not thread-safe.
+ */
+final class CellCover {
+  /** The times [fromMs, toMs), to be read from cells of grain, or from raw rows if it is null. */
+  record CellRange(@Nullable Grain grain, long fromMs, long toMs) {}
+
+  private final List<Long> bucketBoundsMs = new ArrayList<>();
+  private final Map<Integer, List<CellRange>> rangesByGrainMask = new HashMap<>();
+
+  CellCover(ScanRequest request, long dayStartMs) {
+    long endMs = Math.min(request.toMs(), Grain.DAY.getCellEnd(dayStartMs));
+    long timeMs = Math.max(request.fromMs(), dayStartMs);
+    while (timeMs < endMs) {
+      bucketBoundsMs.add(timeMs);
+      long bucketEndMs = request.bucketEnd().applyAsLong(timeMs);
+      if (bucketEndMs <= timeMs) {
+        throw new IllegalArgumentException(
+            "bucketEnd=%d does not follow timeMs=%d".formatted(bucketEndMs, timeMs));
+      }
+      timeMs = bucketEndMs;
+    }
+    bucketBoundsMs.add(endMs);
+  }
+
+  /** Returns adjacent ranges that use only the grains whose index is a set bit of grainMask. */
+  List<CellRange> getRanges(int grainMask) {
+    return rangesByGrainMask.computeIfAbsent(grainMask, this::computeRanges);
+  }
+
+  private List<CellRange> computeRanges(int grainMask) {
+    List<CellRange> ranges = new ArrayList<>();
+    for (int bucket = 1; bucket < bucketBoundsMs.size(); bucket++) {
+      coverRange(grainMask, bucketBoundsMs.get(bucket - 1), bucketBoundsMs.get(bucket), ranges);
+    }
+    return ranges;
+  }
+
+  private static void coverRange(int grainMask, long fromMs, long toMs, List<CellRange> target) {
+    if (fromMs >= toMs) {
+      return;
+    }
+    if (grainMask == 0) {
+      addRange(null, fromMs, toMs, target);
+      return;
+    }
+    int coarsestBit = Integer.highestOneBit(grainMask);
+    Grain grain = Grain.ALL.get(Integer.numberOfTrailingZeros(coarsestBit));
+    int finerMask = grainMask ^ coarsestBit;
+    long innerFromMs = grain.getCellEnd(fromMs - 1);
+    long innerToMs = grain.getCellStart(toMs);
+    if (innerFromMs >= innerToMs) {
+      coverRange(finerMask, fromMs, toMs, target);
+    } else {
+      coverRange(finerMask, fromMs, innerFromMs, target);
+      addRange(grain, innerFromMs, innerToMs, target);
+      coverRange(finerMask, innerToMs, toMs, target);
+    }
+  }
+
+  private static void addRange(
+      @Nullable Grain grain, long fromMs, long toMs, List<CellRange> target) {
+    boolean extendsLast = !target.isEmpty() && target.getLast().grain() == grain;
+    long startMs = extendsLast ? target.removeLast().fromMs() : fromMs;
+    target.add(new CellRange(grain, startMs, toMs));
+  }
+}

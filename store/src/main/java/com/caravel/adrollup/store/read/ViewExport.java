@@ -1,0 +1,136 @@
+package com.caravel.adrollup.store.read;
+
+import com.caravel.adrollup.model.batch.EventBatch;
+import com.caravel.adrollup.model.batch.EventBatchBuilder;
+import com.caravel.adrollup.model.event.IdentityHash;
+import com.caravel.adrollup.model.topology.HashRange;
+import com.caravel.adrollup.store.ExportRequest;
+import com.caravel.adrollup.store.RowExport;
+import com.caravel.adrollup.store.column.Table;
+import com.caravel.adrollup.store.dictionary.Dictionary;
+import com.caravel.adrollup.store.row.Grain;
+import com.caravel.adrollup.store.row.RowBuffer;
+import com.caravel.adrollup.store.row.RowCodec;
+import com.caravel.adrollup.store.row.RowDifference;
+import com.caravel.adrollup.store.row.RowRun;
+import com.caravel.adrollup.store.row.Sections;
+import com.caravel.adrollup.store.version.Partition;
+import com.caravel.adrollup.store.version.StoreView;
+import com.caravel.adrollup.store.version.Version;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Exports the winning rows of a view by merging its segments and memtables, one day at a time. */
+final class ViewExport implements RowExport {
+  private static final long MAX_BATCH_BYTES = 12 << 20;
+
+  private final Version version;
+  private final ExportRequest request;
+  private final List<RowRun> memtableRuns = new ArrayList<>();
+  private final EventBatchBuilder builder = new EventBatchBuilder();
+
+  /** The current day's runs of the advertisers that are not started yet. */
+  private final NavigableMap<Long, List<RowRun>> runsByAdvertiser = new TreeMap<>();
+
+  private long nextDayFromMs;
+  private @Nullable AdvertiserRows current;
+
+  private record AdvertiserRows(
+      long advertiser, Dictionary dictionary, RowDifference rows, RowBuffer block) {}
+
+  ViewExport(StoreView view, ExportRequest request) {
+    this.request = request;
+    version = view.version();
+    nextDayFromMs = request.fromMs();
+    view.listMemtables()
+        .forEach(
+            memtable ->
+                memtableRuns.addAll(
+                    memtable.createRuns(request.advertiser(), request.fromMs(), request.toMs())));
+  }
+
+  @Override
+  public @Nullable EventBatch readBatch(int maxRowCount) {
+    builder.clear();
+    while (builder.getRowCount() < maxRowCount && builder.getByteCount() < MAX_BATCH_BYTES) {
+      if (current != null
+          && current
+              .rows()
+              .readRows(
+                  current.block(),
+                  Math.min(Table.BLOCK_ROW_COUNT, maxRowCount - builder.getRowCount()))) {
+        addBlock(current);
+      } else if (!startNextAdvertiser()) {
+        break;
+      }
+    }
+    return builder.getRowCount() == 0 ? null : builder.build();
+  }
+
+  private void addBlock(AdvertiserRows source) {
+    RowBuffer block = source.block();
+    boolean selectsAllHashes = request.hashRange().equals(HashRange.FULL);
+    for (int row = 0; row < block.getRowCount(); row++) {
+      if (selectsAllHashes || isInHashRange(block, row, source.advertiser())) {
+        RowCodec.decodeRow(block, row, source.dictionary(), builder);
+      }
+    }
+  }
+
+  private boolean isInHashRange(RowBuffer block, int row, long advertiser) {
+    byte[] id = RowCodec.decodeId(block, row);
+    return request
+        .hashRange()
+        .contains(
+            IdentityHash.compute(
+                advertiser, block.getTypeCode(row), block.getTimeMs(row), id, 0, id.length));
+  }
+
+  private boolean startNextAdvertiser() {
+    while (runsByAdvertiser.isEmpty()) {
+      if (!loadNextDay()) {
+        return false;
+      }
+    }
+    Map.Entry<Long, List<RowRun>> entry = runsByAdvertiser.pollFirstEntry();
+    List<RowRun> runs = entry.getValue();
+    List<Dictionary> generations =
+        runs.stream().map(run -> run.source().getDictionary()).distinct().toList();
+    Dictionary dictionary = generations.size() == 1 ? generations.getFirst() : new Dictionary();
+    List<RowRun> retractions =
+        runs.stream().filter(run -> Sections.isRetraction(run.sectionId())).toList();
+    List<RowRun> rows =
+        runs.stream().filter(run -> !Sections.isRetraction(run.sectionId())).toList();
+    int idWordCount = RowRun.getMaxIdWordCount(runs);
+    current =
+        new AdvertiserRows(
+            entry.getKey(),
+            dictionary,
+            new RowDifference(rows, retractions, entry.getKey(), dictionary, idWordCount),
+            new RowBuffer(idWordCount, 0));
+    return true;
+  }
+
+  /** Collects the runs of the next day that may have rows; returns false if there is none. */
+  private boolean loadNextDay() {
+    NavigableMap<Long, List<Partition>> days = version.getDays(nextDayFromMs, request.toMs());
+    long segmentFromMs = days.isEmpty() ? Long.MAX_VALUE : Math.max(nextDayFromMs, days.firstKey());
+    long fromMs = Math.min(segmentFromMs, RowRun.findFirstTimeMs(memtableRuns, nextDayFromMs));
+    if (fromMs >= request.toMs()) {
+      return false;
+    }
+    nextDayFromMs = Math.min(request.toMs(), Grain.DAY.getCellEnd(fromMs));
+    List<RowRun> runs = new ArrayList<>(memtableRuns);
+    version
+        .findSegments(fromMs, nextDayFromMs)
+        .forEach(segment -> runs.addAll(segment.createRuns(request.advertiser())));
+    for (RowRun run : RowRun.sliceRuns(runs, fromMs, nextDayFromMs)) {
+      runsByAdvertiser.computeIfAbsent(run.getAdvertiser(), _ -> new ArrayList<>()).add(run);
+    }
+    return true;
+  }
+}

@@ -1,0 +1,57 @@
+package com.caravel.adrollup.store.rollup;
+
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.store.dictionary.Dictionary;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Computes, from rows' tuple codes, one integer per distinct combination of some dimensions. */
+final class GroupingKey {
+  /** One digit of the mixed-radix key: a dimension's value code, or a whole tuple's code. */
+  private record Digit(DimensionGroup group, @Nullable Dimension dimension, long radix) {}
+
+  private final Dictionary dictionary;
+  private final List<Digit> digits = new ArrayList<>();
+  private final List<DimensionGroup> groups;
+
+  /** Throws ArithmeticException if the keys do not fit in 63 bits. */
+  GroupingKey(Dictionary dictionary, int dimensionMask) {
+    this.dictionary = dictionary;
+    for (DimensionGroup group : DimensionGroup.ALL) {
+      if (DimensionMask.containsAll(
+          dimensionMask, DimensionMask.createMask(group.getDimensions()))) {
+        digits.add(new Digit(group, null, dictionary.getTupleCount(group)));
+      } else {
+        for (Dimension dimension : DimensionMask.listDimensions(dimensionMask, group)) {
+          digits.add(new Digit(group, dimension, dictionary.getValueCount(dimension)));
+        }
+      }
+    }
+    var _ = digits.stream().mapToLong(Digit::radix).reduce(1, Math::multiplyExact);
+    groups = digits.stream().map(Digit::group).distinct().toList();
+  }
+
+  /** Returns the groups whose tuple codes the key needs. */
+  List<DimensionGroup> getGroups() {
+    return groups;
+  }
+
+  /** Sets keys[0, count) from the tuple codes by group index. Overwrites scratch. */
+  void computeKeys(int[][] tupleCodes, int count, int[] scratch, long[] keys) {
+    Arrays.fill(keys, 0, count, 0);
+    for (Digit digit : digits) {
+      int[] codes = tupleCodes[digit.group().getIndex()];
+      if (digit.dimension() != null) {
+        dictionary.projectCodes(digit.dimension(), codes, count, scratch);
+        codes = scratch;
+      }
+      long radix = digit.radix();
+      for (int row = 0; row < count; row++) {
+        keys[row] = keys[row] * radix + codes[row];
+      }
+    }
+  }
+}

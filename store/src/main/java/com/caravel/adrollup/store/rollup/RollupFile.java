@@ -1,0 +1,131 @@
+package com.caravel.adrollup.store.rollup;
+
+import com.caravel.adrollup.store.ReadBuffers;
+import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
+import com.caravel.adrollup.store.column.Table;
+import com.caravel.adrollup.store.column.TableLocation;
+import com.caravel.adrollup.store.dictionary.Dictionary;
+import com.caravel.adrollup.store.file.DataFile;
+import com.caravel.adrollup.store.file.StoreDirectory;
+import com.caravel.adrollup.store.row.Grain;
+import com.caravel.adrollup.store.segment.Columns;
+import com.caravel.adrollup.store.segment.EventTable;
+import com.caravel.adrollup.store.segment.TableScan;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The rollups of one partition. Thread-safe.
+ *
+ * <p>The body is one {@link Table} per rollup, sorted by time, then a directory table with one row
+ * per rollup: {@code (advertiser code << 18) | (dimension mask << 2) | grain index}, and the
+ * table's offset, length and row count.
+ */
+public final class RollupFile {
+  public static final String EXTENSION = ".rollup";
+
+  static final int DIRECTORY_COLUMN_COUNT = 4;
+
+  private static final int OFFSET_COLUMN = 1;
+  private static final int LENGTH_COLUMN = 2;
+  private static final int ROW_COUNT_COLUMN = 3;
+  private static final int GRAIN_BITS = 2;
+  private static final int ADVERTISER_SHIFT = DimensionMask.BIT_COUNT + GRAIN_BITS;
+
+  /** The footer. The times are the inclusive bounds of the raw rows. */
+  record Metadata(TableLocation directory, long minTimeMs, long maxTimeMs) {}
+
+  private final DataFile file;
+  private final Metadata metadata;
+  private final Dictionary dictionary;
+  private final Table directory;
+
+  private RollupFile(DataFile file, Metadata metadata, Dictionary dictionary) {
+    this.file = file;
+    this.metadata = metadata;
+    this.dictionary = dictionary;
+    directory = Table.openDirectory(file.getSource(), metadata.directory());
+  }
+
+  public static RollupFile open(StoreDirectory directory, FileEntry entry, Dictionary dictionary)
+      throws IOException {
+    return DataFile.open(
+        directory,
+        entry,
+        Metadata.class,
+        (file, metadata) -> new RollupFile(file, metadata, dictionary));
+  }
+
+  static long[] createDirectoryEntry(
+      int advertiserCode, int dimensionMask, Grain grain, long offset, TableLocation location) {
+    long key =
+        ((long) advertiserCode << ADVERTISER_SHIFT)
+            | ((long) dimensionMask << GRAIN_BITS)
+            | grain.getIndex();
+    return new long[] {key, offset, location.length(), location.rowCount()};
+  }
+
+  /** Returns a scan of a whole rollup table, given the inclusive time bounds of its raw rows. */
+  static TableScan createScan(
+      Table table,
+      Dictionary dictionary,
+      long advertiser,
+      Grain grain,
+      long minTimeMs,
+      long maxTimeMs) {
+    return new TableScan(
+        new EventTable(
+            table, dictionary, true, grain.getCellStart(minTimeMs), grain.getCellStart(maxTimeMs)),
+        advertiser,
+        false,
+        0,
+        table.getRowCount());
+  }
+
+  public DataFile getFile() {
+    return file;
+  }
+
+  /** Returns the rollups of an advertiser that have all dimensions of requiredMask. */
+  public List<Rollup> findRollups(
+      ReadBuffers buffers, int advertiserCode, long advertiser, int requiredMask) {
+    List<Rollup> rollups = new ArrayList<>();
+    int entryCount = directory.getRowCount();
+    for (int entry =
+            directory.findRow(buffers, 0, entryCount, (long) advertiserCode << ADVERTISER_SHIFT);
+        entry < entryCount;
+        entry++) {
+      long key = directory.getValue(buffers, Table.KEY_COLUMN, entry);
+      if (key >>> ADVERTISER_SHIFT != advertiserCode) {
+        break;
+      }
+      int dimensionMask = (char) (key >>> GRAIN_BITS);
+      if (DimensionMask.containsAll(dimensionMask, requiredMask)) {
+        Grain grain = Grain.ALL.get((int) key & ((1 << GRAIN_BITS) - 1));
+        rollups.add(
+            new Rollup(
+                dimensionMask,
+                grain,
+                createScan(
+                    openTable(buffers, entry),
+                    dictionary,
+                    advertiser,
+                    grain,
+                    metadata.minTimeMs(),
+                    metadata.maxTimeMs())));
+      }
+    }
+    return rollups;
+  }
+
+  private Table openTable(ReadBuffers buffers, int entry) {
+    return Table.open(
+        file.getSource(),
+        new TableLocation(
+            directory.getValue(buffers, OFFSET_COLUMN, entry),
+            directory.getValue(buffers, LENGTH_COLUMN, entry),
+            (int) directory.getValue(buffers, ROW_COUNT_COLUMN, entry),
+            Columns.ROLLUP_COLUMN_COUNT));
+  }
+}

@@ -1,0 +1,245 @@
+package com.caravel.adrollup.store.rollup;
+
+import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.store.ReadBuffers;
+import com.caravel.adrollup.store.column.ByteOutput;
+import com.caravel.adrollup.store.column.ByteSource;
+import com.caravel.adrollup.store.column.Table;
+import com.caravel.adrollup.store.column.TableLocation;
+import com.caravel.adrollup.store.column.TableWriter;
+import com.caravel.adrollup.store.dictionary.Dictionary;
+import com.caravel.adrollup.store.file.DataFileWriter;
+import com.caravel.adrollup.store.file.StoreDirectory;
+import com.caravel.adrollup.store.row.Grain;
+import com.caravel.adrollup.store.segment.Columns;
+import com.caravel.adrollup.store.segment.TableScan;
+import java.io.Closeable;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes a {@link RollupFile}. It builds each rollup of {@link Cuboid#LATTICE} from its smallest
+ * parent, and keeps it only if it is several times smaller than that parent. A rollup in which a
+ * sum overflows 64 bits is dropped, so queries use its parent. Not thread-safe.
+ */
+public final class RollupWriter implements Closeable {
+  private static final int MIN_REDUCTION_FACTOR = 3;
+
+  /** A build ends once its share of the row limit exceeds its share of the input by this much. */
+  private static final double ABANDON_MARGIN = 0.15;
+
+  /** The estimated heap use of one group of the time cell that is being aggregated. */
+  private static final int BYTES_PER_CELL_GROUP = 160;
+
+  /** The estimated heap use of one encoded row, with the spare capacity of its buffer. */
+  private static final int BYTES_PER_ENCODED_ROW = 24;
+
+  private final StoreDirectory directory;
+  private final Dictionary dictionary;
+  private final long minTimeMs;
+  private final long maxTimeMs;
+  private final int minParentRows;
+  private final long memoryBytes;
+  private final DataFileWriter file;
+  private final ReadBuffers buffers = new ReadBuffers();
+  private final TableWriter table = new TableWriter(Columns.ROLLUP_COLUMN_COUNT, Integer.MAX_VALUE);
+  private final CellAggregator aggregator = new CellAggregator();
+  private final Map<Cuboid, GroupingKey> groupingKeys = new HashMap<>();
+  private final List<long[]> directoryEntries = new ArrayList<>();
+
+  /**
+   * Starts a file for rows with times in [minTimeMs, maxTimeMs].
+   *
+   * @param minParentRows the size of a parent below which it is not rolled up further
+   * @param memoryBytes the heap limit of each of: one time cell, one table, and the cached parents
+   */
+  public RollupWriter(
+      StoreDirectory directory,
+      Dictionary dictionary,
+      long minTimeMs,
+      long maxTimeMs,
+      int minParentRows,
+      long memoryBytes)
+      throws IOException {
+    this.directory = directory;
+    this.dictionary = dictionary;
+    this.minTimeMs = minTimeMs;
+    this.maxTimeMs = maxTimeMs;
+    this.minParentRows = Math.max(minParentRows, MIN_REDUCTION_FACTOR);
+    this.memoryBytes = memoryBytes;
+    file = new DataFileWriter(directory, RollupFile.EXTENSION);
+  }
+
+  /** Writes the rollups of the union of an advertiser's inputs. */
+  public void addAdvertiser(int advertiserCode, List<RollupInput> inputs) throws IOException {
+    long eventCount = inputs.stream().mapToLong(input -> countRows(input.rawScans())).sum();
+    if (eventCount < minParentRows) {
+      return;
+    }
+    long spanMs = estimateBusySpanMs(inputs, eventCount);
+    List<Rollup> parents = new ArrayList<>();
+    for (Cuboid cuboid : Cuboid.LATTICE) {
+      for (Grain grain : Grain.ALL) {
+        if (eventCount < cuboid.minEventsPerCell() * Math.ceilDiv(spanMs, grain.getWidthMs())) {
+          continue;
+        }
+        Rollup parent =
+            Rollup.findSmallest(parents, cuboid.dimensionMask(), Grain.QUARTER_HOUR, grain);
+        long parentRowCount = parent == null ? eventCount : parent.rows().getRowCount();
+        if (parentRowCount >= minParentRows) {
+          List<TableScan> sources = selectSources(inputs, parent, cuboid.dimensionMask(), grain);
+          writeRollup(advertiserCode, cuboid, grain, sources, parentRowCount / MIN_REDUCTION_FACTOR)
+              .ifPresent(rollup -> cacheParent(parents, rollup));
+        }
+      }
+    }
+  }
+
+  /** Completes, syncs and opens the file. */
+  public RollupFile finishFile() throws IOException {
+    directoryEntries.sort(Comparator.comparingLong(entry -> entry[Table.KEY_COLUMN]));
+    TableLocation location =
+        TableWriter.writeRows(file, RollupFile.DIRECTORY_COLUMN_COUNT, directoryEntries);
+    return RollupFile.open(
+        directory,
+        file.finishFile(new RollupFile.Metadata(location, minTimeMs, maxTimeMs)),
+        dictionary);
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+
+  /** Estimates the length of time that holds the rows, ignoring a sparse tail of late ones. */
+  private long estimateBusySpanMs(List<RollupInput> inputs, long eventCount) {
+    List<TableScan> scans = inputs.stream().flatMap(input -> input.rawScans().stream()).toList();
+    long firstMs = Long.MAX_VALUE;
+    long lastMs = Long.MIN_VALUE;
+    for (TableScan scan : scans) {
+      if (2L * scan.getRowCount() * scans.size() >= eventCount) {
+        int tailRowCount = scan.getRowCount() / 20;
+        firstMs = Math.min(firstMs, scan.readTimeMs(buffers, tailRowCount));
+        lastMs = Math.max(lastMs, scan.readTimeMs(buffers, scan.getRowCount() - 1 - tailRowCount));
+      }
+    }
+    return lastMs - firstMs + 1;
+  }
+
+  /** Adds rollup to parents, and evicts the largest parents while they exceed the memory limit. */
+  private void cacheParent(List<Rollup> parents, Rollup rollup) {
+    parents.add(rollup);
+    while (parents.stream().mapToLong(parent -> parent.rows().getRowCount()).sum()
+        > memoryBytes / BYTES_PER_ENCODED_ROW) {
+      parents.remove(
+          Collections.max(parents, Comparator.comparingInt(parent -> parent.rows().getRowCount())));
+    }
+  }
+
+  /** Writes a rollup unless it is too large or overflows, and returns a heap copy of it. */
+  private Optional<Rollup> writeRollup(
+      int advertiserCode, Cuboid cuboid, Grain grain, List<TableScan> sources, long maxRowCount)
+      throws IOException {
+    ByteOutput output = new ByteOutput();
+    table.startTable(output);
+    try {
+      GroupingKey key =
+          groupingKeys.computeIfAbsent(
+              cuboid, _ -> new GroupingKey(dictionary, cuboid.dimensionMask()));
+      if (!aggregateCells(
+          sources, key, grain, Math.min(maxRowCount, memoryBytes / BYTES_PER_ENCODED_ROW))) {
+        return Optional.empty();
+      }
+    } catch (ArithmeticException e) {
+      return Optional.empty();
+    }
+    TableLocation location = table.finishTable();
+    directoryEntries.add(
+        RollupFile.createDirectoryEntry(
+            advertiserCode, cuboid.dimensionMask(), grain, file.getPosition(), location));
+    file.writeBytes(output.getBytes(), output.getLength());
+    ByteSource copy =
+        new ByteSource(
+            "in memory", MemorySegment.ofArray(output.getBytes()), directory.corruptionListener());
+    return Optional.of(
+        new Rollup(
+            cuboid.dimensionMask(),
+            grain,
+            RollupFile.createScan(
+                Table.open(copy, location),
+                dictionary,
+                sources.getFirst().getAdvertiser(),
+                grain,
+                minTimeMs,
+                maxTimeMs)));
+  }
+
+  /** Appends each time cell's groups to the table; returns false if it would exceed maxRowCount. */
+  private boolean aggregateCells(
+      List<TableScan> sources, GroupingKey key, Grain grain, long maxRowCount) throws IOException {
+    long totalRowCount = countRows(sources);
+    int[] adTupleCode = new int[1];
+    sources.getFirst().readTupleCodes(buffers, DimensionGroup.AD, 0, 1, adTupleCode);
+    List<TableScan> remaining = new ArrayList<>(sources);
+    while (!remaining.isEmpty()) {
+      long cellStartMs = grain.getCellStart(findFirstTimeMs(remaining));
+      long cellEndMs = cellStartMs + grain.getWidthMs();
+      aggregator.startCell(
+          key, Math.min(maxRowCount - table.getRowCount(), memoryBytes / BYTES_PER_CELL_GROUP));
+      for (int index = 0; index < remaining.size(); index++) {
+        TableScan cellRows = remaining.get(index).sliceRows(buffers, Long.MIN_VALUE, cellEndMs);
+        if (!aggregator.addRows(buffers, cellRows)) {
+          return false;
+        }
+        remaining.set(index, remaining.get(index).skipRows(cellRows.getRowCount(), cellEndMs));
+      }
+      aggregator.writeGroups(cellStartMs, adTupleCode[0], table);
+      remaining.removeIf(scan -> scan.getRowCount() == 0);
+      double progress = 1 - (double) countRows(remaining) / totalRowCount;
+      if (table.getRowCount() > maxRowCount * (progress + ABANDON_MARGIN)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private long findFirstTimeMs(List<TableScan> scans) {
+    long firstMs = Long.MAX_VALUE;
+    for (TableScan scan : scans) {
+      if (scan.getMinTimeMs() < firstMs) {
+        firstMs = Math.min(firstMs, scan.readTimeMs(buffers, 0));
+      }
+    }
+    return firstMs;
+  }
+
+  private static long countRows(List<TableScan> scans) {
+    long rowCount = 0;
+    for (TableScan scan : scans) {
+      rowCount += scan.getRowCount();
+    }
+    return rowCount;
+  }
+
+  /** Returns the fewest rows from which the rollup by dimensionMask and grain can be computed. */
+  private static List<TableScan> selectSources(
+      List<RollupInput> inputs, @Nullable Rollup parent, int dimensionMask, Grain grain) {
+    List<TableScan> sources = new ArrayList<>();
+    for (RollupInput input : inputs) {
+      Rollup rollup =
+          Rollup.findSmallest(input.rollups(), dimensionMask, Grain.QUARTER_HOUR, grain);
+      sources.addAll(rollup == null ? input.rawScans() : List.of(rollup.rows()));
+    }
+    return parent != null && parent.rows().getRowCount() <= countRows(sources)
+        ? List.of(parent.rows())
+        : sources;
+  }
+}

@@ -1,0 +1,128 @@
+package com.caravel.adrollup.store.row;
+
+import com.caravel.adrollup.model.batch.EventBatch;
+import com.caravel.adrollup.model.batch.EventBatchBuilder;
+import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.store.column.LittleEndian;
+import com.caravel.adrollup.store.dictionary.Dictionary;
+
+/** Converts between {@link EventBatch} rows and {@link RowBuffer} rows. */
+public final class RowCodec {
+  private static final int ID_TAG_MASK = 7;
+
+  private RowCodec() {}
+
+  /**
+   * Encodes count rows of batch from startRow.
+   *
+   * @param storeCodes for each group index, the store's code of each of the batch's tuple codes
+   */
+  public static RowBuffer encodeRows(
+      EventBatch batch, int startRow, int count, int[][] storeCodes) {
+    int[] idOffsets = batch.getIdOffsets();
+    int maxIdLength = 0;
+    for (int row = startRow; row < startRow + count; row++) {
+      maxIdLength = Math.max(maxIdLength, idOffsets[row + 1] - idOffsets[row] - 1);
+    }
+    RowBuffer rows = new RowBuffer(Math.ceilDiv(maxIdLength, Long.BYTES), count);
+    rows.setRowCount(count);
+    encodeHeadersAndIds(batch, startRow, rows);
+    rows.writeColumn(RowBuffer.TIME_WORD, batch.getEventTimesMs(), startRow);
+    rows.writeColumn(RowBuffer.COST_WORD, batch.getCostMicros(), startRow);
+    rows.writeColumn(RowBuffer.REVENUE_WORD, batch.getRevenueMicros(), startRow);
+    for (DimensionGroup group : DimensionGroup.ALL) {
+      int groupIndex = group.getIndex();
+      int[] batchCodes = batch.getCodes(group);
+      int[] codes = storeCodes[groupIndex];
+      for (int row = 0; row < count; row++) {
+        rows.setTupleCode(row, groupIndex, codes[batchCodes[startRow + row]]);
+      }
+    }
+    return rows;
+  }
+
+  /** Adds one row, whose codes belong to dictionary, to target. */
+  public static void decodeRow(
+      RowBuffer rows, int row, Dictionary dictionary, EventBatchBuilder target) {
+    byte[] id = decodeId(rows, row);
+    target.setEncodedId(id, 0, id.length);
+    for (DimensionGroup group : DimensionGroup.ALL) {
+      byte[] tuple = dictionary.getGroup(group).getTuple(rows.getTupleCode(row, group.getIndex()));
+      target.setTuple(group, tuple, 0, tuple.length);
+    }
+    target.finishRow(
+        rows.getTimeMs(row),
+        rows.getTypeCode(row),
+        rows.getWord(row, RowBuffer.COST_WORD),
+        rows.getWord(row, RowBuffer.REVENUE_WORD),
+        rows.getRevision(row),
+        rows.isVoid(row));
+  }
+
+  public static Event decodeEvent(RowBuffer rows, int row, Dictionary dictionary) {
+    EventBatchBuilder builder = new EventBatchBuilder();
+    decodeRow(rows, row, dictionary, builder);
+    return builder.build().getEvent(0);
+  }
+
+  /** Returns the row's id in the form of {@link EventIds}. */
+  public static byte[] decodeId(RowBuffer rows, int row) {
+    int length = rows.getIdLength(row);
+    byte[] id = new byte[1 + length];
+    id[0] =
+        (byte) ((rows.getWord(row, RowBuffer.HEADER_WORD) >>> RowBuffer.TYPE_BITS) & ID_TAG_MASK);
+    for (int start = 0; start < length; start += Long.BYTES) {
+      long word = rows.getWord(row, RowBuffer.FIRST_ID_WORD + start / Long.BYTES);
+      for (int position = Math.min(length, start + Long.BYTES); position > start; position--) {
+        id[position] = (byte) word;
+        word >>>= Byte.SIZE;
+      }
+    }
+    return id;
+  }
+
+  /** Replaces the codes of all rows by those of target, adding the tuples that it lacks. */
+  public static void recodeRows(RowBuffer rows, Dictionary source, Dictionary target) {
+    if (source == target) {
+      return;
+    }
+    for (DimensionGroup group : DimensionGroup.ALL) {
+      for (int row = 0; row < rows.getRowCount(); row++) {
+        byte[] tuple = source.getGroup(group).getTuple(rows.getTupleCode(row, group.getIndex()));
+        rows.setTupleCode(row, group.getIndex(), target.getGroup(group).internTuple(tuple));
+      }
+    }
+  }
+
+  private static void encodeHeadersAndIds(EventBatch batch, int startRow, RowBuffer rows) {
+    byte[] idBytes = batch.getIdBytes();
+    int[] idOffsets = batch.getIdOffsets();
+    byte[] typeCodes = batch.getTypeCodes();
+    int[] revisions = batch.getRevisions();
+    boolean[] voidFlags = batch.getVoidFlags();
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      int batchRow = startRow + row;
+      int position = idOffsets[batchRow] + 1;
+      int end = idOffsets[batchRow + 1];
+      int header =
+          typeCodes[batchRow]
+              | (idBytes[position - 1] << RowBuffer.TYPE_BITS)
+              | ((end - position) << RowBuffer.ID_LENGTH_SHIFT)
+              | ((voidFlags[batchRow] ? 1 : 0) << RowBuffer.VOID_SHIFT)
+              | (revisions[batchRow] << RowBuffer.REVISION_SHIFT);
+      rows.setWord(row, RowBuffer.HEADER_WORD, header);
+      int word = RowBuffer.FIRST_ID_WORD;
+      for (; position + Long.BYTES <= end; position += Long.BYTES) {
+        rows.setWord(row, word++, Long.reverseBytes(LittleEndian.getLong(idBytes, position)));
+      }
+      if (position < end) {
+        long lastWord = 0;
+        for (; position < end; position++) {
+          lastWord = (lastWord << Byte.SIZE) | (idBytes[position] & 0xFF);
+        }
+        rows.setWord(row, word, lastWord);
+      }
+    }
+  }
+}

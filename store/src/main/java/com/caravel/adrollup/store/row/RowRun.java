@@ -1,0 +1,48 @@
+package com.caravel.adrollup.store.row;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** The rows [startRow, endRow) of source, which belong to one section. */
+public record RowRun(SortedRows source, int sectionId, int startRow, int endRow) {
+  /** Returns the non-empty parts of runs whose times are in [fromMs, toMs). */
+  public static List<RowRun> sliceRuns(List<RowRun> runs, long fromMs, long toMs) {
+    List<RowRun> slices = new ArrayList<>();
+    for (RowRun run : runs) {
+      int start = run.source.findRow(run.startRow, run.endRow, fromMs);
+      int end = run.source.findRow(start, run.endRow, toMs);
+      if (start < end) {
+        slices.add(new RowRun(run.source, run.sectionId, start, end));
+      }
+    }
+    return slices;
+  }
+
+  /** Returns the first time of runs that is at least fromMs, or else Long.MAX_VALUE. */
+  public static long findFirstTimeMs(List<RowRun> runs, long fromMs) {
+    long firstMs = Long.MAX_VALUE;
+    for (RowRun run : runs) {
+      int row = run.source.findRow(run.startRow, run.endRow, fromMs);
+      if (row < run.endRow) {
+        firstMs = Math.min(firstMs, run.source.readTimeMs(row));
+      }
+    }
+    return firstMs;
+  }
+
+  public static long countRows(List<RowRun> runs) {
+    return runs.stream().mapToLong(RowRun::getRowCount).sum();
+  }
+
+  public static int getMaxIdWordCount(List<RowRun> runs) {
+    return runs.stream().mapToInt(run -> run.source.getIdWordCount()).max().orElse(1);
+  }
+
+  public int getRowCount() {
+    return endRow - startRow;
+  }
+
+  public long getAdvertiser() {
+    return Sections.getAdvertiser(source.getDictionary(), sectionId);
+  }
+}

@@ -1,0 +1,87 @@
+package com.caravel.adrollup.store.row;
+
+import com.caravel.adrollup.store.column.Table;
+import com.caravel.adrollup.store.dictionary.Dictionary;
+import java.util.List;
+import java.util.PriorityQueue;
+
+/** Merges runs of one advertiser in sort key order, holding one block of each. Not thread-safe. */
+final class RunMerger {
+  /** The unread rows of one run. */
+  private final class Cursor {
+    final RowRun run;
+    final RowBuffer rows;
+    int nextSourceRow;
+    int position;
+    long key;
+
+    Cursor(RowRun run, int idWordCount) {
+      this.run = run;
+      rows = new RowBuffer(idWordCount, Math.min(run.getRowCount(), Table.BLOCK_ROW_COUNT));
+      nextSourceRow = run.startRow();
+    }
+
+    /** Skips count buffered rows; returns false if the run has no more rows. */
+    boolean skipRows(int count) {
+      position += count;
+      if (position == rows.getRowCount()) {
+        int readCount =
+            Math.min(
+                run.endRow() - nextSourceRow,
+                Table.BLOCK_ROW_COUNT - nextSourceRow % Table.BLOCK_ROW_COUNT);
+        if (readCount == 0) {
+          return false;
+        }
+        run.source().readRows(nextSourceRow, readCount, rows);
+        RowCodec.recodeRows(rows, run.source().getDictionary(), dictionary);
+        nextSourceRow += readCount;
+        position = 0;
+      }
+      key = rows.computeSortKey(position, advertiser);
+      return true;
+    }
+  }
+
+  private final PriorityQueue<Cursor> cursors =
+      new PriorityQueue<>((first, second) -> Long.compare(first.key, second.key));
+  private final long advertiser;
+  private final Dictionary dictionary;
+
+  /** Merges runs into rows whose codes belong to dictionary. */
+  RunMerger(List<RowRun> runs, long advertiser, Dictionary dictionary, int idWordCount) {
+    this.advertiser = advertiser;
+    this.dictionary = dictionary;
+    for (RowRun run : runs) {
+      advanceCursor(new Cursor(run, idWordCount), 0);
+    }
+  }
+
+  boolean hasRows() {
+    return !cursors.isEmpty();
+  }
+
+  /** Returns the sort key of the next row, or Long.MAX_VALUE after the last. */
+  long peekKey() {
+    return cursors.isEmpty() ? Long.MAX_VALUE : cursors.element().key;
+  }
+
+  /** Appends the next row to target, and up to maxRowCount - 1 more whose keys are below endKey. */
+  void transferRows(RowBuffer target, int maxRowCount, long endKey) {
+    Cursor cursor = cursors.remove();
+    // Comparing times alone saves hashing the rows; rows of an equal time go one by one.
+    long endTimeMs = Math.min(endKey, peekKey()) >> RowBuffer.KEY_HASH_BITS;
+    int maxCount = Math.min(maxRowCount, cursor.rows.getRowCount() - cursor.position);
+    int count = 1;
+    while (count < maxCount && cursor.rows.getTimeMs(cursor.position + count) < endTimeMs) {
+      count++;
+    }
+    target.appendRows(cursor.rows, cursor.position, count);
+    advanceCursor(cursor, count);
+  }
+
+  private void advanceCursor(Cursor cursor, int rowCount) {
+    if (cursor.skipRows(rowCount)) {
+      cursors.add(cursor);
+    }
+  }
+}

@@ -1,0 +1,18 @@
+package com.caravel.adrollup.store.row;
+
+import com.caravel.adrollup.store.dictionary.Dictionary;
+
+/** Random access to rows whose sort keys ascend within each section. Not thread-safe. */
+public interface SortedRows {
+  Dictionary getDictionary();
+
+  int getIdWordCount();
+
+  long readTimeMs(int row);
+
+  /** Returns the first row in [startRow, endRow) whose time is at least timeMs, or else endRow. */
+  int findRow(int startRow, int endRow, long timeMs);
+
+  /** Replaces the contents of target by count rows from startRow. */
+  void readRows(int startRow, int count, RowBuffer target);
+}

@@ -1,0 +1,31 @@
+package com.caravel.adrollup.store.segment;
+
+import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.store.column.Table;
+
+/**
+ * The column numbers of raw and rollup tables. Both start with time, four codes and two amounts.
+ */
+public final class Columns {
+  public static final int TIME = Table.KEY_COLUMN;
+
+  /** The first of the tuple codes, which are ordered by group index. */
+  public static final int FIRST_CODE = 1;
+
+  public static final int COST = 5;
+  public static final int REVENUE = 6;
+
+  /** The first of a rollup's event counts, which are ordered by type code. */
+  public static final int FIRST_COUNT = 7;
+
+  public static final int ROLLUP_COLUMN_COUNT = FIRST_COUNT + EventType.COUNT;
+
+  static final int TYPE = 7;
+
+  /** A raw row's {@link RowBuffer} header without the type. */
+  static final int HEADER = 8;
+
+  static final int FIRST_ID_WORD = 9;
+
+  private Columns() {}
+}

@@ -1,0 +1,88 @@
+package com.caravel.adrollup.store.segment;
+
+import com.caravel.adrollup.store.column.ByteOutput;
+import com.caravel.adrollup.store.column.ByteSink;
+import com.caravel.adrollup.store.column.ByteSource;
+import com.caravel.adrollup.store.column.LittleEndian;
+import java.io.IOException;
+
+/**
+ * A segment's Bloom filter over identity hashes. It takes 2 bytes per row, and a probe reads one
+ * little-endian 64-bit word.
+ *
+ * <p>An identity sets one bit in each of the low seven bytes of its word. The top byte makes the
+ * XOR of all eight bytes 0xA5. Every probe checks this, because a bit lost to corruption would let
+ * a duplicate be counted twice.
+ */
+public final class IdentityFilter {
+  private static final int ROWS_PER_WORD = 4;
+  private static final int PARITY = 0xA5;
+  private static final int FILTER_BITS = 56;
+  private static final int WRITE_BUFFER_BYTES = 1 << 17;
+
+  private final ByteSource source;
+  private final long offset;
+  private final int wordCount;
+
+  IdentityFilter(ByteSource source, long offset, int wordCount) {
+    this.source = source;
+    this.offset = offset;
+    this.wordCount = wordCount;
+  }
+
+  static long[] createWords(long rowCount) {
+    return new long[Math.toIntExact(rowCount / ROWS_PER_WORD + 1)];
+  }
+
+  static void addHashes(long[] words, long[] hashes, int count) {
+    for (int index = 0; index < count; index++) {
+      words[getWordIndex(hashes[index], words.length)] |= getMask(hashes[index]);
+    }
+  }
+
+  static void writeWords(long[] words, ByteSink sink) throws IOException {
+    ByteOutput buffer = new ByteOutput();
+    for (long word : words) {
+      buffer.writeLong(word | ((long) (computeParity(word) ^ PARITY) << FILTER_BITS));
+      if (buffer.getLength() == WRITE_BUFFER_BYTES) {
+        buffer.drainTo(sink);
+      }
+    }
+    buffer.drainTo(sink);
+  }
+
+  /** Returns the word of hash. Reading many before testing any overlaps their cache misses. */
+  public long readWord(long hash) {
+    return source.getBytes().get(LittleEndian.LONG_LAYOUT, getWordOffset(hash));
+  }
+
+  /** Returns false if the identity with hash is absent; word is the result of {@link #readWord}. */
+  public boolean mayContain(long hash, long word) {
+    if (computeParity(word) != PARITY) {
+      throw source.reportCorruption("filter word", getWordOffset(hash));
+    }
+    return (~word & getMask(hash)) == 0;
+  }
+
+  private long getWordOffset(long hash) {
+    return offset + (long) getWordIndex(hash, wordCount) * Long.BYTES;
+  }
+
+  private static int getWordIndex(long hash, int wordCount) {
+    return (int) (((hash >>> Integer.SIZE) * wordCount) >>> Integer.SIZE);
+  }
+
+  private static long getMask(long hash) {
+    long mask = 0;
+    for (int byteIndex = 0; byteIndex < FILTER_BITS / Byte.SIZE; byteIndex++) {
+      mask |= (1L << (Byte.SIZE * byteIndex)) << ((hash >>> (3 * byteIndex)) & 7);
+    }
+    return mask;
+  }
+
+  private static int computeParity(long word) {
+    long folded = word ^ (word >>> 32);
+    folded ^= folded >>> 16;
+    return (int) (folded ^ (folded >>> 8)) & 0xFF;
+  }
+}

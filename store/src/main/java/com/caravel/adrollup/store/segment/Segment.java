@@ -1,0 +1,190 @@
+package com.caravel.adrollup.store.segment;
+
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.store.ReadBuffers;
+import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
+import com.caravel.adrollup.store.column.Table;
+import com.caravel.adrollup.store.dictionary.Dictionary;
+import com.caravel.adrollup.store.file.DataFile;
+import com.caravel.adrollup.store.file.StoreDirectory;
+import com.caravel.adrollup.store.row.DigestAccumulator;
+import com.caravel.adrollup.store.row.RowBuffer;
+import com.caravel.adrollup.store.row.RowRun;
+import com.caravel.adrollup.store.row.Sections;
+import com.caravel.adrollup.store.row.SortedRows;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable file of raw rows from one UTC day, sorted by section and then by sort key. Its body
+ * is the row {@link Table} with the {@link Columns}, the section table and the {@link
+ * IdentityFilter}. Thread-safe.
+ */
+public final class Segment {
+  public static final String EXTENSION = ".segment";
+
+  static final int SECTION_COLUMN_COUNT = 3;
+
+  private static final int FIRST_ROW_COLUMN = 1;
+  private static final int ROW_COUNT_COLUMN = 2;
+
+  private final DataFile file;
+  private final SegmentMetadata metadata;
+  private final EventTable rows;
+  private final Table sections;
+  private final IdentityFilter filter;
+
+  private Segment(DataFile file, SegmentMetadata metadata, Dictionary dictionary) {
+    this.file = file;
+    this.metadata = metadata;
+    rows =
+        new EventTable(
+            Table.open(file.getSource(), metadata.rows()),
+            dictionary,
+            false,
+            metadata.minTimeMs(),
+            metadata.maxTimeMs());
+    sections = Table.openDirectory(file.getSource(), metadata.sections());
+    filter =
+        new IdentityFilter(file.getSource(), metadata.filterOffset(), metadata.filterWordCount());
+  }
+
+  public static Segment open(StoreDirectory directory, FileEntry entry, Dictionary dictionary)
+      throws IOException {
+    return DataFile.open(
+        directory,
+        entry,
+        SegmentMetadata.class,
+        (file, metadata) -> new Segment(file, metadata, dictionary));
+  }
+
+  public static DigestAccumulator sumDigests(List<Segment> segments) {
+    DigestAccumulator digests = new DigestAccumulator();
+    segments.forEach(segment -> digests.addDigests(segment.metadata.digests()));
+    return digests;
+  }
+
+  public DataFile getFile() {
+    return file;
+  }
+
+  public SegmentMetadata getMetadata() {
+    return metadata;
+  }
+
+  public Dictionary getDictionary() {
+    return rows.dictionary();
+  }
+
+  public IdentityFilter getFilter() {
+    return filter;
+  }
+
+  public boolean overlapsRange(long fromMs, long toMs) {
+    return metadata.minTimeMs() < toMs && metadata.maxTimeMs() >= fromMs;
+  }
+
+  /** Returns the ids of all sections, ascending. */
+  public IntStream listSections(ReadBuffers buffers) {
+    return IntStream.range(0, sections.getRowCount())
+        .map(entry -> (int) sections.getValue(buffers, Table.KEY_COLUMN, entry));
+  }
+
+  /**
+   * Adds to target a scan of the rows in [fromMs, toMs) of a section of advertiser, if it has any.
+   */
+  public void addScan(
+      ReadBuffers buffers,
+      int sectionId,
+      long advertiser,
+      long fromMs,
+      long toMs,
+      List<? super TableScan> target) {
+    int entry = overlapsRange(fromMs, toMs) ? findSection(buffers, sectionId) : -1;
+    if (entry >= 0) {
+      TableScan scan =
+          new TableScan(
+                  rows,
+                  advertiser,
+                  Sections.isRetraction(sectionId),
+                  getFirstRow(buffers, entry),
+                  getEndRow(buffers, entry))
+              .sliceRows(buffers, fromMs, toMs);
+      if (scan.getRowCount() > 0) {
+        target.add(scan);
+      }
+    }
+  }
+
+  /** Returns one run per section of advertiser, or of all if it is null, for use by one thread. */
+  public List<RowRun> createRuns(@Nullable Long advertiser) {
+    ReadBuffers buffers = new ReadBuffers();
+    SortedRows reader = new SortedSegmentRows(rows, getIdWordCount(), buffers);
+    IntStream sectionIds =
+        advertiser == null
+            ? listSections(buffers)
+            : Sections.listSections(
+                getDictionary().findValueCode(Dimension.ADVERTISER, advertiser));
+    List<RowRun> runs = new ArrayList<>();
+    for (int sectionId : sectionIds.toArray()) {
+      int entry = findSection(buffers, sectionId);
+      if (entry >= 0) {
+        runs.add(
+            new RowRun(reader, sectionId, getFirstRow(buffers, entry), getEndRow(buffers, entry)));
+      }
+    }
+    return runs;
+  }
+
+  /** Appends to target the live and void rows that have the identity of one row of candidates. */
+  public void findCopies(
+      ReadBuffers buffers,
+      RowBuffer candidates,
+      int candidateRow,
+      long advertiser,
+      RowBuffer target) {
+    int advertiserCode = getDictionary().findValueCode(Dimension.ADVERTISER, advertiser);
+    for (int sectionId :
+        new int[] {
+          Sections.getLiveSection(advertiserCode), Sections.getVoidSection(advertiserCode)
+        }) {
+      int entry = findSection(buffers, sectionId);
+      if (entry >= 0) {
+        new SortedSegmentRows(rows, getIdWordCount(), buffers)
+            .findCopies(
+                getFirstRow(buffers, entry),
+                getEndRow(buffers, entry),
+                candidates,
+                candidateRow,
+                advertiser,
+                target);
+      }
+    }
+  }
+
+  private int getIdWordCount() {
+    return metadata.rows().columnCount() - Columns.FIRST_ID_WORD;
+  }
+
+  /** Returns the row of sectionId in the section table, or -1. */
+  private int findSection(ReadBuffers buffers, int sectionId) {
+    int entry =
+        sections.findRowInBounds(
+            buffers, 0, sections.getRowCount(), sectionId, 0, metadata.maxSectionId());
+    return entry < sections.getRowCount()
+            && sections.getValue(buffers, Table.KEY_COLUMN, entry) == sectionId
+        ? entry
+        : -1;
+  }
+
+  private int getFirstRow(ReadBuffers buffers, int entry) {
+    return (int) sections.getValue(buffers, FIRST_ROW_COLUMN, entry);
+  }
+
+  private int getEndRow(ReadBuffers buffers, int entry) {
+    return getFirstRow(buffers, entry) + (int) sections.getValue(buffers, ROW_COUNT_COLUMN, entry);
+  }
+}

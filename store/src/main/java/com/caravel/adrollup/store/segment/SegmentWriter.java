@@ -1,0 +1,154 @@
+package com.caravel.adrollup.store.segment;
+
+import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.store.column.ByteSink;
+import com.caravel.adrollup.store.column.Table;
+import com.caravel.adrollup.store.column.TableLocation;
+import com.caravel.adrollup.store.column.TableWriter;
+import com.caravel.adrollup.store.dictionary.Dictionary;
+import com.caravel.adrollup.store.file.DataFileWriter;
+import com.caravel.adrollup.store.file.StoreDirectory;
+import com.caravel.adrollup.store.row.DigestAccumulator;
+import com.caravel.adrollup.store.row.RowBuffer;
+import com.caravel.adrollup.store.row.RowDifference;
+import com.caravel.adrollup.store.row.RowRun;
+import com.caravel.adrollup.store.row.Sections;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * Merges runs into segment files, cancelling retractions against the rows that they retract. Its
+ * memory is one stripe of the table, one block per run and the filter.
+ */
+public final class SegmentWriter {
+  private final Dictionary dictionary;
+  private final int idWordCount;
+  private final TableWriter table;
+  private final RowBuffer block;
+  private final long[] filterWords;
+  private final long[] hashes;
+  private final DigestAccumulator digests = new DigestAccumulator();
+  private final List<long[]> sectionEntries = new ArrayList<>();
+  private long minTimeMs = Long.MAX_VALUE;
+  private long maxTimeMs = Long.MIN_VALUE;
+  private long eventCount;
+  private long retractionCount;
+
+  private SegmentWriter(Dictionary dictionary, List<RowRun> runs) {
+    this.dictionary = dictionary;
+    long maxRowCount = RowRun.countRows(runs);
+    idWordCount = RowRun.getMaxIdWordCount(runs);
+    table = new TableWriter(Columns.FIRST_ID_WORD + idWordCount, maxRowCount);
+    hashes = new long[(int) Math.min(maxRowCount, Table.BLOCK_ROW_COUNT)];
+    block = new RowBuffer(idWordCount, hashes.length);
+    filterWords = IdentityFilter.createWords(maxRowCount);
+  }
+
+  /**
+   * Writes and syncs one segment of runs, which share dictionary and a UTC day. Some row always
+   * remains, because a retraction is stored together with the row that caused it.
+   */
+  public static Segment writeSegment(
+      StoreDirectory directory, Dictionary dictionary, List<RowRun> runs) throws IOException {
+    try (DataFileWriter file = new DataFileWriter(directory, Segment.EXTENSION)) {
+      SegmentMetadata metadata = new SegmentWriter(dictionary, runs).writeBody(runs, file);
+      return Segment.open(directory, file.finishFile(metadata), dictionary);
+    }
+  }
+
+  private SegmentMetadata writeBody(List<RowRun> runs, ByteSink sink) throws IOException {
+    NavigableMap<Integer, List<RowRun>> runsBySection =
+        runs.stream()
+            .collect(Collectors.groupingBy(RowRun::sectionId, TreeMap::new, Collectors.toList()));
+    table.startTable(sink);
+    for (int sectionId :
+        runsBySection.keySet().stream().map(Sections::getRetractedSection).distinct().toList()) {
+      int retractionSectionId = Sections.getRetractionSection(sectionId);
+      List<RowRun> rows = runsBySection.getOrDefault(sectionId, List.of());
+      List<RowRun> retractions = runsBySection.getOrDefault(retractionSectionId, List.of());
+      if (writeSection(sectionId, rows, retractions) < RowRun.countRows(retractions)) {
+        writeSection(retractionSectionId, retractions, rows);
+      }
+    }
+    TableLocation rowLocation = table.finishTable();
+    TableLocation sectionLocation =
+        TableWriter.writeRows(sink, Segment.SECTION_COLUMN_COUNT, sectionEntries);
+    long filterOffset = sink.getPosition();
+    IdentityFilter.writeWords(filterWords, sink);
+    return new SegmentMetadata(
+        rowLocation,
+        sectionLocation,
+        runsBySection.lastKey(),
+        filterOffset,
+        filterWords.length,
+        minTimeMs,
+        maxTimeMs,
+        eventCount,
+        retractionCount,
+        digests.getDigests());
+  }
+
+  /** Writes runs minus subtractedRuns as one section, and returns the number of rows left out. */
+  private long writeSection(int sectionId, List<RowRun> runs, List<RowRun> subtractedRuns)
+      throws IOException {
+    long advertiser = Sections.getAdvertiser(dictionary, sectionId);
+    RowDifference difference =
+        new RowDifference(runs, subtractedRuns, advertiser, dictionary, idWordCount);
+    int firstRow = table.getRowCount();
+    while (difference.readRows(block, table.getFreeRowCount())) {
+      indexBlock(sectionId, advertiser);
+      appendBlock();
+    }
+    long rowCount = table.getRowCount() - (long) firstRow;
+    if (rowCount > 0) {
+      sectionEntries.add(new long[] {sectionId, firstRow, rowCount});
+      eventCount += Sections.getEventWeight(sectionId) * rowCount;
+      retractionCount += Sections.isRetraction(sectionId) ? rowCount : 0;
+    }
+    return difference.getRemovedCount();
+  }
+
+  private void indexBlock(int sectionId, long advertiser) {
+    int count = block.getRowCount();
+    minTimeMs = Math.min(minTimeMs, block.getTimeMs(0));
+    maxTimeMs = Math.max(maxTimeMs, block.getTimeMs(count - 1));
+    for (int row = 0; row < count; row++) {
+      hashes[row] = block.computeIdentityHash(row, advertiser);
+    }
+    IdentityFilter.addHashes(filterWords, hashes, count);
+    digests.addRows(block, advertiser, dictionary, Sections.getRowWeight(sectionId));
+  }
+
+  private void appendBlock() throws IOException {
+    int count = block.getRowCount();
+    int start = table.getPendingRowCount();
+    block.readColumn(RowBuffer.TIME_WORD, 0, count, table.getColumn(Columns.TIME), start);
+    block.readColumn(RowBuffer.COST_WORD, 0, count, table.getColumn(Columns.COST), start);
+    block.readColumn(RowBuffer.REVENUE_WORD, 0, count, table.getColumn(Columns.REVENUE), start);
+    for (int index = 0; index < idWordCount; index++) {
+      block.readColumn(
+          RowBuffer.FIRST_ID_WORD + index,
+          0,
+          count,
+          table.getColumn(Columns.FIRST_ID_WORD + index),
+          start);
+    }
+    for (int groupIndex = 0; groupIndex < DimensionGroup.COUNT; groupIndex++) {
+      long[] codes = table.getColumn(Columns.FIRST_CODE + groupIndex);
+      for (int row = 0; row < count; row++) {
+        codes[start + row] = block.getTupleCode(row, groupIndex);
+      }
+    }
+    long[] typeCodes = table.getColumn(Columns.TYPE);
+    long[] headers = table.getColumn(Columns.HEADER);
+    for (int row = 0; row < count; row++) {
+      typeCodes[start + row] = block.getTypeCode(row);
+      headers[start + row] = block.getWord(row, RowBuffer.HEADER_WORD) >>> RowBuffer.TYPE_BITS;
+    }
+    table.commitRows(count);
+  }
+}

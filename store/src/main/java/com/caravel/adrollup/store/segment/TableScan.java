@@ -1,0 +1,149 @@
+package com.caravel.adrollup.store.segment;
+
+import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.store.Measure;
+import com.caravel.adrollup.store.ReadBuffers;
+import com.caravel.adrollup.store.Scan;
+import com.caravel.adrollup.store.StoreDictionary;
+import com.caravel.adrollup.store.column.Table;
+import com.caravel.adrollup.store.row.Measures;
+
+/** A scan of consecutive rows of a raw or rollup table. */
+public final class TableScan implements Scan {
+  private final EventTable source;
+  private final Table table;
+  private final long advertiser;
+  private final boolean retraction;
+  private final int firstRow;
+  private final int endRow;
+  private final long minTimeMs;
+  private final long maxTimeMs;
+
+  /** Creates a scan of the rows [firstRow, endRow) of source. */
+  public TableScan(
+      EventTable source, long advertiser, boolean retraction, int firstRow, int endRow) {
+    this(source, advertiser, retraction, firstRow, endRow, source.minTimeMs(), source.maxTimeMs());
+  }
+
+  private TableScan(
+      EventTable source,
+      long advertiser,
+      boolean retraction,
+      int firstRow,
+      int endRow,
+      long minTimeMs,
+      long maxTimeMs) {
+    this.source = source;
+    this.advertiser = advertiser;
+    this.retraction = retraction;
+    this.firstRow = firstRow;
+    this.endRow = endRow;
+    this.minTimeMs = minTimeMs;
+    this.maxTimeMs = maxTimeMs;
+    table = source.table();
+  }
+
+  /** Returns the rows, possibly none, whose times are in [fromMs, toMs). */
+  public TableScan sliceRows(ReadBuffers buffers, long fromMs, long toMs) {
+    int start = table.findRowInBounds(buffers, firstRow, endRow, fromMs, minTimeMs, maxTimeMs);
+    long startTimeMs = Math.max(minTimeMs, fromMs);
+    int end = table.findRowInBounds(buffers, start, endRow, toMs, startTimeMs, maxTimeMs);
+    return new TableScan(
+        source, advertiser, retraction, start, end, startTimeMs, Math.min(maxTimeMs, toMs - 1));
+  }
+
+  /** Returns the rows after the first rowCount, whose times must all be at least fromMs. */
+  public TableScan skipRows(int rowCount, long fromMs) {
+    return new TableScan(
+        source,
+        advertiser,
+        retraction,
+        firstRow + rowCount,
+        endRow,
+        Math.max(minTimeMs, fromMs),
+        maxTimeMs);
+  }
+
+  @Override
+  public StoreDictionary getDictionary() {
+    return source.dictionary();
+  }
+
+  @Override
+  public long getAdvertiser() {
+    return advertiser;
+  }
+
+  @Override
+  public int getRowCount() {
+    return endRow - firstRow;
+  }
+
+  @Override
+  public boolean isRollup() {
+    return source.isRollup();
+  }
+
+  @Override
+  public boolean isRetraction() {
+    return retraction;
+  }
+
+  @Override
+  public boolean isTimeOrdered() {
+    return true;
+  }
+
+  @Override
+  public long getMinTimeMs() {
+    return minTimeMs;
+  }
+
+  @Override
+  public long getMaxTimeMs() {
+    return maxTimeMs;
+  }
+
+  @Override
+  public long readTimeMs(ReadBuffers buffers, int row) {
+    return table.getValue(buffers, Columns.TIME, firstRow + row);
+  }
+
+  @Override
+  public void readTimesMs(ReadBuffers buffers, int startRow, int rowCount, long[] target) {
+    table.readLongs(buffers, Columns.TIME, firstRow + startRow, rowCount, target);
+  }
+
+  @Override
+  public void readTupleCodes(
+      ReadBuffers buffers, DimensionGroup group, int startRow, int rowCount, int[] target) {
+    table.readInts(
+        buffers, Columns.FIRST_CODE + group.getIndex(), firstRow + startRow, rowCount, target);
+  }
+
+  @Override
+  public void readTypeCodes(ReadBuffers buffers, int startRow, int rowCount, int[] target) {
+    if (isRollup()) {
+      throw new IllegalStateException("A rollup scan has no type codes");
+    }
+    table.readInts(buffers, Columns.TYPE, firstRow + startRow, rowCount, target);
+  }
+
+  @Override
+  public int readMeasure(
+      ReadBuffers buffers, Measure measure, int startRow, int rowCount, long[] target) {
+    int typeCode = Measures.getCountedTypeCode(measure);
+    if (typeCode >= 0 && !isRollup()) {
+      table.readLongs(buffers, Columns.TYPE, firstRow + startRow, rowCount, target);
+      Measures.convertTypesToCounts(target, rowCount, typeCode);
+      return 1;
+    }
+    int amountColumn = measure == Measure.COST_MICROS ? Columns.COST : Columns.REVENUE;
+    return table.readLongs(
+        buffers,
+        typeCode >= 0 ? Columns.FIRST_COUNT + typeCode : amountColumn,
+        firstRow + startRow,
+        rowCount,
+        target);
+  }
+}

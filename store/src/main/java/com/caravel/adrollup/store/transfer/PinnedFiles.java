@@ -1,0 +1,87 @@
+package com.caravel.adrollup.store.transfer;
+
+import com.caravel.adrollup.store.FileSnapshot;
+import com.caravel.adrollup.store.SnapshotDescriptor;
+import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
+import com.caravel.adrollup.store.file.DataFile;
+import com.caravel.adrollup.store.file.StoreDirectory;
+import com.caravel.adrollup.store.version.Manifest;
+import com.caravel.adrollup.store.version.Partition;
+import com.caravel.adrollup.store.version.Version;
+import com.caravel.adrollup.transport.Disk;
+import com.caravel.adrollup.transport.DiskFile;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** A {@link FileSnapshot} that owns one reference to a version. */
+public final class PinnedFiles implements FileSnapshot {
+  private final Disk disk;
+  private final Version version;
+  private final SnapshotDescriptor descriptor;
+  private final Map<String, FileEntry> entriesByName = new HashMap<>();
+  private final Map<String, DataFile> mappedFilesByName = new HashMap<>();
+  private final AtomicBoolean closed = new AtomicBoolean();
+
+  public PinnedFiles(Disk disk, Version version) {
+    this.disk = disk;
+    this.version = version;
+    Manifest manifest = Manifest.describeContents(version.getContents());
+    descriptor =
+        new SnapshotDescriptor(
+            manifest.progress().coverage(),
+            manifest.listFiles(),
+            Base64.getEncoder().encodeToString(Manifest.FILE.encode(manifest)));
+    descriptor.files().forEach(entry -> entriesByName.put(entry.name(), entry));
+    Partition.listFiles(version.getContents().partitions())
+        .forEach(file -> mappedFilesByName.put(file.getEntry().name(), file));
+  }
+
+  static Manifest decodeManifest(SnapshotDescriptor descriptor) throws IOException {
+    return Manifest.FILE.decode(Base64.getDecoder().decode(descriptor.manifest()));
+  }
+
+  @Override
+  public SnapshotDescriptor getDescriptor() {
+    return descriptor;
+  }
+
+  @Override
+  public ByteBuffer readFile(String name, long offset, int length) throws IOException {
+    FileEntry entry = entriesByName.get(name);
+    if (entry == null || offset < 0 || offset > entry.sizeBytes() || length < 0) {
+      throw new IllegalArgumentException(
+          "The snapshot has no bytes at name=%s, offset=%d, length=%d"
+              .formatted(name, offset, length));
+    }
+    byte[] contents = new byte[(int) Math.min(length, entry.sizeBytes() - offset)];
+    DataFile mappedFile = mappedFilesByName.get(name);
+    if (mappedFile != null) {
+      // Compaction may have deleted the file, but the version keeps its mapping.
+      MemorySegment.copy(
+          mappedFile.getSource().getBytes(),
+          ValueLayout.JAVA_BYTE,
+          offset,
+          contents,
+          0,
+          contents.length);
+    } else {
+      try (DiskFile file = disk.open(StoreDirectory.getPath(name))) {
+        file.read(offset, ByteBuffer.wrap(contents));
+      }
+    }
+    return ByteBuffer.wrap(contents);
+  }
+
+  @Override
+  public void close() {
+    if (closed.compareAndSet(false, true)) {
+      version.release();
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package com.caravel.adrollup.store.version;
+
+import com.caravel.adrollup.store.dictionary.Dictionary;
+import com.caravel.adrollup.store.dictionary.DictionaryFile;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One durable state of a store: what a manifest names, with its files open.
+ *
+ * @param dictionaries the generations, oldest first
+ */
+public record Contents(
+    Progress progress, List<DictionaryFile> dictionaries, List<Partition> partitions) {
+  public static Contents createEmpty(Progress progress) {
+    return new Contents(progress, List.of(), List.of());
+  }
+
+  /** Returns these contents with outputs instead of inputs. */
+  public Contents replacePartitions(List<Partition> inputs, List<Partition> outputs) {
+    List<Partition> result = new ArrayList<>(partitions);
+    result.removeAll(inputs);
+    result.addAll(outputs);
+    return new Contents(progress, dictionaries, result);
+  }
+
+  public Optional<DictionaryFile> findDictionaryFile(Dictionary dictionary) {
+    return dictionaries.stream().filter(file -> file.dictionary() == dictionary).findFirst();
+  }
+
+  /**
+   * Returns these contents with the result of a flush, which wrote newPartitions and dictionary.
+   */
+  public Contents addFlush(
+      Progress newProgress, @Nullable DictionaryFile dictionary, List<Partition> newPartitions) {
+    List<DictionaryFile> newDictionaries = new ArrayList<>(dictionaries);
+    if (dictionary != null) {
+      findDictionaryFile(dictionary.dictionary()).ifPresent(newDictionaries::remove);
+      newDictionaries.add(dictionary);
+    }
+    return new Contents(newProgress, newDictionaries, partitions)
+        .replacePartitions(List.of(), newPartitions);
+  }
+}

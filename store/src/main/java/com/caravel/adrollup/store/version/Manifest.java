@@ -1,0 +1,109 @@
+package com.caravel.adrollup.store.version;
+
+import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
+import com.caravel.adrollup.store.dictionary.Dictionary;
+import com.caravel.adrollup.store.dictionary.DictionaryFile;
+import com.caravel.adrollup.store.file.DataFile;
+import com.caravel.adrollup.store.file.StoreDirectory;
+import com.caravel.adrollup.store.rollup.RollupFile;
+import com.caravel.adrollup.store.segment.Segment;
+import com.caravel.adrollup.transport.Disk;
+import com.caravel.adrollup.transport.StateFile;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** The stored form of {@link Contents}. Replacing its file commits a flush or compaction. */
+public record Manifest(
+    Progress progress, List<FileEntry> dictionaries, List<PartitionEntry> partitions) {
+  static final String FILE_NAME = "manifest";
+  public static final StateFile<Manifest> FILE =
+      new StateFile<>(StoreDirectory.getPath(FILE_NAME), 1, Manifest.class);
+
+  /** The files of a {@link Partition}; dictionaryIndex is a position in the manifest's list. */
+  public record PartitionEntry(
+      int dictionaryIndex, List<FileEntry> segments, @Nullable FileEntry rollups) {}
+
+  public static Manifest describeContents(Contents contents) {
+    List<Dictionary> generations =
+        contents.dictionaries().stream().map(DictionaryFile::dictionary).toList();
+    List<PartitionEntry> entries = new ArrayList<>();
+    for (Partition partition : contents.partitions()) {
+      RollupFile rollups = partition.rollups();
+      entries.add(
+          new PartitionEntry(
+              generations.indexOf(partition.getDictionary()),
+              partition.segments().stream().map(segment -> segment.getFile().getEntry()).toList(),
+              rollups == null ? null : rollups.getFile().getEntry()));
+    }
+    return new Manifest(
+        contents.progress(),
+        contents.dictionaries().stream().map(DictionaryFile::entry).toList(),
+        entries);
+  }
+
+  /** Reads one of {@link #listFiles} completely, and throws unless its checksums are right. */
+  public static void verifyFile(Disk disk, FileEntry entry) throws IOException {
+    if (entry.name().endsWith(DictionaryFile.EXTENSION)) {
+      DictionaryFile.verifyFile(disk, entry);
+    } else {
+      DataFile.verifyFile(disk, entry);
+    }
+  }
+
+  /** Returns the dictionary files, then the other files from oldest to newest. */
+  public List<FileEntry> listFiles() {
+    List<FileEntry> files = new ArrayList<>(dictionaries);
+    for (PartitionEntry partition : partitions) {
+      files.addAll(partition.segments);
+      if (partition.rollups != null) {
+        files.add(partition.rollups);
+      }
+    }
+    return files;
+  }
+
+  public Manifest renameFiles(UnaryOperator<FileEntry> renaming) {
+    List<PartitionEntry> renamed = new ArrayList<>();
+    for (PartitionEntry partition : partitions) {
+      renamed.add(
+          new PartitionEntry(
+              partition.dictionaryIndex,
+              partition.segments.stream().map(renaming).toList(),
+              partition.rollups == null ? null : renaming.apply(partition.rollups)));
+    }
+    return new Manifest(progress, dictionaries.stream().map(renaming).toList(), renamed);
+  }
+
+  /** Loads the dictionaries and maps the other files, each with one reference for the caller. */
+  public Contents openFiles(StoreDirectory directory) throws IOException {
+    List<DictionaryFile> generations = new ArrayList<>();
+    for (FileEntry entry : dictionaries) {
+      generations.add(DictionaryFile.load(directory.getDisk(), entry));
+    }
+    List<Partition> opened = new ArrayList<>();
+    List<Segment> segments = new ArrayList<>();
+    try {
+      for (PartitionEntry partition : partitions) {
+        Dictionary dictionary = generations.get(partition.dictionaryIndex).dictionary();
+        for (FileEntry entry : partition.segments) {
+          segments.add(Segment.open(directory, entry, dictionary));
+        }
+        opened.add(
+            new Partition(
+                List.copyOf(segments),
+                partition.rollups == null
+                    ? null
+                    : RollupFile.open(directory, partition.rollups, dictionary)));
+        segments.clear();
+      }
+    } catch (IOException e) {
+      opened.add(new Partition(segments, null));
+      Partition.listFiles(opened).forEach(DataFile::release);
+      throw e;
+    }
+    return new Contents(progress, generations, opened);
+  }
+}

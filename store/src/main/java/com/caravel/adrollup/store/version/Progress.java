@@ -1,0 +1,24 @@
+package com.caravel.adrollup.store.version;
+
+import com.caravel.adrollup.model.coverage.Coverage;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The log batches that a set of rows includes, and the watermarks by site group that they support.
+ */
+public record Progress(Coverage coverage, Map<String, Long> watermarksMs) {
+  public static final Progress EMPTY = new Progress(Coverage.EMPTY, Map.of());
+
+  public Progress {
+    watermarksMs = Collections.unmodifiableSortedMap(new TreeMap<>(watermarksMs));
+  }
+
+  /** Returns the union of the coverages and the later watermark of each group. */
+  public Progress union(Progress other) {
+    Map<String, Long> result = new TreeMap<>(watermarksMs);
+    other.watermarksMs.forEach((group, timeMs) -> result.merge(group, timeMs, Math::max));
+    return new Progress(coverage.union(other.coverage), result);
+  }
+}

@@ -1,0 +1,77 @@
+package com.caravel.adrollup.store.version;
+
+import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
+import com.caravel.adrollup.store.file.StoreDirectory;
+import com.caravel.adrollup.transport.CorruptFileException;
+import com.caravel.adrollup.transport.Disk;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a store finds on its disk at startup.
+ *
+ * @param corruption the reason why the files cannot be used, in which case contents has none
+ * @param unusableFileNames the files of a corrupt store, to be deleted once it is repaired
+ */
+public record Recovery(
+    Contents contents, @Nullable String corruption, List<String> unusableFileNames) {
+  /** Startup verifies the newest files up to this size. Reads and scrubs verify the rest. */
+  private static final long VERIFIED_BYTES = 256 << 20;
+
+  /** Opens the files that the manifest names, and deletes all others. */
+  public static Recovery recoverStore(StoreDirectory directory) throws IOException {
+    Disk disk = directory.getDisk();
+    disk.createDirectory(StoreDirectory.PATH);
+    // A process that was killed may have renamed the manifest without making that durable.
+    disk.syncDirectory(StoreDirectory.PATH);
+    Manifest manifest = new Manifest(Progress.EMPTY, List.of(), List.of());
+    try {
+      manifest = Objects.requireNonNullElse(Manifest.FILE.read(disk), manifest);
+      deleteUnusedFiles(disk, manifest);
+      verifyNewestFiles(disk, manifest);
+      return new Recovery(manifest.openFiles(directory), null, List.of());
+    } catch (IOException e) {
+      return new Recovery(
+          Contents.createEmpty(manifest.progress()), describeCorruption(e), listDataFiles(disk));
+    }
+  }
+
+  /** Describes a failure that shows a file to be damaged or missing, and rethrows any other. */
+  public static String describeCorruption(IOException failure) throws IOException {
+    return switch (failure) {
+      case NoSuchFileException missing -> "File %s is missing".formatted(missing.getFile());
+      case CorruptFileException _, EOFException _ -> String.valueOf(failure.getMessage());
+      default -> throw failure;
+    };
+  }
+
+  private static List<String> listDataFiles(Disk disk) throws IOException {
+    return disk.list(StoreDirectory.PATH).stream()
+        .filter(name -> !name.equals(Manifest.FILE_NAME) && !name.equals(ConflictLog.FILE_NAME))
+        .toList();
+  }
+
+  private static void deleteUnusedFiles(Disk disk, Manifest manifest) throws IOException {
+    Set<String> unusedNames = new TreeSet<>(listDataFiles(disk));
+    manifest.listFiles().forEach(entry -> unusedNames.remove(entry.name()));
+    for (String name : unusedNames) {
+      disk.delete(StoreDirectory.getPath(name));
+    }
+  }
+
+  private static void verifyNewestFiles(Disk disk, Manifest manifest) throws IOException {
+    long remainingBytes = VERIFIED_BYTES;
+    for (FileEntry entry : manifest.listFiles().reversed()) {
+      if (entry.sizeBytes() <= remainingBytes) {
+        Manifest.verifyFile(disk, entry);
+        remainingBytes -= entry.sizeBytes();
+      }
+    }
+  }
+}

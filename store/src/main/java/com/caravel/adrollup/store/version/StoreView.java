@@ -1,0 +1,59 @@
+package com.caravel.adrollup.store.version;
+
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.store.Conflict;
+import com.caravel.adrollup.store.dictionary.Dictionary;
+import com.caravel.adrollup.store.dictionary.DictionaryFile;
+import com.caravel.adrollup.store.memtable.Memtable;
+import com.caravel.adrollup.store.memtable.MemtableView;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that a store holds at one moment. Immutable.
+ *
+ * @param flushing the memtable that is being flushed, if any
+ * @param active the memtable that receives folds
+ */
+public record StoreView(
+    Version version,
+    @Nullable MemtableView flushing,
+    MemtableView active,
+    Progress progress,
+    ConflictLog conflictLog) {
+  /** Creates a view without unflushed rows, which continues the newest dictionary of version. */
+  public static StoreView createFlushed(
+      Version version, Progress progress, ConflictLog conflictLog) {
+    List<DictionaryFile> dictionaries = version.getContents().dictionaries();
+    Dictionary dictionary =
+        dictionaries.isEmpty() ? new Dictionary() : dictionaries.getLast().dictionary();
+    return new StoreView(
+        version, null, new Memtable(dictionary, 0).createView(), progress, conflictLog);
+  }
+
+  public List<MemtableView> listMemtables() {
+    return flushing == null ? List.of(active) : List.of(flushing, active);
+  }
+
+  public Coverage getDurableCoverage() {
+    return version.getContents().progress().coverage();
+  }
+
+  public StoreView withVersion(Version newVersion) {
+    return new StoreView(newVersion, flushing, active, progress, conflictLog);
+  }
+
+  public StoreView withMemtables(@Nullable MemtableView newFlushing, MemtableView newActive) {
+    return new StoreView(version, newFlushing, newActive, progress, conflictLog);
+  }
+
+  public StoreView addFold(
+      MemtableView newActive, Progress addedProgress, List<Conflict> conflicts) {
+    return new StoreView(
+        version,
+        flushing,
+        newActive,
+        progress.union(addedProgress),
+        conflictLog.addConflicts(conflicts));
+  }
+}

@@ -1,0 +1,96 @@
+package com.caravel.adrollup.store.version;
+
+import com.caravel.adrollup.store.file.DataFile;
+import com.caravel.adrollup.store.row.Grain;
+import com.caravel.adrollup.store.segment.Segment;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Immutable {@link Contents}, indexed by day, whose files stay mapped while it has references. */
+public final class Version {
+  /** The totals of a version's files. */
+  public record Sizes(
+      long eventCount,
+      int segmentCount,
+      long rawBytes,
+      long filterBytes,
+      long rollupBytes,
+      long dictionaryBytes) {}
+
+  private final Contents contents;
+  private final Sizes sizes;
+  private final List<DataFile> files;
+  private final NavigableMap<Long, List<Partition>> partitionsByDay = new TreeMap<>();
+  private final AtomicInteger referenceCount = new AtomicInteger(1);
+
+  /** Creates a version with one reference, which takes its own reference to each file. */
+  public Version(Contents contents) {
+    this.contents = contents;
+    files = Partition.listFiles(contents.partitions());
+    files.forEach(DataFile::retain);
+    sizes = computeSizes(contents, files);
+    for (Partition partition : contents.partitions()) {
+      partitionsByDay
+          .computeIfAbsent(partition.getDayStartMs(), _ -> new ArrayList<>())
+          .add(partition);
+    }
+  }
+
+  public Sizes getSizes() {
+    return sizes;
+  }
+
+  public Contents getContents() {
+    return contents;
+  }
+
+  /** Returns the partitions of each UTC day that overlaps [fromMs, toMs), by the day's start. */
+  public NavigableMap<Long, List<Partition>> getDays(long fromMs, long toMs) {
+    Long firstDayMs = partitionsByDay.floorKey(fromMs);
+    long startMs =
+        firstDayMs != null && Grain.DAY.getCellEnd(firstDayMs) > fromMs ? firstDayMs : fromMs;
+    return Collections.unmodifiableNavigableMap(
+        partitionsByDay.subMap(startMs, true, fromMs < toMs ? toMs : startMs, false));
+  }
+
+  /** Returns the segments that may have rows in [fromMs, toMs). */
+  public List<Segment> findSegments(long fromMs, long toMs) {
+    List<Segment> segments = new ArrayList<>();
+    for (List<Partition> partitions : getDays(fromMs, toMs).values()) {
+      partitions.forEach(partition -> segments.addAll(partition.segments()));
+    }
+    segments.removeIf(segment -> !segment.overlapsRange(fromMs, toMs));
+    return segments;
+  }
+
+  /** Adds a reference. The caller must hold one already. */
+  public void retain() {
+    referenceCount.incrementAndGet();
+  }
+
+  public void release() {
+    if (referenceCount.decrementAndGet() == 0) {
+      files.forEach(DataFile::release);
+    }
+  }
+
+  private static Sizes computeSizes(Contents contents, List<DataFile> files) {
+    List<Segment> segments = Partition.listSegments(contents.partitions());
+    long segmentBytes =
+        segments.stream().mapToLong(segment -> segment.getFile().getEntry().sizeBytes()).sum();
+    long filterBytes =
+        segments.stream().mapToLong(segment -> segment.getMetadata().filterWordCount()).sum()
+            * Long.BYTES;
+    return new Sizes(
+        segments.stream().mapToLong(segment -> segment.getMetadata().eventCount()).sum(),
+        segments.size(),
+        segmentBytes - filterBytes,
+        filterBytes,
+        files.stream().mapToLong(file -> file.getEntry().sizeBytes()).sum() - segmentBytes,
+        contents.dictionaries().stream().mapToLong(file -> file.entry().sizeBytes()).sum());
+  }
+}

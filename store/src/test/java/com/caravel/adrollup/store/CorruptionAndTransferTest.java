@@ -1,0 +1,116 @@
+package com.caravel.adrollup.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.transport.CorruptFileException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CorruptionAndTransferTest {
+  private static final Settings SETTINGS =
+      Settings.DEFAULTS.with(StoreSettings.ROLLUP_MIN_ROWS.key(), "1");
+
+  private final RandomEvents generator = new RandomEvents(new SplittableRandom(3));
+  private final List<Event> events = generator.createEvents(300);
+  private final StoreFixture source = createCompactedStore(1);
+
+  @ParameterizedTest
+  @ValueSource(strings = {".segment", ".rollup", ".dictionary", "manifest"})
+  void detectsCorruptFileAtStartupAndRepairsFromPeer(String suffix) throws IOException {
+    StoreFixture target = createCompactedStore(2);
+    target.getMachine().getDisk().flipBit(target.listPaths(suffix).getFirst(), 300);
+    target.restartAfterPowerCut();
+    assertThat(target.getStore().getCorruption()).contains(suffix);
+    assertThatThrownBy(target.getStore()::pinSnapshot).isInstanceOf(CorruptStoreException.class);
+    assertThatThrownBy(() -> target.foldEvents(1, events))
+        .isInstanceOf(CorruptStoreException.class);
+
+    assertThat(installSource(target, false)).isTrue();
+    List<Event> allEvents = new ArrayList<>(events);
+    allEvents.addAll(generator.createEvents(300));
+    target.foldEvents(1, allEvents);
+    target.await(target.getStore().flush());
+    assertThat(target.listPaths(".dictionary")).hasSize(1);
+    target.restartAfterPowerCut();
+    target.assertContents(allEvents);
+  }
+
+  @Test
+  void scrubFindsMissingFile() throws IOException {
+    source.getMachine().getDisk().delete(source.listPaths(".segment").getFirst());
+
+    assertThat(source.await(source.getStore().scrub())).isFalse();
+    assertThat(source.getStore().getCorruption()).contains("is missing");
+  }
+
+  @Test
+  void refusesSmallerCoverageUnlessCorruptStoreIsDiscarded() throws IOException {
+    StoreFixture target = createCompactedStore(2);
+    target.foldEvents(1, generator.createEvents(10));
+    assertThat(installSource(target, true)).isFalse();
+
+    target.getSimulation().runFor(1000);
+    target.getMachine().getDisk().delete(target.listPaths(".segment").getFirst());
+    assertThat(target.await(target.getStore().scrub())).isFalse();
+
+    assertThat(installSource(target, false)).isFalse();
+    assertThat(installSource(target, true)).isTrue();
+    assertThat(target.getStore().getWatermarksMs()).isEqualTo(source.getStore().getWatermarksMs());
+    target.assertContents(events);
+  }
+
+  @Test
+  void transfersPinnedFilesThatCompactionHasDeleted() throws IOException {
+    StoreFixture target = new StoreFixture(2, SETTINGS);
+    try (FileSnapshot files = source.getStore().pinFiles()) {
+      List<String> pinnedPaths = source.listPaths(".segment");
+      source.foldEvents(1, generator.createEvents(600));
+      source.getSimulation().runFor(60_000);
+      assertThat(source.listPaths(".segment")).doesNotContainAnyElementsOf(pinnedPaths);
+      assertThat(target.await(target.getStore().installImport(target.importFiles(files)))).isTrue();
+    }
+    target.restartAfterPowerCut();
+    target.assertContents(events);
+  }
+
+  @Test
+  void rejectsDamagedAndIncompleteImport() throws IOException {
+    StoreFixture target = new StoreFixture(2, SETTINGS);
+    try (FileSnapshot files = source.getStore().pinFiles()) {
+      SnapshotImport snapshotImport = target.getStore().beginImport(files.getDescriptor());
+      String name = files.getDescriptor().files().getLast().name();
+      ByteBuffer contents = files.readFile(name, 0, Integer.MAX_VALUE);
+      contents.put(30, (byte) ~contents.get(30));
+
+      assertThatThrownBy(() -> snapshotImport.writeFile(name, 0, contents))
+          .isInstanceOf(CorruptFileException.class);
+      assertThatThrownBy(() -> target.await(target.getStore().installImport(snapshotImport)))
+          .hasMessageContaining("has not received");
+    }
+    target.getSimulation().runFor(1000);
+    assertThat(target.listPaths("")).isEmpty();
+    target.assertContents(List.of());
+  }
+
+  private boolean installSource(StoreFixture target, boolean discardLocal) throws IOException {
+    try (FileSnapshot files = source.getStore().pinFiles()) {
+      return target.await(target.getStore().installImport(target.importFiles(files), discardLocal));
+    }
+  }
+
+  private StoreFixture createCompactedStore(long seed) {
+    StoreFixture fixture = new StoreFixture(seed, SETTINGS);
+    fixture.foldEvents(0, events);
+    fixture.await(fixture.getStore().compact());
+    return fixture;
+  }
+}

@@ -1,0 +1,124 @@
+package com.caravel.adrollup.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.simulation.SimulatedDisk;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class ShardStoreTest {
+  private static final Event EVENT =
+      Event.builder("id", RandomEvents.FIRST_TIME_MS, EventType.CLICK, 7).setCostMicros(50).build();
+
+  private final StoreFixture fixture =
+      new StoreFixture(1, Settings.DEFAULTS.with(StoreSettings.ROLLUP_MIN_ROWS.key(), "1"));
+
+  @Test
+  void classifiesRowsAndRetainsConflictsAcrossRestart() {
+    Event cheaper = EVENT.toBuilder().setCostMicros(40).build();
+    assertThat(fixture.foldEvents(0, List.of(EVENT, EVENT))).isEqualTo(new FoldResult(1, 1, 0, 0));
+    fixture.await(fixture.getStore().flush());
+    assertThat(fixture.foldEvents(1, List.of(cheaper))).isEqualTo(new FoldResult(0, 0, 1, 1));
+    assertThat(
+            fixture.foldEvents(
+                2, List.of(EVENT.toBuilder().setRevision(1).setVoid(true).build(), cheaper)))
+        .isEqualTo(new FoldResult(0, 1, 1, 0));
+    fixture.await(fixture.getStore().flush());
+    fixture.restartAfterPowerCut();
+
+    assertThat(fixture.getStore().getStatus().eventCount()).isZero();
+    assertThat(fixture.getStore().getStatus().recentConflicts())
+        .containsExactly(new Conflict(cheaper, EVENT));
+  }
+
+  @Test
+  void doesNotFlushForWatermarksAlone() {
+    fixture.await(fixture.getStore().fold(List.of(), Coverage.EMPTY, Map.of("us-east", 9L)));
+    fixture.await(fixture.getStore().fold(List.of(), Coverage.EMPTY, Map.of("us-east", 5L)));
+    fixture.await(fixture.getStore().flush());
+    fixture.getSimulation().runFor(60_000);
+
+    assertThat(fixture.getStore().getWatermarksMs()).isEqualTo(Map.of("us-east", 9L));
+    assertThat(fixture.listPaths("")).isEmpty();
+  }
+
+  @Test
+  void coversRangeWithCoarsestCellsAndRawEdges() {
+    long dayMs = RandomEvents.FIRST_TIME_MS;
+    fixture.foldEvents(0, createEvents(8640, 10_000));
+    fixture.await(fixture.getStore().compact());
+
+    assertThat(planRowCounts(dayMs, dayMs + 86_400_000, false)).containsExactly(1);
+    // 00:10 to 05:35 is 5 raw minutes, 3 quarter hours, 4 hours, 2 quarter hours and 5 raw minutes.
+    assertThat(planRowCounts(dayMs + 600_000, dayMs + 20_100_000, false))
+        .containsExactly(30, 3, 4, 2, 30);
+  }
+
+  @Test
+  void flushesLateRowsApartFromDenseRange() {
+    List<Event> events = new ArrayList<>(createEvents(20_000, 1));
+    events.addAll(createEvents(200, 400_000));
+    fixture.foldEvents(0, events);
+    fixture.await(fixture.getStore().flush());
+
+    assertThat(planRowCounts(Long.MIN_VALUE, Long.MAX_VALUE, true)).containsExactly(20_000, 199);
+  }
+
+  @Test
+  void cancelsRetractionsWhenIdle() {
+    List<Event> events = createEvents(100, 1);
+    fixture.foldEvents(0, events);
+    fixture.await(fixture.getStore().flush());
+    fixture.foldEvents(
+        1, events.stream().map(event -> event.toBuilder().setRevision(1).build()).toList());
+    assertThat(planRowCounts(Long.MIN_VALUE, Long.MAX_VALUE, true)).containsExactly(100, 100, 100);
+    fixture.getSimulation().runFor(60_000);
+
+    assertThat(planRowCounts(Long.MIN_VALUE, Long.MAX_VALUE, true)).containsExactly(100);
+  }
+
+  @Test
+  void retriesFlushUntilDiskHasSpace() {
+    List<Event> events = createEvents(5000, 1000);
+    fixture.foldEvents(0, events);
+    SimulatedDisk disk = fixture.getMachine().getDisk();
+    long totalBytes = disk.getTotalBytes();
+    disk.setTotalBytes(totalBytes - disk.getUsableBytes() + 1000);
+    CompletableFuture<Coverage> flush = fixture.getStore().flush();
+    fixture.getSimulation().runFor(2500);
+    assertThat(flush).isNotDone();
+    disk.setTotalBytes(totalBytes);
+    fixture.await(flush);
+    fixture.restartAfterPowerCut();
+
+    fixture.assertContents(events);
+  }
+
+  private static List<Event> createEvents(int count, long stepMs) {
+    return LongStream.range(0, count)
+        .mapToObj(
+            index -> EVENT.toBuilder().setEventTimeMs(EVENT.eventTimeMs() + index * stepMs).build())
+        .toList();
+  }
+
+  private List<Integer> planRowCounts(long fromMs, long toMs, boolean rawOnly) {
+    try (StoreSnapshot snapshot = fixture.getStore().pinSnapshot()) {
+      return snapshot
+          .planScans(
+              new ScanRequest(
+                  EVENT.advertiser(), fromMs, toMs, Set.of(), ScanRequest.SINGLE_BUCKET, rawOnly))
+          .stream()
+          .map(Scan::getRowCount)
+          .toList();
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package com.caravel.adrollup.store;
+
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.batch.EventBatch;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.coverage.StreamId;
+import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.simulation.SimulatedMachine;
+import com.caravel.adrollup.simulation.Simulation;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+
+/** A store on a simulated machine. */
+final class StoreFixture {
+  static final StreamId STREAM = new StreamId("us-east", "us-east-1", 1);
+
+  private final Simulation simulation;
+  private final SimulatedMachine machine;
+  private ShardStore store;
+
+  StoreFixture(long seed, Settings settings) {
+    simulation = new Simulation(seed, Simulation.createTopology(List.of("us-east"), 1, settings));
+    machine = simulation.getMachine("central-1");
+    store = simulation.await(ShardStore.open(machine.start()));
+  }
+
+  /** Returns settings under which a few thousand events exercise every kind of job. */
+  static Settings createSmallSettings(SplittableRandom random) {
+    return Settings.DEFAULTS
+        .with(StoreSettings.MEMTABLE_ROWS.key(), Integer.toString(50 << random.nextInt(7)))
+        .with(StoreSettings.SEGMENT_ROWS.key(), Integer.toString(100 << random.nextInt(8)))
+        .with(StoreSettings.DICTIONARY_SIZE.key(), random.nextInt(4) == 0 ? "60KB" : "0")
+        .with(StoreSettings.ROLLUP_MIN_ROWS.key(), "1");
+  }
+
+  ShardStore getStore() {
+    return store;
+  }
+
+  Simulation getSimulation() {
+    return simulation;
+  }
+
+  SimulatedMachine getMachine() {
+    return machine;
+  }
+
+  <T> T await(CompletableFuture<T> future) {
+    return simulation.await(future);
+  }
+
+  /** Starts to fold events as the batch at offset, which is also the watermark. */
+  CompletableFuture<FoldResult> startFold(long offset, List<Event> events) {
+    int middle = events.size() / 2;
+    return store.fold(
+        List.of(
+            EventBatch.of(events.subList(0, middle)),
+            EventBatch.of(events.subList(middle, events.size()))),
+        Coverage.of(STREAM, offset, offset + 1),
+        Map.of(STREAM.group(), offset));
+  }
+
+  FoldResult foldEvents(long offset, List<Event> events) {
+    return await(startFold(offset, events));
+  }
+
+  void restartAfterPowerCut() {
+    machine.cutPower();
+    store = simulation.await(ShardStore.open(machine.start()));
+  }
+
+  /** Receives all files of source, without installing them. */
+  SnapshotImport importFiles(FileSnapshot source) throws IOException {
+    SnapshotDescriptor descriptor =
+        Json.fromBytes(
+            ByteBuffer.wrap(Json.toBytes(source.getDescriptor())), SnapshotDescriptor.class);
+    SnapshotImport snapshotImport = store.beginImport(descriptor);
+    for (SnapshotDescriptor.FileEntry file : descriptor.files()) {
+      for (long offset = 0; offset < file.sizeBytes(); offset += 5000) {
+        snapshotImport.writeFile(file.name(), offset, source.readFile(file.name(), offset, 5000));
+      }
+    }
+    return snapshotImport;
+  }
+
+  List<String> listPaths(String suffix) {
+    return machine.getDisk().getFileSizes().keySet().stream()
+        .filter(path -> path.startsWith("store/") && path.endsWith(suffix))
+        .toList();
+  }
+
+  void assertContents(List<Event> foldedEvents) {
+    try (StoreSnapshot snapshot = store.pinSnapshot()) {
+      new StoreModel(foldedEvents).assertMatches(snapshot, new SplittableRandom(1));
+    }
+  }
+}

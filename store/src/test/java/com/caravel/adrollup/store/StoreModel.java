@@ -1,0 +1,200 @@
+package com.caravel.adrollup.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.caravel.adrollup.model.batch.EventBatch;
+import com.caravel.adrollup.model.event.ConflictOrder;
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.event.EventIdentity;
+import com.caravel.adrollup.model.event.IdentityHash;
+import com.caravel.adrollup.model.topology.HashRange;
+import com.caravel.adrollup.store.row.Grain;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What a store must hold after it has folded some events, computed plainly. */
+final class StoreModel {
+  private final Map<EventIdentity, Event> winners = new HashMap<>();
+
+  StoreModel(List<Event> foldedEvents) {
+    foldedEvents.forEach(
+        event -> winners.merge(event.getIdentity(), event, ConflictOrder::selectWinner));
+  }
+
+  long countEvents() {
+    return winners.values().stream().filter(event -> !event.isVoid()).count();
+  }
+
+  static List<Event> exportEvents(StoreSnapshot snapshot, ExportRequest request) {
+    List<Event> events = new ArrayList<>();
+    RowExport export = snapshot.exportRows(request);
+    for (EventBatch batch = export.readBatch(700); batch != null; batch = export.readBatch(700)) {
+      assertThat(batch.getRowCount()).isBetween(1, 700);
+      events.addAll(batch.toEvents());
+    }
+    return events;
+  }
+
+  void assertMatches(StoreSnapshot snapshot, SplittableRandom random) {
+    assertExport(snapshot, ExportRequest.ALL);
+    ScanRequest range = createRequest(random);
+    assertExport(
+        snapshot,
+        new ExportRequest(
+            range.fromMs(), range.toMs(), range.advertiser(), HashRange.FULL.split(3).get(1)));
+    assertThat(snapshot.computeHourDigests().stream().mapToLong(HourDigest::rowCount).sum())
+        .isEqualTo(winners.size());
+    for (int index = 0; index < 6; index++) {
+      ScanRequest request = createRequest(random);
+      assertThat(aggregateScans(snapshot, request))
+          .as("%s", request)
+          .isEqualTo(aggregateEvents(request));
+    }
+  }
+
+  /** Returns the non-zero sums by advertiser, bucket end, dimension values and measure. */
+  static Map<List<Object>, BigInteger> aggregateScans(StoreSnapshot snapshot, ScanRequest request) {
+    Map<List<Object>, BigInteger> sums = new HashMap<>();
+    ReadBuffers buffers = new ReadBuffers();
+    for (Scan scan : snapshot.planScans(request)) {
+      List<List<Object>> keys = readKeys(scan, buffers, request);
+      long[] values = new long[keys.size()];
+      for (Measure measure : Measure.values()) {
+        int magnitudeBits = scan.readMeasure(buffers, measure, 0, values.length, values);
+        int actualBits = 0;
+        for (int row = 0; row < values.length; row++) {
+          BigInteger value = BigInteger.valueOf(values[row]);
+          actualBits = Math.max(actualBits, value.abs().bitLength());
+          addValue(sums, keys.get(row), measure, scan.isRetraction() ? value.negate() : value);
+        }
+        assertThat(actualBits).isLessThanOrEqualTo(magnitudeBits);
+      }
+    }
+    return sums;
+  }
+
+  Map<List<Object>, BigInteger> aggregateEvents(ScanRequest request) {
+    Map<List<Object>, BigInteger> sums = new HashMap<>();
+    selectEvents(request.advertiser(), request.fromMs(), request.toMs())
+        .filter(event -> !event.isVoid())
+        .forEach(
+            event -> {
+              List<Object> key =
+                  new ArrayList<>(
+                      List.of(
+                          event.advertiser(),
+                          request.bucketEnd().applyAsLong(event.eventTimeMs())));
+              request.dimensions().forEach(dimension -> key.add(event.getValue(dimension)));
+              addValue(
+                  sums,
+                  key,
+                  List.of(Measure.IMPRESSIONS, Measure.CLICKS, Measure.CONVERSIONS)
+                      .get(event.type().getCode()),
+                  BigInteger.ONE);
+              addValue(sums, key, Measure.COST_MICROS, BigInteger.valueOf(event.costMicros()));
+              addValue(
+                  sums, key, Measure.REVENUE_MICROS, BigInteger.valueOf(event.revenueMicros()));
+            });
+    return sums;
+  }
+
+  private void assertExport(StoreSnapshot snapshot, ExportRequest request) {
+    Set<Event> expected =
+        selectEvents(request.advertiser(), request.fromMs(), request.toMs())
+            .filter(event -> request.hashRange().contains(IdentityHash.compute(event)))
+            .collect(Collectors.toSet());
+    List<Event> actual = exportEvents(snapshot, request);
+    assertThat(actual)
+        .hasSameSizeAs(expected)
+        .isSortedAccordingTo(
+            Comparator.comparingLong((Event event) -> Grain.DAY.getCellStart(event.eventTimeMs()))
+                .thenComparingLong(Event::advertiser)
+                .thenComparingLong(Event::eventTimeMs));
+    assertThat(new HashSet<>(actual)).isEqualTo(expected);
+  }
+
+  private Stream<Event> selectEvents(@Nullable Long advertiser, long fromMs, long toMs) {
+    return winners.values().stream()
+        .filter(
+            event ->
+                (advertiser == null || event.advertiser() == advertiser)
+                    && event.eventTimeMs() >= fromMs
+                    && event.eventTimeMs() < toMs);
+  }
+
+  private static List<List<Object>> readKeys(Scan scan, ReadBuffers buffers, ScanRequest request) {
+    long[] timesMs = new long[scan.getRowCount()];
+    scan.readTimesMs(buffers, 0, timesMs.length, timesMs);
+    assertThat(scan.getMinTimeMs())
+        .isBetween(request.fromMs(), Arrays.stream(timesMs).min().orElseThrow());
+    assertThat(scan.getMaxTimeMs())
+        .isBetween(Arrays.stream(timesMs).max().orElseThrow(), request.toMs() - 1);
+    assertThat(scan.isRollup() && request.rawOnly()).isFalse();
+    if (scan.isTimeOrdered()) {
+      assertThat(timesMs).isSorted();
+    }
+    List<List<Object>> keys = new ArrayList<>();
+    for (long timeMs : timesMs) {
+      keys.add(
+          new ArrayList<>(List.of(scan.getAdvertiser(), request.bucketEnd().applyAsLong(timeMs))));
+    }
+    StoreDictionary dictionary = scan.getDictionary();
+    int[] codes = new int[timesMs.length];
+    for (Dimension dimension : request.dimensions()) {
+      scan.readTupleCodes(buffers, dimension.getGroup(), 0, codes.length, codes);
+      dictionary.projectCodes(dimension, codes, codes.length, codes);
+      for (int row = 0; row < codes.length; row++) {
+        keys.get(row)
+            .add(
+                dimension.isNumeric()
+                    ? dictionary.getLong(dimension, codes[row])
+                    : new String(
+                        dictionary.getUtf8(dimension, codes[row]), StandardCharsets.UTF_8));
+      }
+    }
+    return keys;
+  }
+
+  private static void addValue(
+      Map<List<Object>, BigInteger> sums, List<Object> key, Measure measure, BigInteger value) {
+    if (value.signum() != 0
+        && sums.merge(List.of(key, measure), value, BigInteger::add).signum() == 0) {
+      sums.remove(List.of(key, measure));
+    }
+  }
+
+  private static ScanRequest createRequest(SplittableRandom random) {
+    long stepMs = List.of(1L, 900_000L, 86_400_000L).get(random.nextInt(3));
+    long fromMs =
+        RandomEvents.FIRST_TIME_MS + random.nextLong(-1, RandomEvents.SPAN_MS / stepMs) * stepMs;
+    long toMs = fromMs + random.nextLong(1 + RandomEvents.SPAN_MS / stepMs) * stepMs;
+    Set<Dimension> dimensions = EnumSet.noneOf(Dimension.class);
+    random
+        .ints(random.nextInt(3), 0, Dimension.values().length)
+        .mapToObj(List.of(Dimension.values())::get)
+        .forEach(dimensions::add);
+    long widthMs = random.nextBoolean() ? 3_600_000 : 86_400_000;
+    long offsetMs = random.nextBoolean() ? 0 : 900_000L * random.nextInt(40);
+    LongUnaryOperator bucketEnd =
+        random.nextInt(3) == 0
+            ? ScanRequest.SINGLE_BUCKET
+            : timeMs -> timeMs - (timeMs + offsetMs) % widthMs + widthMs;
+    Long advertiser = random.nextBoolean() ? null : RandomEvents.ADVERTISERS.get(random.nextInt(3));
+    return new ScanRequest(advertiser, fromMs, toMs, dimensions, bucketEnd, random.nextInt(5) == 0);
+  }
+}
