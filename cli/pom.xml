@@ -10,6 +10,10 @@
   <artifactId>adrollup-cli</artifactId>
   <description>Commands and the local cluster</description>
 
+  <properties>
+    <distribution.directory>lib</distribution.directory>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.caravel.adrollup</groupId>
@@ -32,4 +36,12 @@
       <version>4.7.7</version>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.cli;
 
+import com.caravel.adrollup.cli.local.LocalCommand;
 import com.caravel.adrollup.model.settings.Units;
 import com.caravel.adrollup.transport.Futures;
 import java.io.IOException;
@@ -22,6 +23,7 @@ import picocli.CommandLine.Command;
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {"0:Success", "1:The operation failed", "2:Invalid arguments"},
     subcommands = {
+      LocalCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

@@ -1,0 +1,67 @@
+# shellcheck shell=bash
+# Functions shared by the scripts in this directory.
+
+project_directory=$(dirname "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")")
+# A release archive has no sources, and is its own distribution directory.
+distribution_directory=$project_directory
+[[ ! -f $project_directory/pom.xml ]] || distribution_directory=$project_directory/target/dist
+
+exit_with_error() {
+  echo "adrollup: $*" >&2
+  exit 1
+}
+
+# Sets JAVA_HOME to the first Java 25 among the bundled runtime, JAVA_HOME, PATH and the usual
+# installation directories.
+find_jdk() {
+  local candidate path_java
+  path_java=$(readlink -f "$(command -v java)" 2>/dev/null) || true
+  for candidate in "$project_directory/runtime" "${JAVA_HOME:-}" "${path_java%/bin/java}" \
+    /usr/lib/jvm/* /usr/lib64/jvm/* /usr/java/* /opt/java/* /opt/*jdk* \
+    ~/.sdkman/candidates/java/* ~/.jdks/* ~/.asdf/installs/java/* \
+    {,~}/Library/Java/JavaVirtualMachines/*/Contents/Home \
+    {/opt/homebrew,/usr/local}/opt/openjdk*/libexec/openjdk.jdk/Contents/Home; do
+    if [[ -x $candidate/bin/javac || $candidate == "$project_directory/runtime" ]] &&
+      grep -qs '^JAVA_VERSION="25[".]' "$candidate/release"; then
+      export JAVA_HOME=$candidate
+      return
+    fi
+  done
+  exit_with_error "no JDK 25 found. Install Temurin 25 (https://adoptium.net) or your" \
+    "distribution's openjdk-25-jdk, or set JAVA_HOME to an existing JDK 25."
+}
+
+run_maven() {
+  command -v mvn >/dev/null ||
+    exit_with_error "Maven 3.8 or later is required. Install the 'maven' package."
+  (cd "$project_directory" && mvn --batch-mode --no-transfer-progress "$@")
+}
+
+# Builds module $1 into the distribution's subdirectory $2, unless that is newer than every source.
+build_if_stale() {
+  local stamp_file=$distribution_directory/$2/.built
+  [[ -f $project_directory/pom.xml ]] || return 0
+  mkdir -p "$distribution_directory"
+  (
+    if command -v flock >/dev/null; then flock 9; fi
+    if [[ -f $stamp_file && -z $(find "$project_directory"/{pom.xml,*/pom.xml,*/src/main} \
+      -newer "$stamp_file" -print -quit) ]]; then
+      exit 0
+    fi
+    echo "Building adrollup..." >&2
+    rm -rf "${distribution_directory:?}/$2"
+    run_maven --quiet --threads 1C --projects "$1" --also-make -Dmaven.test.skip package >&2
+    touch "$stamp_file"
+  ) 9>"$distribution_directory/.lock"
+}
+
+# Usage: launch_class MODULE SUBDIRECTORY MAIN_CLASS [ARGUMENT]...
+launch_class() {
+  find_jdk
+  build_if_stale "$1" "$2"
+  local options_file=$project_directory/cli/src/main/resources/jvm.options
+  [[ -f $options_file ]] || options_file=$project_directory/lib/jvm.options
+  # shellcheck disable=SC2086 # ADROLLUP_JAVA_OPTS holds several options.
+  exec "$JAVA_HOME/bin/java" "@$options_file" ${ADROLLUP_JAVA_OPTS:-} \
+    -cp "$distribution_directory/$2/*" "${@:3}"
+}

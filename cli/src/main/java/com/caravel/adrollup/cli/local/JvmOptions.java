@@ -1,0 +1,50 @@
+package com.caravel.adrollup.cli.local;
+
+import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.model.topology.Topology;
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** Divides one machine among the JVMs of a local cluster. */
+final class JvmOptions {
+  static final List<String> PROXY_OPTIONS =
+      List.of("-Xms16m", "-Xmx1g", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
+
+  private static final int SMALL_MACHINE_CORE_COUNT = 4;
+  private static final double CENTRAL_MEMORY_SHARE = 0.4;
+  private static final double SITE_MEMORY_SHARE = 0.15;
+  private static final long MIN_HEAP_MIB = 512;
+  private static final long MAX_HEAP_MIB = 30 << 10;
+
+  private JvmOptions() {}
+
+  /** Returns the defaults, then ADROLLUP_SITE_JAVA_OPTS or ADROLLUP_CENTRAL_JAVA_OPTS. */
+  static List<String> getNodeOptions(Topology topology, NodeRole role) {
+    boolean central = role == NodeRole.CENTRAL;
+    long nodeCount = topology.nodes().stream().filter(node -> node.role() == role).count();
+    long memoryMib =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+    long heapMib =
+        Math.clamp(
+            (long) (memoryMib * (central ? CENTRAL_MEMORY_SHARE : SITE_MEMORY_SHARE)) / nodeCount,
+            MIN_HEAP_MIB,
+            MAX_HEAP_MIB);
+    String overrides = System.getenv().getOrDefault("ADROLLUP_" + role.name() + "_JAVA_OPTS", "");
+    List<String> options = new ArrayList<>(List.of("-Xmx" + heapMib + "m"));
+    if (Runtime.getRuntime().availableProcessors() <= SMALL_MACHINE_CORE_COUNT) {
+      options.add(central ? "-Xms192m" : "-Xms48m");
+      // Selects the serial collector, unless the overrides name another one.
+      options.addAll(List.of("-XX:+NeverActAsServerClassMachine", "-XX:+TieredCompilation"));
+    } else {
+      options.addAll(List.of("-Xms" + heapMib / 2 + "m", "-XX:+UseTransparentHugePages"));
+    }
+    Pattern.compile("\\s+")
+        .splitAsStream(overrides)
+        .filter(option -> !option.isEmpty())
+        .forEach(options::add);
+    return options;
+  }
+}

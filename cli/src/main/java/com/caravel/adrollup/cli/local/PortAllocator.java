@@ -1,0 +1,44 @@
+package com.caravel.adrollup.cli.local;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.SplittableRandom;
+
+/**
+ * Picks free loopback ports below the kernel's ephemeral range, so that no outgoing connection
+ * takes a stopped node's port. Starting at a random port keeps clusters apart.
+ */
+final class PortAllocator {
+  private static final int MIN_PORT = 10_000;
+  private static final int PORT_COUNT = 18_000;
+
+  private final Set<Integer> assignedPorts;
+  private int nextIndex = new SplittableRandom().nextInt(PORT_COUNT);
+
+  PortAllocator(Collection<Integer> assignedPorts) {
+    this.assignedPorts = new HashSet<>(assignedPorts);
+  }
+
+  int allocatePort() {
+    for (int attempt = 0; attempt < PORT_COUNT; attempt++) {
+      int port = MIN_PORT + nextIndex++ % PORT_COUNT;
+      if (assignedPorts.add(port) && isFree(port)) {
+        return port;
+      }
+    }
+    throw new IllegalStateException(
+        "No loopback port from %d to %d is free".formatted(MIN_PORT, MIN_PORT + PORT_COUNT - 1));
+  }
+
+  private static boolean isFree(int port) {
+    try (ServerSocket _ = new ServerSocket(port, 0, InetAddress.getLoopbackAddress())) {
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+}
