@@ -22,6 +22,7 @@
     <module>query</module>
     <module>server</module>
     <module>client</module>
+    <module>kafka</module>
     <module>cli</module>
     <module>testing</module>
     <module>benchmarks</module>

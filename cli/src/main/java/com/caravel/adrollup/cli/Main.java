@@ -1,11 +1,14 @@
 package com.caravel.adrollup.cli;
 
 import com.caravel.adrollup.cli.local.LocalCommand;
+import com.caravel.adrollup.cli.query.QueryCommand;
 import com.caravel.adrollup.model.settings.Units;
 import com.caravel.adrollup.transport.Futures;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.Objects;
@@ -24,6 +27,7 @@ import picocli.CommandLine.Command;
     exitCodeList = {"0:Success", "1:The operation failed", "2:Invalid arguments"},
     subcommands = {
       LocalCommand.class,
+      QueryCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {
@@ -38,6 +42,7 @@ public final class Main {
     return new CommandLine(command)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
+        .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
         .registerConverter(Duration.class, Units::parseDuration)
         .setExecutionExceptionHandler(
             (failure, commandLine, _) -> reportFailure(failure, commandLine.getErr()));
@@ -49,7 +54,7 @@ public final class Main {
           reportFailure(Objects.requireNonNull(wrapper.getCause()), errorOutput);
       case NoSuchFileException missing ->
           errorOutput.println("adrollup: no such file: " + missing.getMessage());
-      case java.nio.file.FileSystemException other -> errorOutput.println("adrollup: " + other);
+      case FileSystemException other -> errorOutput.println("adrollup: " + other);
       case Throwable cause when isExpected(cause) ->
           errorOutput.println("adrollup: " + cause.getMessage());
       case Throwable cause -> cause.printStackTrace(errorOutput);

@@ -4,14 +4,20 @@ import com.caravel.adrollup.cli.local.link.FileLocks;
 import com.caravel.adrollup.cli.local.link.LinkControl;
 import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.server.config.TlsContexts;
+import com.caravel.adrollup.server.setup.ClusterDirectory;
 import com.caravel.adrollup.transport.system.LocalDisk;
 import java.io.IOException;
+import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Starts and stops a cluster whose nodes are processes of this machine. Thread-safe. */
 public final class LocalCluster {
@@ -150,6 +156,19 @@ public final class LocalCluster {
       throws IOException {
     if (getProcess(name).findRunning().isEmpty()) {
       getProcess(name).start(jvmOptions, arguments);
+    }
+  }
+
+  /** Returns why node is not ready, or null if it is. */
+  private static @Nullable String probeReadiness(HttpClient client, ClusterFile.Node node)
+      throws InterruptedException {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(node.url() + "/readyz")).timeout(PROBE_TIMEOUT).build();
+    try {
+      HttpResponse<String> response = client.send(request, HttpResponse.BodyHandlers.ofString());
+      return response.statusCode() == 200 ? null : response.body();
+    } catch (IOException e) {
+      return e.toString();
     }
   }
 }

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.cli.local;
 
 import com.caravel.adrollup.cli.Main;
+import com.caravel.adrollup.server.config.ConfigFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;

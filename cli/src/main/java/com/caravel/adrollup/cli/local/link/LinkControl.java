@@ -4,6 +4,7 @@ import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.server.config.ConfigFiles;
 import com.fasterxml.jackson.core.type.TypeReference;
 import java.io.IOException;
 import java.net.ConnectException;

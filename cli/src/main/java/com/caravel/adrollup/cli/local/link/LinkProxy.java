@@ -2,6 +2,7 @@ package com.caravel.adrollup.cli.local.link;
 
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.transport.netty.Addresses;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
