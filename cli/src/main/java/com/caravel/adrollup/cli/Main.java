@@ -1,5 +1,8 @@
 package com.caravel.adrollup.cli;
 
+import com.caravel.adrollup.cli.admin.InitCommand;
+import com.caravel.adrollup.cli.admin.NodeCommand;
+import com.caravel.adrollup.cli.admin.TokenCommand;
 import com.caravel.adrollup.cli.local.LocalCommand;
 import com.caravel.adrollup.cli.query.QueryCommand;
 import com.caravel.adrollup.model.settings.Units;
@@ -28,6 +31,9 @@ import picocli.CommandLine.Command;
     subcommands = {
       LocalCommand.class,
       QueryCommand.class,
+      InitCommand.class,
+      NodeCommand.class,
+      TokenCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

@@ -7,6 +7,8 @@ import com.caravel.adrollup.server.events.EventsFeature;
 import com.caravel.adrollup.server.health.HealthFeature;
 import com.caravel.adrollup.server.node.Feature;
 import com.caravel.adrollup.server.openapi.OpenApiFeature;
+import com.caravel.adrollup.server.query.QueryFeature;
+import com.caravel.adrollup.server.replica.ReplicaFeature;
 import com.caravel.adrollup.server.sitelog.SiteLogFeature;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +22,9 @@ public final class Features {
           new OpenApiFeature(() -> Features.ALL),
           new HealthFeature(),
           new SiteLogFeature(),
-          new EventsFeature());
+          new EventsFeature(),
+          new ReplicaFeature(),
+          new QueryFeature());
 
   private Features() {}
 

@@ -1,0 +1,91 @@
+package com.caravel.adrollup.server.replica;
+
+import com.caravel.adrollup.mirror.Mirror;
+import com.caravel.adrollup.mirror.MirrorSettings;
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.settings.Setting;
+import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.replica.Replica;
+import com.caravel.adrollup.replica.ReplicaSettings;
+import com.caravel.adrollup.replica.ReplicaStatus;
+import com.caravel.adrollup.server.node.Feature;
+import com.caravel.adrollup.server.node.NodeContext;
+import com.caravel.adrollup.store.ShardStore;
+import com.caravel.adrollup.store.StoreSettings;
+import com.caravel.adrollup.transport.EventLoop;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** Runs the mirror and the shard replica on central nodes, and publishes their status. */
+public final class ReplicaFeature implements Feature {
+  /** The name of the status section that holds a {@link ReplicaStatus}. */
+  public static final String REPLICA_SECTION = "replica";
+
+  /** The name of the status section that holds a {@link MirrorStatus}. */
+  public static final String MIRROR_SECTION = "mirror";
+
+  private static final long SHUTDOWN_FLUSH_TIMEOUT_SECONDS = 8;
+
+  @Override
+  public List<Setting<?>> getSettings() {
+    return Stream.of(MirrorSettings.ALL, ReplicaSettings.ALL, StoreSettings.ALL)
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  @Override
+  public void install(NodeContext node) {
+    if (node.getRole() != NodeRole.CENTRAL) {
+      return;
+    }
+    NodeEnvironment environment = node.getEnvironment();
+    Mirror mirror = new Mirror(environment);
+    Replica replica = new Replica(environment);
+    mirror.start();
+    environment.loop().haltOnFailure(replica.start());
+    node.addComponent(Mirror.class, mirror);
+    node.addComponent(Replica.class, replica);
+    node.addStatusSection(MIRROR_SECTION, mirror::getStatus);
+    node.addStatusSection(REPLICA_SECTION, () -> removeEventBodies(replica.getStatus()));
+    node.addReadinessCheck(() -> findNotReadyReason(replica.getStatus()));
+    node.getMetrics()
+        .addSource(
+            sink ->
+                ReplicaMetrics.collectMetrics(
+                    sink, replica.getStatus(), mirror.getStatus(), environment));
+    node.addResource(() -> flushStore(replica, environment.loop()));
+  }
+
+  private static Optional<String> findNotReadyReason(ReplicaStatus status) {
+    return status.ready()
+        ? Optional.empty()
+        : Optional.of(Objects.requireNonNullElse(status.notReadyReason(), "catching up"));
+  }
+
+  /** Conflicts hold advertisers' events, which the monitor scope must not see. */
+  private static JsonNode removeEventBodies(ReplicaStatus status) {
+    JsonNode json = Json.MAPPER.valueToTree(status);
+    if (json.path("store") instanceof ObjectNode store) {
+      store.putArray("recent_conflicts");
+    }
+    return json;
+  }
+
+  /**
+   * Shortens the next catch-up. Skipping it loses nothing, because unflushed rows are unreleased.
+   */
+  private static void flushStore(Replica replica, EventLoop loop) throws Exception {
+    if (replica.getStatus().answering()) {
+      CompletableFuture.completedFuture(replica.getStore())
+          .thenComposeAsync(ShardStore::flush, loop)
+          .get(SHUTDOWN_FLUSH_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+  }
+}

@@ -1,0 +1,153 @@
+package com.caravel.adrollup.server.replica;
+
+import com.caravel.adrollup.mirror.MirrorStatus;
+import com.caravel.adrollup.model.settings.CommonSettings;
+import com.caravel.adrollup.replica.ReplicaStatus;
+import com.caravel.adrollup.server.metrics.MetricSink;
+import com.caravel.adrollup.store.FoldResult;
+import com.caravel.adrollup.store.StoreStatus;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import java.util.Map;
+
+/** The metrics of a central node's mirror, replica and store. */
+final class ReplicaMetrics {
+  private ReplicaMetrics() {}
+
+  static void collectMetrics(
+      MetricSink sink, ReplicaStatus replica, MirrorStatus mirror, NodeEnvironment environment) {
+    sink.addGauge(
+        "adrollup_stored_events",
+        "Events in this node's replica, without void ones.",
+        replica.getStoredEventCount());
+    sink.addFlag(
+        "adrollup_replica_answering",
+        "Whether the replica answers queries.",
+        replica.answering(),
+        "shard",
+        String.valueOf(replica.shardId()));
+    sink.addCounter(
+        "adrollup_replica_repairs_total",
+        "Completed copies from a peer.",
+        replica.completedRepairCount());
+    sink.addGauge(
+        "adrollup_max_lag_seconds",
+        "The max_lag setting, above which a site is delayed.",
+        environment.settings().getMillis(CommonSettings.MAX_LAG) / 1e3);
+    for (ReplicaStatus.Peer peer : replica.peers()) {
+      sink.addFlag(
+          "adrollup_replica_peer_ready",
+          "Whether another replica of the shard is reachable and ready.",
+          peer.reachable() && peer.ready(),
+          "peer",
+          peer.nodeName());
+    }
+    replica
+        .groups()
+        .forEach(group -> collectGroupMetrics(sink, group, environment.clock().getWallTimeMs()));
+    collectMirrorMetrics(sink, mirror);
+    if (replica.store() != null) {
+      collectStoreMetrics(sink, replica.store());
+    }
+  }
+
+  private static void collectGroupMetrics(MetricSink sink, ReplicaStatus.Group group, long nowMs) {
+    String[] labels = {"site", group.site(), "group", group.group()};
+    double lagSeconds =
+        group.watermarkMs() == null
+            ? Double.POSITIVE_INFINITY
+            : Math.max(0, nowMs - group.watermarkMs()) / 1e3;
+    sink.addGauge(
+        "adrollup_watermark_lag_seconds",
+        "Age of the replica's watermark for a site group; +Inf if it has none.",
+        lagSeconds,
+        labels);
+    sink.addGauge(
+        "adrollup_backlog_batches",
+        "Batches that the mirror knows of and the replica has not folded.",
+        group.backlogBatchCount(),
+        labels);
+    if (group.catchUpEtaMs() != null) {
+      sink.addGauge(
+          "adrollup_catch_up_remaining_seconds",
+          "Time until the backlog is folded; absent unless it is shrinking.",
+          group.catchUpEtaMs() / 1e3,
+          labels);
+    }
+  }
+
+  private static void collectMirrorMetrics(MetricSink sink, MirrorStatus mirror) {
+    mirror
+        .trafficByGroup()
+        .forEach(
+            (group, traffic) ->
+                Map.of("fresh", traffic.freshBytes(), "backlog", traffic.backlogBytes())
+                    .forEach(
+                        (lane, byteCount) ->
+                            sink.addCounter(
+                                "adrollup_mirror_fetched_bytes_total",
+                                "Log bytes that this mirror fetched from a site group.",
+                                byteCount,
+                                "group",
+                                group,
+                                "lane",
+                                lane)));
+    for (MirrorStatus.Group group : mirror.groups()) {
+      sink.addFlag(
+          "adrollup_mirror_range_unavailable",
+          "Whether a replica lacks batches that no answering site node stores.",
+          !group.unavailable().isEmpty(),
+          "group",
+          group.group());
+    }
+  }
+
+  private static void collectStoreMetrics(MetricSink sink, StoreStatus store) {
+    FoldResult folded = store.foldTotals();
+    Map.of(
+            "added",
+            folded.addedCount(),
+            "duplicate",
+            folded.duplicateCount(),
+            "replaced",
+            folded.replacedCount())
+        .forEach(
+            (outcome, count) ->
+                sink.addCounter(
+                    "adrollup_folded_events_total",
+                    "Events that the replica has folded.",
+                    count,
+                    "outcome",
+                    outcome));
+    Map.of(
+            "raw",
+            store.rawBytes(),
+            "filter",
+            store.filterBytes(),
+            "rollup",
+            store.rollupBytes(),
+            "dictionary",
+            store.dictionaryBytes())
+        .forEach(
+            (kind, byteCount) ->
+                sink.addGauge(
+                    "adrollup_store_bytes", "Size of the store's files.", byteCount, "kind", kind));
+    sink.addCounter(
+        "adrollup_conflicts_total",
+        "Copies that differed from a stored event of the same revision.",
+        folded.conflictCount());
+    sink.addGauge(
+        "adrollup_store_unflushed_rows", "Rows that are only in memory.", store.memtableRowCount());
+    sink.addGauge("adrollup_store_segments", "Segment files.", store.segmentCount());
+    sink.addGauge(
+        "adrollup_store_running_jobs",
+        "Compactions and rollup builds in progress.",
+        store.runningJobCount());
+    sink.addCounter("adrollup_store_flushes_total", "Completed flushes.", store.flushCount());
+    sink.addCounter(
+        "adrollup_store_compactions_total", "Completed compactions.", store.compactionCount());
+    sink.addFlag(
+        "adrollup_store_corrupt",
+        "Whether the store waits for the repair of a corrupt or missing file.",
+        store.corruption() != null);
+  }
+}
