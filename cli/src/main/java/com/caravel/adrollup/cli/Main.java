@@ -3,6 +3,8 @@ package com.caravel.adrollup.cli;
 import com.caravel.adrollup.cli.admin.InitCommand;
 import com.caravel.adrollup.cli.admin.NodeCommand;
 import com.caravel.adrollup.cli.admin.TokenCommand;
+import com.caravel.adrollup.cli.load.KafkaSourceCommand;
+import com.caravel.adrollup.cli.load.LoadCommand;
 import com.caravel.adrollup.cli.local.LocalCommand;
 import com.caravel.adrollup.cli.query.QueryCommand;
 import com.caravel.adrollup.model.settings.Units;
@@ -34,6 +36,8 @@ import picocli.CommandLine.Command;
       InitCommand.class,
       NodeCommand.class,
       TokenCommand.class,
+      LoadCommand.class,
+      KafkaSourceCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

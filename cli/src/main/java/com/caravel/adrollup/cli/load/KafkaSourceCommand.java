@@ -1,0 +1,135 @@
+package com.caravel.adrollup.cli.load;
+
+import com.caravel.adrollup.cli.ConnectionOptions;
+import com.caravel.adrollup.cli.local.ClusterFile;
+import com.caravel.adrollup.client.ProducerStats;
+import com.caravel.adrollup.kafka.KafkaSource;
+import com.caravel.adrollup.kafka.KafkaSourceConfig;
+import com.caravel.adrollup.model.topology.NodeRole;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Properties;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The {@code kafka-source} command. */
+@Command(
+    name = "kafka-source",
+    description = {
+      "Forward JSON events from Kafka topics to a site, until stopped.",
+      "Offsets are committed only after the site's acknowledgement, so each event counts exactly once. Instances with the same --group share the partitions."
+    })
+public final class KafkaSourceCommand implements Callable<Integer> {
+  private static final long SHUTDOWN_TIMEOUT_SECONDS = 20;
+
+  @Spec private CommandSpec spec;
+  @Mixin private ConnectionOptions connection;
+
+  @Option(
+      names = "--bootstrap-server",
+      required = true,
+      paramLabel = "HOST:PORT",
+      split = ",",
+      description = "The Kafka brokers to connect to.")
+  private List<String> bootstrapServers;
+
+  @Option(
+      names = "--topic",
+      required = true,
+      paramLabel = "TOPIC",
+      split = ",",
+      description = "The topics to read. Each record's value is one JSON event.")
+  private List<String> topics;
+
+  @Option(
+      names = "--dead-letter-topic",
+      required = true,
+      paramLabel = "TOPIC",
+      description = "An existing topic that receives rejected records.")
+  private String deadLetterTopic;
+
+  @Option(
+      names = "--group",
+      paramLabel = "ID",
+      description = "The consumer group. Default: group.id in --kafka-config, or adrollup.")
+  private @Nullable String groupId;
+
+  @Option(
+      names = "--kafka-config",
+      paramLabel = "FILE",
+      description = "A properties file with Kafka client settings, such as TLS and SASL.")
+  private @Nullable Path kafkaConfigFile;
+
+  @Option(
+      names = "--ignore-fields",
+      paramLabel = "FIELD",
+      split = ",",
+      description = "Fields to drop. A record with any other unknown field is rejected.")
+  private List<String> ignoredFields = new ArrayList<>();
+
+  @Override
+  public Integer call() throws IOException {
+    KafkaSource source =
+        new KafkaSource(
+            new KafkaSourceConfig(readClientProperties(), topics, deadLetterTopic, ignoredFields),
+            connection.createConfig(NodeRole.SITE, ClusterFile.Tokens::ingest));
+    CompletableFuture<Boolean> termination = new CompletableFuture<>();
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () -> {
+                  source.requestStop();
+                  termination
+                      .completeOnTimeout(false, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                      .join();
+                }));
+    try {
+      source.run(this::printStats);
+    } finally {
+      termination.complete(true);
+    }
+    return 0;
+  }
+
+  private Map<String, String> readClientProperties() throws IOException {
+    Properties fileProperties = new Properties();
+    if (kafkaConfigFile != null) {
+      try (Reader reader = Files.newBufferedReader(kafkaConfigFile)) {
+        fileProperties.load(reader);
+      }
+    }
+    Map<String, String> properties = new HashMap<>();
+    fileProperties
+        .stringPropertyNames()
+        .forEach(name -> properties.put(name, fileProperties.getProperty(name)));
+    properties.put("bootstrap.servers", String.join(",", bootstrapServers));
+    properties.put(
+        "group.id", groupId != null ? groupId : properties.getOrDefault("group.id", "adrollup"));
+    return properties;
+  }
+
+  private void printStats(ProducerStats stats) {
+    spec.commandLine()
+        .getErr()
+        .printf(
+            Locale.ROOT,
+            "%,d events saved, %,d rejected, %,d bytes unacknowledged%n",
+            stats.savedCount(),
+            stats.rejectedCount(),
+            stats.bufferedBytes());
+  }
+}
