@@ -46,6 +46,9 @@ public final class IngestPathBenchmark {
   private final Pattern stageFilter;
   private final int eventCount;
 
+  /** Keeps results reachable, so that the compiler cannot remove the timed work. */
+  private final AtomicReference<Object> lastOutput = new AtomicReference<>();
+
   private interface Stage<I, O> {
     O process(I input) throws IOException;
   }
@@ -111,7 +114,7 @@ public final class IngestPathBenchmark {
     if (!stageFilter.matcher(name).find()) {
       return;
     }
-    AtomicReference<O> lastOutput = new AtomicReference<>();
+
     long[] nanosPerEvent = new long[TIMED_PASSES];
     for (int pass = -WARMUP_PASSES; pass < TIMED_PASSES; pass++) {
       long startNanos = THREADS.getCurrentThreadCpuTime();
