@@ -97,6 +97,13 @@ public interface ShardStore extends AutoCloseable {
    */
   CompletableFuture<Integer> rebuildRollups(long fromMs, long toMs);
 
+  /**
+   * Durably unites retention with the store's, and returns the union. From then on, folds count the
+   * rows that it drops as duplicates, and compaction frees their space in the background. Replicas
+   * keep equal long-term rollups only if they held the same events before the raw floor.
+   */
+  CompletableFuture<Retention> applyRetention(Retention retention);
+
   /** Verifies every file's checksum, one file at a time. Returns false if the store is corrupt. */
   CompletableFuture<Boolean> scrub();
 

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.store;
 
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.error.ServiceException;
 import java.util.List;
 import java.util.Map;
 
@@ -12,6 +13,8 @@ import java.util.Map;
 public interface StoreSnapshot extends AutoCloseable {
   Coverage getCoverage();
 
+  Retention getRetention();
+
   /** Returns the watermarks by site group, in epoch milliseconds, sorted by group. */
   Map<String, Long> getWatermarksMs();
 
@@ -21,10 +24,15 @@ public interface StoreSnapshot extends AutoCloseable {
   /**
    * Returns non-empty scans that together count each event of request exactly once, from the
    * smallest tables that can answer it. Reads indexes, so call it on a worker.
+   *
+   * @throws ServiceException with the code {@code data_expired} if request needs expired rows
    */
   List<Scan> planScans(ScanRequest request);
 
-  /** Returns the digests of all non-empty hours, ascending. Call it on a worker. */
+  /**
+   * Returns the digests of all non-empty hours from the raw floor on, ascending. Call it on a
+   * worker.
+   */
   List<HourDigest> computeHourDigests();
 
   /**

@@ -1,5 +1,7 @@
 package com.caravel.adrollup.store.column;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 
 /**
@@ -7,12 +9,24 @@ import java.util.Arrays;
  * {@link #PADDING_BYTES} of any content after the packed values.
  */
 final class BitPacking {
-  static final int PADDING_BYTES = 16;
+  static final int PADDING_BYTES = 64;
+
+  /** Without the optimizing compiler, the Vector API is far slower than scalar code. */
+  private static final boolean USES_VECTORS =
+      hasOptimizingCompiler() && VectorUnpacker.isSupported();
 
   /** The widest value that one 64-bit load contains at any bit offset. */
   private static final int MAX_SINGLE_LOAD_WIDTH = 57;
 
   private BitPacking() {}
+
+  /** Returns whether {@link #unpackInts} uses SIMD instructions for width and count. */
+  static boolean isVectorized(int width, int count) {
+    return USES_VECTORS
+        && width > 0
+        && width <= VectorUnpacker.MAX_WIDTH
+        && count >= VectorUnpacker.MIN_COUNT;
+  }
 
   static int getBitWidth(long unsignedValue) {
     return Long.SIZE - Long.numberOfLeadingZeros(unsignedValue);
@@ -100,11 +114,21 @@ final class BitPacking {
       Arrays.fill(target, targetStart, targetStart + count, base);
       return;
     }
-    int mask = (int) ((1L << width) - 1);
     int bitOffset = offset * Byte.SIZE + start * width;
+    if (isVectorized(width, count)) {
+      VectorUnpacker.unpackInts(source, bitOffset, width, base, count, target, targetStart);
+      return;
+    }
+    int mask = (int) ((1L << width) - 1);
     for (int index = targetStart; index < targetStart + count; index++, bitOffset += width) {
       target[index] = base + ((int) loadBits(source, bitOffset) & mask);
     }
+  }
+
+  private static boolean hasOptimizingCompiler() {
+    HotSpotDiagnosticMXBean hotSpot =
+        ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    return hotSpot != null && hotSpot.getVMOption("TieredStopAtLevel").getValue().equals("4");
   }
 
   private static long loadBits(byte[] source, int bitOffset) {

@@ -91,8 +91,15 @@ final class Block {
         + BitPacking.unpackValue(bytes, HEADER_BYTES, width, index);
   }
 
-  void readLongs(int start, int count, long[] target, int targetStart) {
-    BitPacking.unpackLongs(bytes, HEADER_BYTES, width, base, start, count, target, targetStart);
+  /** Reads count values from start. Overwrites the scratch array of cache. */
+  void readLongs(int start, int count, long[] target, int targetStart, BlockCache cache) {
+    if (BitPacking.isVectorized(width, count)) {
+      int[] differences = cache.getScratch();
+      BitPacking.unpackInts(bytes, HEADER_BYTES, width, 0, start, count, differences, 0);
+      VectorUnpacker.widenInts(differences, base, count, target, targetStart);
+    } else {
+      BitPacking.unpackLongs(bytes, HEADER_BYTES, width, base, start, count, target, targetStart);
+    }
     if (slope != 0) {
       long trend = slope * start;
       for (int index = targetStart; index < targetStart + count; index++, trend += slope) {

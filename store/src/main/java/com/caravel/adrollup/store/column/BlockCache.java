@@ -13,6 +13,16 @@ public class BlockCache {
 
   private final @Nullable Block[] blocks = new Block[SLOT_COUNT];
 
+  private int[] scratch = new int[0];
+
+  /** Returns an array with room for one block's values. */
+  final int[] getScratch() {
+    if (scratch.length == 0) {
+      scratch = new int[Block.ROW_COUNT];
+    }
+    return scratch;
+  }
+
   final Block getBlock(int slot) {
     Block block = blocks[slot];
     if (block == null) {

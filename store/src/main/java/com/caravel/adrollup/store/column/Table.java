@@ -61,7 +61,7 @@ public final class Table {
       int start = (startRow + readCount) % Block.ROW_COUNT;
       int length = Math.min(count - readCount, Block.ROW_COUNT - start);
       Block block = loadBlock(cache, column, startRow + readCount);
-      block.readLongs(start, length, target, readCount);
+      block.readLongs(start, length, target, readCount, cache);
       magnitudeBits = Math.max(magnitudeBits, block.getMagnitudeBits());
       readCount += length;
     }

@@ -3,10 +3,17 @@ package com.caravel.adrollup.store.compaction;
 import com.caravel.adrollup.store.version.Partition;
 import java.util.List;
 
-/**
- * Replaces partitions of one day and dictionary by partitions with new rollups.
- *
- * @param rewritesSegments whether the raw rows are merged into new segments, or else kept as they
- *     are, in one partition
- */
-public record CompactionJob(List<Partition> inputs, boolean rewritesSegments) {}
+/** Replaces partitions of one day and dictionary. */
+public record CompactionJob(List<Partition> inputs, Kind kind) {
+  /** What replaces the inputs. */
+  public enum Kind {
+    /** New segments without cancelled or purged rows, each with its rollups. */
+    MERGE_SEGMENTS,
+    /** One partition of the same segments, with new rollups. */
+    MERGE_ROLLUPS,
+    /** One partition of long-term rollups, without segments or purged advertisers. */
+    EXPIRE_SEGMENTS,
+    /** Nothing. */
+    DELETE
+  }
+}

@@ -58,7 +58,9 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows) {
     long retractionCount = day.stream().mapToLong(Partition::getRetractionCount).sum();
     boolean worthwhile =
         retractionCount * ROWS_PER_RETRACTION > Partition.countRows(day) || hasDeepOverlap(day);
-    return worthwhile ? Optional.of(new CompactionJob(day, true)) : Optional.empty();
+    return worthwhile
+        ? Optional.of(new CompactionJob(day, CompactionJob.Kind.MERGE_SEGMENTS))
+        : Optional.empty();
   }
 
   public boolean needsRollups(Partition partition) {
@@ -81,14 +83,13 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows) {
   }
 
   private boolean hasDeepOverlap(List<Partition> day) {
-    Partition all = new Partition(Partition.listSegments(day), null);
     long spanSumMs =
-        all.segments().stream()
+        Partition.listSegments(day).stream()
             .map(Segment::getMetadata)
             .filter(metadata -> 2L * metadata.rows().rowCount() >= maxSegmentRows)
             .mapToLong(metadata -> metadata.maxTimeMs() - metadata.minTimeMs())
             .sum();
-    return spanSumMs > MAX_OVERLAP * (all.getMaxTimeMs() - all.getMinTimeMs());
+    return spanSumMs > MAX_OVERLAP * (Partition.findMaxTimeMs(day) - Partition.findMinTimeMs(day));
   }
 
   /**
@@ -116,6 +117,10 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows) {
     return selectedCount < 2
         ? Optional.empty()
         : Optional.of(
-            new CompactionJob(List.copyOf(candidates.subList(0, selectedCount)), rewritesSegments));
+            new CompactionJob(
+                List.copyOf(candidates.subList(0, selectedCount)),
+                rewritesSegments
+                    ? CompactionJob.Kind.MERGE_SEGMENTS
+                    : CompactionJob.Kind.MERGE_ROLLUPS));
   }
 }

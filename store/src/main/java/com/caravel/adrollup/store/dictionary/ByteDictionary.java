@@ -6,6 +6,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
+import java.util.stream.Stream;
 
 /**
  * An off-heap, append-only map from byte strings to consecutive codes. Any thread may read without
@@ -18,14 +19,11 @@ final class ByteDictionary {
   /** Hashes are part of stored digests, so this function must never change. */
   private static final Hasher64 HASHER = Hashing.wyhashFinal4();
 
-  private static final VarHandle SLOT = ValueLayout.JAVA_LONG.varHandle();
   private static final int ENTRY_HEADER_BYTES = 8;
-  private static final int INITIAL_SLOT_COUNT = 32;
 
   private final NativeBuffer entries = new NativeBuffer();
   private final NativeBuffer entryWordsByCode = new NativeBuffer();
-  private volatile MemorySegment slots =
-      NativeBuffer.allocateMemory(INITIAL_SLOT_COUNT * Long.BYTES);
+  private final NativeBuffer slots = new NativeBuffer();
   private volatile int entryCount;
 
   /** Starts above 0 so that no used slot is 0. */
@@ -39,15 +37,13 @@ final class ByteDictionary {
     return entryCount;
   }
 
-  long getMemoryBytes() {
-    return entries.getMemory().byteSize()
-        + entryWordsByCode.getMemory().byteSize()
-        + slots.byteSize();
+  Stream<NativeBuffer> listBuffers() {
+    return Stream.of(entries, entryWordsByCode, slots);
   }
 
   /** Returns the code of bytes[start, end), whose {@link #computeHash} is hash, or -1. */
   int findCode(long hash, byte[] bytes, int start, int end) {
-    MemorySegment table = slots;
+    MemorySegment table = slots.getMemory();
     for (int probe = (int) hash; ; probe++) {
       long slot = readSlot(table, probe);
       if (slot == 0) {
@@ -70,7 +66,7 @@ final class ByteDictionary {
    * branch, so their cache misses overlap. Overwrites scratch, which keeps the loads alive.
    */
   void prefetchEntries(long[] hashes, int start, int end, int[] scratch) {
-    MemorySegment table = slots;
+    MemorySegment table = slots.getMemory();
     for (int index = start; index < end; index++) {
       scratch[index] = (int) readSlot(table, (int) hashes[index]);
     }
@@ -95,10 +91,10 @@ final class ByteDictionary {
         .ensureCapacity((code + 1L) * Integer.BYTES)
         .setAtIndex(LittleEndian.INT_LAYOUT, code, entryWord);
     entryCount = code + 1;
-    if (2L * Long.BYTES * (code + 1) > slots.byteSize()) {
+    if (2L * Long.BYTES * (code + 1) > slots.getMemory().byteSize()) {
       growSlots();
     }
-    insertSlot(slots, (hash << Integer.SIZE) | entryWord);
+    insertSlot(slots.getMemory(), (hash << Integer.SIZE) | entryWord);
     return code;
   }
 
@@ -121,7 +117,10 @@ final class ByteDictionary {
   }
 
   private static long readSlot(MemorySegment table, int probe) {
-    return (long) SLOT.getAcquire(table, getSlotOffset(table, probe));
+    // The slot is aligned, so it is read whole. The fence pairs with that of insertSlot.
+    long slot = table.get(LittleEndian.LONG_LAYOUT, getSlotOffset(table, probe));
+    VarHandle.acquireFence();
+    return slot;
   }
 
   private static void insertSlot(MemorySegment table, long slot) {
@@ -129,7 +128,8 @@ final class ByteDictionary {
     while (readSlot(table, probe) != 0) {
       probe++;
     }
-    SLOT.setRelease(table, getSlotOffset(table, probe), slot);
+    VarHandle.releaseFence();
+    table.set(LittleEndian.LONG_LAYOUT, getSlotOffset(table, probe), slot);
   }
 
   private static boolean hasBytes(
@@ -151,7 +151,7 @@ final class ByteDictionary {
   }
 
   private void growSlots() {
-    MemorySegment table = slots;
+    MemorySegment table = slots.getMemory();
     MemorySegment grownTable = NativeBuffer.allocateMemory(2 * table.byteSize());
     for (int probe = 0; probe < table.byteSize() / Long.BYTES; probe++) {
       long slot = readSlot(table, probe);
@@ -159,6 +159,6 @@ final class ByteDictionary {
         insertSlot(grownTable, slot);
       }
     }
-    slots = grownTable;
+    slots.setMemory(grownTable);
   }
 }

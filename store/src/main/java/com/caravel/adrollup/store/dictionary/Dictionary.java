@@ -5,21 +5,68 @@ import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.Tuples;
 import com.caravel.adrollup.store.StoreDictionary;
 import com.caravel.adrollup.store.column.LittleEndian;
+import com.caravel.adrollup.store.file.StoreDirectory;
+import com.caravel.adrollup.transport.Disk;
+import com.caravel.adrollup.transport.DiskFile;
+import com.caravel.adrollup.transport.MappedFile;
+import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.lang.ref.Cleaner;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
 
 /** The off-heap implementation of {@link StoreDictionary}. Thread-safe. */
 public final class Dictionary implements StoreDictionary {
+  private static final Cleaner CLEANER = Cleaner.create();
+  private static final int WRITE_BYTES = 1 << 20;
+
   private final GroupDictionary[] groups =
       DimensionGroup.ALL.stream().map(GroupDictionary::new).toArray(GroupDictionary[]::new);
+  private final List<NativeBuffer> buffers =
+      Arrays.stream(groups).flatMap(GroupDictionary::listBuffers).toList();
 
   public GroupDictionary getGroup(DimensionGroup group) {
     return groups[group.getIndex()];
   }
 
   public long getMemoryBytes() {
-    return Arrays.stream(groups).mapToLong(GroupDictionary::getMemoryBytes).sum();
+    long byteCount = 0;
+    for (NativeBuffer buffer : buffers) {
+      byteCount += buffer.getMemory().byteSize();
+    }
+    return byteCount;
+  }
+
+  /**
+   * Moves the memory to a mapped temporary file, so that old generations take only page cache.
+   * Readers may go on meanwhile, but no tuple may be added any more. Blocks.
+   */
+  public void spillToDisk(StoreDirectory directory) throws IOException {
+    Disk disk = directory.getDisk();
+    String path = StoreDirectory.getPath(directory.createFileName(".tmp"));
+    try (DiskFile file = disk.create(path)) {
+      for (NativeBuffer buffer : buffers) {
+        MemorySegment memory = buffer.getMemory();
+        for (long offset = 0; offset < memory.byteSize(); offset += WRITE_BYTES) {
+          file.append(
+              memory
+                  .asSlice(offset, Math.min(WRITE_BYTES, memory.byteSize() - offset))
+                  .asByteBuffer());
+        }
+      }
+      file.sync();
+      MappedFile mapping = disk.map(path);
+      CLEANER.register(this, mapping::close);
+
+      long offset = 0;
+      for (NativeBuffer buffer : buffers) {
+        buffer.setMemory(mapping.segment().asSlice(offset, buffer.getMemory().byteSize()));
+        offset += buffer.getMemory().byteSize();
+      }
+    } finally {
+      disk.delete(path);
+    }
   }
 
   @Override

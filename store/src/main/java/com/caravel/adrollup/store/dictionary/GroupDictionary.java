@@ -7,6 +7,8 @@ import com.caravel.adrollup.model.event.Tuples;
 import com.caravel.adrollup.store.column.LittleEndian;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * The tuples of one dimension group, with their hashes and their dimensions' values. Thread-safe.
@@ -76,12 +78,13 @@ public final class GroupDictionary {
     return projections[dimension.getIndexInGroup()].getMemory();
   }
 
-  long getMemoryBytes() {
-    long byteCount = tuples.getMemoryBytes() + tupleHashes.getMemory().byteSize();
-    for (int index = 0; index < values.length; index++) {
-      byteCount += values[index].getMemoryBytes() + projections[index].getMemory().byteSize();
-    }
-    return byteCount;
+  Stream<NativeBuffer> listBuffers() {
+    return Stream.of(
+            tuples.listBuffers(),
+            Stream.of(tupleHashes),
+            Arrays.stream(values).flatMap(ByteDictionary::listBuffers),
+            Arrays.stream(projections))
+        .flatMap(Function.identity());
   }
 
   private int internHashedTuple(long hash, byte[] bytes, int start, int end) {

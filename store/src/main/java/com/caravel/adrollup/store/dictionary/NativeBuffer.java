@@ -8,6 +8,7 @@ import java.lang.foreign.MemorySegment;
  * write; any may read what was published to it before it called {@link #getMemory}.
  */
 final class NativeBuffer {
+  /** A power of two, as hash tables require. */
   private static final int INITIAL_BYTES = 256;
 
   private volatile MemorySegment memory = allocateMemory(INITIAL_BYTES);
@@ -18,6 +19,10 @@ final class NativeBuffer {
 
   MemorySegment getMemory() {
     return memory;
+  }
+
+  void setMemory(MemorySegment memory) {
+    this.memory = memory;
   }
 
   /** Returns the memory, grown to at least byteCount bytes. */

@@ -68,6 +68,7 @@ public final class BatchPreparer {
               dictionary,
               storeCodes);
       RowBuffer copies = new RowBuffer(chunk.rows.getIdWordCount(), 1);
+      chunk.dropExpiredRows(view.progress().retention());
       MemtableView flushing = view.flushing();
       if (flushing != null) {
         searchMemtable(flushing.getMemtable(), chunk, copies);

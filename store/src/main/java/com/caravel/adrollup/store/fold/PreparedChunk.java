@@ -4,6 +4,7 @@ import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.event.ConflictOrder;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.row.RowBuffer;
 import com.caravel.adrollup.store.row.RowCodec;
@@ -17,7 +18,7 @@ public final class PreparedChunk {
   /** The value in storedRowIndexes if no copy of the row's identity was found. */
   static final int ABSENT = -1;
 
-  /** The value in storedRowIndexes if an equal row was found. */
+  /** The value in storedRowIndexes if an equal row was found, or retention drops the row. */
   static final int DUPLICATE = -2;
 
   final RowBuffer rows;
@@ -65,6 +66,14 @@ public final class PreparedChunk {
       }
     }
     copies.setRowCount(0);
+  }
+
+  void dropExpiredRows(Retention retention) {
+    for (int row = 0; row < advertisers.length; row++) {
+      if (rows.getTimeMs(row) < retention.rawFloorMs() || retention.isPurged(advertisers[row])) {
+        storedRowIndexes[row] = DUPLICATE;
+      }
+    }
   }
 
   /** Returns whether the first of two bodies of one identity wins against the second. */

@@ -1,8 +1,10 @@
 package com.caravel.adrollup.store.lifecycle;
 
+import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.compaction.CompactionJob;
 import com.caravel.adrollup.store.compaction.CompactionPolicy;
-import com.caravel.adrollup.store.compaction.PartitionWriter;
+import com.caravel.adrollup.store.compaction.JobRunner;
+import com.caravel.adrollup.store.compaction.RetentionPolicy;
 import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.version.Partition;
 import com.caravel.adrollup.transport.WorkerPool;
@@ -51,6 +53,7 @@ final class Compactor {
 
   private @Nullable CompletableFuture<Boolean> fullCompaction;
   private @Nullable CompletableFuture<Boolean> pause;
+  private Retention consideredRetention = Retention.KEEP_ALL;
   private boolean timerScheduled;
   private boolean awaitingRetry;
 
@@ -104,19 +107,14 @@ final class Compactor {
   /** Writes and commits the outputs of job, whose inputs must be current and not in another job. */
   CompletableFuture<?> runJob(CompactionJob job, List<Partition> replacedPartitions) {
     StoreLimits limits = state.getLimits();
+    JobRunner runner =
+        new JobRunner(
+            state.getDirectory(),
+            limits.compactionPolicy(),
+            limits.rollupMemoryBytes(),
+            state.getView().getDurableRetention());
     return state
-        .runPinned(
-            _ ->
-                state
-                    .getLoop()
-                    .offload(
-                        WorkerPool.BACKGROUND,
-                        () ->
-                            PartitionWriter.runJob(
-                                state.getDirectory(),
-                                job,
-                                limits.compactionPolicy(),
-                                limits.rollupMemoryBytes())))
+        .runPinned(_ -> state.getLoop().offload(WorkerPool.BACKGROUND, () -> runner.runJob(job)))
         .thenCompose(
             outputs ->
                 state
@@ -140,6 +138,15 @@ final class Compactor {
     if (!state.isUsable()) {
       finishFullCompaction(state.createFailure());
       return;
+    }
+    if (!consideredRetention.equals(state.getView().getDurableRetention())) {
+      consideredRetention = state.getView().getDurableRetention();
+      state
+          .getView()
+          .version()
+          .getDays(Long.MIN_VALUE, Long.MAX_VALUE)
+          .keySet()
+          .forEach(dayStartMs -> idleTimesByDay.putIfAbsent(dayStartMs, Long.MIN_VALUE));
     }
     long nowMs = fullCompaction == null ? state.getMonotonicMs() : Long.MAX_VALUE;
     rollupTimesMs.values().removeIf(timeMs -> timeMs <= nowMs);
@@ -197,6 +204,14 @@ final class Compactor {
                 Collectors.groupingBy(
                     Partition::getDictionary, LinkedHashMap::new, Collectors.toList()))
             .values();
+    Retention retention = state.getView().getDurableRetention();
+    Optional<CompactionJob> removal =
+        generations.stream()
+            .flatMap(partitions -> RetentionPolicy.selectJob(partitions, retention).stream())
+            .findFirst();
+    if (removal.isPresent() || available.stream().anyMatch(Partition::hasExpired)) {
+      return removal;
+    }
     Optional<CompactionJob> rewrite =
         settled && generations.size() == 1 ? policy.selectRewrite(available) : Optional.empty();
     return rewrite
@@ -212,7 +227,10 @@ final class Compactor {
                         partition ->
                             policy.needsRollups(partition) && !rollupTimesMs.containsKey(partition))
                     .findFirst()
-                    .map(partition -> new CompactionJob(List.of(partition), false)));
+                    .map(
+                        partition ->
+                            new CompactionJob(
+                                List.of(partition), CompactionJob.Kind.MERGE_ROLLUPS)));
   }
 
   private void startJob(CompactionJob job) {

@@ -7,6 +7,7 @@ import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.memtable.Memtable;
 import com.caravel.adrollup.store.memtable.MemtableView;
 import com.caravel.adrollup.store.row.RowRun;
+import com.caravel.adrollup.store.segment.Segment;
 import com.caravel.adrollup.store.segment.SegmentBoundaries;
 import com.caravel.adrollup.store.version.ConflictLog;
 import com.caravel.adrollup.store.version.Partition;
@@ -66,9 +67,11 @@ final class Flusher {
     if (memtable.getRowCount() == 0) {
       return commitFlush(memtable, List.of());
     }
+    // The retention of the previous flush was in force for all rows of this one.
+    int purgedCount = state.getView().getDurableRetention().purgedAdvertisers().size();
     return state
         .getLoop()
-        .offload(WorkerPool.FOLD, () -> writeSegments(memtable))
+        .offload(WorkerPool.FOLD, () -> writeSegments(memtable, purgedCount))
         .thenCompose(
             partitions ->
                 partitions.isEmpty()
@@ -77,11 +80,19 @@ final class Flusher {
   }
 
   /** Returns the written partitions, or none after a failure. */
-  private List<Partition> writeSegments(MemtableView memtable) {
+  private List<Partition> writeSegments(MemtableView memtable, int purgedCount) {
     try (PartitionWriter writer = new PartitionWriter(state.getDirectory())) {
+      if (memtable.getDictionary() != state.getView().active().getDictionary()) {
+        memtable.getDictionary().spillToDisk(state.getDirectory());
+      }
       List<RowRun> runs = memtable.createRuns(null, Long.MIN_VALUE, Long.MAX_VALUE);
-      writer.writeSegments(memtable.getDictionary(), runs, SegmentBoundaries.findDenseRanges(runs));
-      return writer.finishPartitions();
+      List<Segment> segments =
+          writer.writeSegments(
+              memtable.getDictionary(), runs, SegmentBoundaries.findDenseRanges(runs));
+      return writer.finishPartitions(
+          segments.stream()
+              .map(segment -> new Partition(List.of(segment), null, purgedCount))
+              .toList());
     } catch (IOException e) {
       LOG.warn(
           "Cannot flush rowCount={}; folds wait until a retry succeeds: {}",

@@ -5,6 +5,7 @@ import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.store.Conflict;
 import com.caravel.adrollup.store.FileSnapshot;
 import com.caravel.adrollup.store.FoldResult;
+import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.store.SnapshotDescriptor;
 import com.caravel.adrollup.store.SnapshotImport;
@@ -85,7 +86,9 @@ public final class LogStructuredStore implements ShardStore {
       List<EventBatch> batches, Coverage coverage, Map<String, Long> watermarksMs) {
     FoldRequest request =
         new FoldRequest(
-            List.copyOf(batches), new Progress(coverage, watermarksMs), new CompletableFuture<>());
+            List.copyOf(batches),
+            new Progress(coverage, watermarksMs, Retention.KEEP_ALL),
+            new CompletableFuture<>());
     scheduler.submitFold(request);
     return request.result();
   }
@@ -199,10 +202,13 @@ public final class LogStructuredStore implements ShardStore {
           CompletableFuture<Integer> rebuiltCount = CompletableFuture.completedFuture(0);
           for (Partition partition : state.getView().version().getContents().partitions()) {
             if (partition.rollups() != null
+                && !partition.hasExpired()
                 && partition.getDayStartMs() < toMs
                 && Grain.DAY.getCellEnd(partition.getDayStartMs()) > fromMs) {
               CompactionJob job =
-                  new CompactionJob(List.of(new Partition(partition.segments(), null)), false);
+                  new CompactionJob(
+                      List.of(new Partition(partition.segments(), null, partition.purgedCount())),
+                      CompactionJob.Kind.MERGE_ROLLUPS);
               rebuiltCount =
                   rebuiltCount.thenCompose(
                       count -> compactor.runJob(job, List.of(partition)).thenApply(_ -> count + 1));
@@ -210,6 +216,20 @@ public final class LogStructuredStore implements ShardStore {
           }
           return rebuiltCount;
         });
+  }
+
+  @Override
+  public CompletableFuture<Retention> applyRetention(Retention retention) {
+    FoldRequest request =
+        new FoldRequest(
+            List.of(),
+            new Progress(Coverage.EMPTY, Map.of(), retention),
+            new CompletableFuture<>());
+    scheduler.submitFold(request);
+    return request
+        .result()
+        .thenCompose(_ -> flush())
+        .thenApply(_ -> state.getView().getDurableRetention());
   }
 
   @Override

@@ -27,7 +27,7 @@ record StoreLimits(
         memtableRows > 0
             ? Math.min(memtableRows, MAX_ROWS)
             : Math.clamp(heapBytes / HEAP_BYTES_PER_MEMTABLE_ROW, 1, MAX_DERIVED_MEMTABLE_ROWS),
-        Math.min(dictionaryBytes > 0 ? dictionaryBytes : heapBytes / 2, MAX_DICTIONARY_BYTES),
+        Math.min(dictionaryBytes > 0 ? dictionaryBytes : heapBytes / 3, MAX_DICTIONARY_BYTES),
         Math.min(heapBytes / 24, 512 << 20),
         new CompactionPolicy(
             Math.clamp(settings.get(StoreSettings.SEGMENT_ROWS).longValue(), 2, MAX_ROWS),

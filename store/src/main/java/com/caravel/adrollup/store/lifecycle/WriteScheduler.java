@@ -94,7 +94,8 @@ final class WriteScheduler {
   private boolean hasUnflushedChanges() {
     StoreView view = state.getView();
     return view.active().getRowCount() > 0
-        || !view.progress().coverage().equals(view.getDurableCoverage());
+        || !view.progress().coverage().equals(view.getDurableCoverage())
+        || !view.progress().retention().equals(view.getDurableRetention());
   }
 
   private void startFold() {

@@ -3,9 +3,7 @@ package com.caravel.adrollup.store.memtable;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.ScanRequest;
-import com.caravel.adrollup.store.column.Table;
 import com.caravel.adrollup.store.dictionary.Dictionary;
-import com.caravel.adrollup.store.row.DigestAccumulator;
 import com.caravel.adrollup.store.row.RowBuffer;
 import com.caravel.adrollup.store.row.RowRun;
 import com.caravel.adrollup.store.row.Sections;
@@ -91,18 +89,6 @@ public final class MemtableView {
       }
     }
     return runs;
-  }
-
-  /** Adds all rows to digests. */
-  public void addDigests(DigestAccumulator digests) {
-    RowBuffer block = new RowBuffer(idWordCount, 0);
-    for (RowRun run : createRuns(null, Long.MIN_VALUE, Long.MAX_VALUE)) {
-      for (int row = run.startRow(); row < run.endRow(); row += block.getRowCount()) {
-        run.source().readRows(row, Math.min(Table.BLOCK_ROW_COUNT, run.endRow() - row), block);
-        digests.addRows(
-            block, run.getAdvertiser(), getDictionary(), Sections.getRowWeight(run.sectionId()));
-      }
-    }
   }
 
   private List<MemtableSection> findSections(@Nullable Long advertiser) {

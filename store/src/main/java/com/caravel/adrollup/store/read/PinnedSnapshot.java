@@ -4,6 +4,7 @@ import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.store.Conflict;
 import com.caravel.adrollup.store.ExportRequest;
 import com.caravel.adrollup.store.HourDigest;
+import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.RowExport;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.ScanRequest;
@@ -23,6 +24,11 @@ public final class PinnedSnapshot implements StoreSnapshot {
 
   public PinnedSnapshot(StoreView view) {
     this.view = view;
+  }
+
+  @Override
+  public Retention getRetention() {
+    return view.progress().retention();
   }
 
   @Override
@@ -49,8 +55,12 @@ public final class PinnedSnapshot implements StoreSnapshot {
   public List<HourDigest> computeHourDigests() {
     DigestAccumulator digests =
         Segment.sumDigests(Partition.listSegments(view.version().getContents().partitions()));
-    view.listMemtables().forEach(memtable -> memtable.addDigests(digests));
-    return digests.getDigests();
+    view.listMemtables()
+        .forEach(
+            memtable -> digests.addRuns(memtable.createRuns(null, Long.MIN_VALUE, Long.MAX_VALUE)));
+    return digests.getDigests().stream()
+        .filter(digest -> digest.hourStartMs() >= getRetention().rawFloorMs())
+        .toList();
   }
 
   @Override

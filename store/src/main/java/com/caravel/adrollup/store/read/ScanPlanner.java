@@ -1,19 +1,22 @@
 package com.caravel.adrollup.store.read;
 
+import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.store.ReadBuffers;
+import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.ScanRequest;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.rollup.DimensionMask;
+import com.caravel.adrollup.store.rollup.LongTermRollup;
 import com.caravel.adrollup.store.rollup.Rollup;
-import com.caravel.adrollup.store.rollup.RollupFile;
 import com.caravel.adrollup.store.row.Grain;
 import com.caravel.adrollup.store.row.Sections;
 import com.caravel.adrollup.store.segment.Segment;
 import com.caravel.adrollup.store.segment.TableScan;
 import com.caravel.adrollup.store.version.Partition;
 import com.caravel.adrollup.store.version.StoreView;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -22,26 +25,55 @@ import java.util.Objects;
 final class ScanPlanner {
   private final ScanRequest request;
   private final int dimensionMask;
+  private final Retention retention;
   private final ReadBuffers buffers = new ReadBuffers();
   private final List<Scan> scans = new ArrayList<>();
 
-  private ScanPlanner(ScanRequest request) {
+  private ScanPlanner(ScanRequest request, Retention retention) {
+    this.retention = retention;
     this.request = request;
     dimensionMask = DimensionMask.createMask(request.dimensions());
   }
 
   static List<Scan> planScans(StoreView view, ScanRequest request) {
-    ScanPlanner planner = new ScanPlanner(request);
+    ScanPlanner planner = new ScanPlanner(request, view.progress().retention());
+    planner.checkRetention();
     view.version().getDays(request.fromMs(), request.toMs()).forEach(planner::addDay);
     view.listMemtables().forEach(memtable -> memtable.planScans(request, planner.scans));
     return planner.scans;
   }
 
+  private void checkRetention() {
+    if (request.fromMs() < retention.rollupFloorMs()) {
+      throw ServiceException.invalidRequest(
+          "data_expired",
+          "Data before %s has expired, but from=%s"
+              .formatted(
+                  Instant.ofEpochMilli(retention.rollupFloorMs()),
+                  Instant.ofEpochMilli(request.fromMs())));
+    }
+  }
+
+  /** Refuses a day before the raw floor that the long-term rollups cannot answer. */
+  private void checkLongTermCover(CellCover cover) {
+    int grainMask = request.rawOnly() ? 0 : LongTermRollup.findGrains(dimensionMask);
+    if (cover.getRanges(grainMask).stream().anyMatch(range -> range.grain() == null)) {
+      throw ServiceException.invalidRequest(
+          "data_expired",
+          "Raw events before %s have expired. For earlier times a report may use %s"
+              .formatted(Instant.ofEpochMilli(retention.rawFloorMs()), LongTermRollup.DESCRIPTION));
+    }
+  }
+
   private void addDay(long dayStartMs, List<Partition> partitions) {
     CellCover cover = new CellCover(request, dayStartMs);
+    if (dayStartMs < retention.rawFloorMs()) {
+      checkLongTermCover(cover);
+    }
     for (Partition partition : partitions) {
-      if (partition.segments().stream()
-          .anyMatch(segment -> segment.overlapsRange(request.fromMs(), request.toMs()))) {
+      if (partition.hasExpired()
+          || partition.segments().stream()
+              .anyMatch(segment -> segment.overlapsRange(request.fromMs(), request.toMs()))) {
         addPartition(partition, cover);
       }
     }
@@ -51,7 +83,7 @@ final class ScanPlanner {
     Dictionary dictionary = partition.getDictionary();
     Long advertiser = request.advertiser();
     if (advertiser == null) {
-      for (int advertiserCode : partition.listAdvertiserCodes(buffers)) {
+      for (int advertiserCode : Partition.listAdvertiserCodes(List.of(partition), buffers)) {
         addAdvertiser(
             partition,
             cover,
@@ -68,17 +100,33 @@ final class ScanPlanner {
 
   private void addAdvertiser(
       Partition partition, CellCover cover, int advertiserCode, long advertiser) {
-    RollupFile file = partition.rollups();
-    List<Rollup> rollups =
-        file == null || request.rawOnly()
-            ? List.of()
-            : file.findRollups(buffers, advertiserCode, advertiser, dimensionMask);
+    if (retention.isPurged(advertiser)) {
+      return;
+    }
     int liveSection = Sections.getLiveSection(advertiserCode);
+    addSection(partition, cover, liveSection, advertiser);
+    int retractionSection = Sections.getRetractionSection(liveSection);
+    if (partition.hasExpired()) {
+      addSection(partition, cover, retractionSection, advertiser);
+    }
+    for (Segment segment : partition.segments()) {
+      if (segment.getMetadata().retractionCount() > 0) {
+        segment.addScan(
+            buffers, retractionSection, advertiser, request.fromMs(), request.toMs(), scans);
+      }
+    }
+  }
+
+  private void addSection(Partition partition, CellCover cover, int sectionId, long advertiser) {
+    List<Rollup> rollups =
+        request.rawOnly()
+            ? List.of()
+            : partition.findRollups(buffers, sectionId, advertiser, dimensionMask);
     for (CellCover.CellRange range : cover.getRanges(selectGrains(rollups))) {
       Grain grain = range.grain();
       if (grain == null) {
         for (Segment segment : partition.segments()) {
-          segment.addScan(buffers, liveSection, advertiser, range.fromMs(), range.toMs(), scans);
+          segment.addScan(buffers, sectionId, advertiser, range.fromMs(), range.toMs(), scans);
         }
       } else {
         Rollup rollup =
@@ -87,17 +135,6 @@ final class ScanPlanner {
         if (scan.getRowCount() > 0) {
           scans.add(scan);
         }
-      }
-    }
-    for (Segment segment : partition.segments()) {
-      if (segment.getMetadata().retractionCount() > 0) {
-        segment.addScan(
-            buffers,
-            Sections.getRetractionSection(liveSection),
-            advertiser,
-            request.fromMs(),
-            request.toMs(),
-            scans);
       }
     }
   }

@@ -5,6 +5,7 @@ import com.caravel.adrollup.model.batch.EventBatchBuilder;
 import com.caravel.adrollup.model.event.IdentityHash;
 import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.store.ExportRequest;
+import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.RowExport;
 import com.caravel.adrollup.store.column.Table;
 import com.caravel.adrollup.store.dictionary.Dictionary;
@@ -29,6 +30,7 @@ final class ViewExport implements RowExport {
   private static final long MAX_BATCH_BYTES = 12 << 20;
 
   private final Version version;
+  private final Retention retention;
   private final ExportRequest request;
   private final List<RowRun> memtableRuns = new ArrayList<>();
   private final EventBatchBuilder builder = new EventBatchBuilder();
@@ -45,7 +47,8 @@ final class ViewExport implements RowExport {
   ViewExport(StoreView view, ExportRequest request) {
     this.request = request;
     version = view.version();
-    nextDayFromMs = request.fromMs();
+    retention = view.progress().retention();
+    nextDayFromMs = Math.max(request.fromMs(), retention.rawFloorMs());
     view.listMemtables()
         .forEach(
             memtable ->
@@ -131,6 +134,7 @@ final class ViewExport implements RowExport {
     for (RowRun run : RowRun.sliceRuns(runs, fromMs, nextDayFromMs)) {
       runsByAdvertiser.computeIfAbsent(run.getAdvertiser(), _ -> new ArrayList<>()).add(run);
     }
+    runsByAdvertiser.keySet().removeAll(retention.purgedAdvertisers());
     return true;
   }
 }

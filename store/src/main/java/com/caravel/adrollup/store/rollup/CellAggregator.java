@@ -58,17 +58,15 @@ final class CellAggregator {
   }
 
   /**
-   * Adds all rows of scan to the cell.
+   * Adds the rows [startRow, endRow) of scan to the cell.
    *
    * @return false if the cell has exceeded its group limit
    * @throws ArithmeticException if a sum overflows
    */
-  boolean addRows(ReadBuffers buffers, Scan scan) {
+  boolean addRows(ReadBuffers buffers, Scan scan, int startRow, int endRow) {
     GroupingKey key = Objects.requireNonNull(groupingKey);
-    for (int start = 0;
-        start < scan.getRowCount() && groupCount <= maxGroupCount;
-        start += BATCH_ROWS) {
-      int count = Math.min(BATCH_ROWS, scan.getRowCount() - start);
+    for (int start = startRow; start < endRow && groupCount <= maxGroupCount; start += BATCH_ROWS) {
+      int count = Math.min(BATCH_ROWS, endRow - start);
       for (DimensionGroup group : key.getGroups()) {
         scan.readTupleCodes(buffers, group, start, count, batchCodes[group.getIndex()]);
       }

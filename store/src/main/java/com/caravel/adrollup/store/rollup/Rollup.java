@@ -5,9 +5,7 @@ import com.caravel.adrollup.store.segment.TableScan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The sums of one advertiser's live rows in one partition, by time cell and a set of dimensions.
- */
+/** The sums of one section's rows in one partition, by time cell and a set of dimensions. */
 public record Rollup(int dimensionMask, Grain grain, TableScan rows) {
   /** Returns the smallest of rollups that has requiredMask and a grain in [minGrain, maxGrain]. */
   public static @Nullable Rollup findSmallest(

@@ -8,19 +8,21 @@ import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.row.Grain;
+import com.caravel.adrollup.store.row.Sections;
 import com.caravel.adrollup.store.segment.Columns;
 import com.caravel.adrollup.store.segment.EventTable;
 import com.caravel.adrollup.store.segment.TableScan;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The rollups of one partition. Thread-safe.
  *
  * <p>The body is one {@link Table} per rollup, sorted by time, then a directory table with one row
- * per rollup: {@code (advertiser code << 18) | (dimension mask << 2) | grain index}, and the
- * table's offset, length and row count.
+ * per rollup: {@code (section id << 18) | (dimension mask << 2) | grain index}, and the table's
+ * offset, length and row count.
  */
 public final class RollupFile {
   public static final String EXTENSION = ".rollup";
@@ -31,7 +33,7 @@ public final class RollupFile {
   private static final int LENGTH_COLUMN = 2;
   private static final int ROW_COUNT_COLUMN = 3;
   private static final int GRAIN_BITS = 2;
-  private static final int ADVERTISER_SHIFT = DimensionMask.BIT_COUNT + GRAIN_BITS;
+  private static final int SECTION_SHIFT = DimensionMask.BIT_COUNT + GRAIN_BITS;
 
   /** The footer. The times are the inclusive bounds of the raw rows. */
   record Metadata(TableLocation directory, long minTimeMs, long maxTimeMs) {}
@@ -58,9 +60,9 @@ public final class RollupFile {
   }
 
   static long[] createDirectoryEntry(
-      int advertiserCode, int dimensionMask, Grain grain, long offset, TableLocation location) {
+      int sectionId, int dimensionMask, Grain grain, long offset, TableLocation location) {
     long key =
-        ((long) advertiserCode << ADVERTISER_SHIFT)
+        ((long) sectionId << SECTION_SHIFT)
             | ((long) dimensionMask << GRAIN_BITS)
             | grain.getIndex();
     return new long[] {key, offset, location.length(), location.rowCount()};
@@ -70,6 +72,7 @@ public final class RollupFile {
   static TableScan createScan(
       Table table,
       Dictionary dictionary,
+      int sectionId,
       long advertiser,
       Grain grain,
       long minTimeMs,
@@ -78,26 +81,45 @@ public final class RollupFile {
         new EventTable(
             table, dictionary, true, grain.getCellStart(minTimeMs), grain.getCellStart(maxTimeMs)),
         advertiser,
-        false,
+        Sections.isRetraction(sectionId),
         0,
         table.getRowCount());
+  }
+
+  public Dictionary getDictionary() {
+    return dictionary;
+  }
+
+  public long getMinTimeMs() {
+    return metadata.minTimeMs();
+  }
+
+  public long getMaxTimeMs() {
+    return metadata.maxTimeMs();
+  }
+
+  /** Returns the section id of each rollup. */
+  public IntStream listSections(ReadBuffers buffers) {
+    return IntStream.range(0, directory.getRowCount())
+        .map(
+            entry ->
+                (int) (directory.getValue(buffers, Table.KEY_COLUMN, entry) >>> SECTION_SHIFT));
   }
 
   public DataFile getFile() {
     return file;
   }
 
-  /** Returns the rollups of an advertiser that have all dimensions of requiredMask. */
+  /** Returns the rollups of a section of advertiser that have all dimensions of requiredMask. */
   public List<Rollup> findRollups(
-      ReadBuffers buffers, int advertiserCode, long advertiser, int requiredMask) {
+      ReadBuffers buffers, int sectionId, long advertiser, int requiredMask) {
     List<Rollup> rollups = new ArrayList<>();
     int entryCount = directory.getRowCount();
-    for (int entry =
-            directory.findRow(buffers, 0, entryCount, (long) advertiserCode << ADVERTISER_SHIFT);
+    for (int entry = directory.findRow(buffers, 0, entryCount, (long) sectionId << SECTION_SHIFT);
         entry < entryCount;
         entry++) {
       long key = directory.getValue(buffers, Table.KEY_COLUMN, entry);
-      if (key >>> ADVERTISER_SHIFT != advertiserCode) {
+      if (key >>> SECTION_SHIFT != sectionId) {
         break;
       }
       int dimensionMask = (char) (key >>> GRAIN_BITS);
@@ -110,6 +132,7 @@ public final class RollupFile {
                 createScan(
                     openTable(buffers, entry),
                     dictionary,
+                    sectionId,
                     advertiser,
                     grain,
                     metadata.minTimeMs(),

@@ -52,7 +52,7 @@ public final class RollupWriter implements Closeable {
   private final ReadBuffers buffers = new ReadBuffers();
   private final TableWriter table = new TableWriter(Columns.ROLLUP_COLUMN_COUNT, Integer.MAX_VALUE);
   private final CellAggregator aggregator = new CellAggregator();
-  private final Map<Cuboid, GroupingKey> groupingKeys = new HashMap<>();
+  private final Map<Integer, GroupingKey> groupingKeys = new HashMap<>();
   private final List<long[]> directoryEntries = new ArrayList<>();
 
   /**
@@ -78,8 +78,8 @@ public final class RollupWriter implements Closeable {
     file = new DataFileWriter(directory, RollupFile.EXTENSION);
   }
 
-  /** Writes the rollups of the union of an advertiser's inputs. */
-  public void addAdvertiser(int advertiserCode, List<RollupInput> inputs) throws IOException {
+  /** Writes the rollups of the union of a section's inputs. */
+  public void writeLattice(int sectionId, List<RollupInput> inputs) throws IOException {
     long eventCount = inputs.stream().mapToLong(input -> countRows(input.rawScans())).sum();
     if (eventCount < minParentRows) {
       return;
@@ -96,10 +96,32 @@ public final class RollupWriter implements Closeable {
         long parentRowCount = parent == null ? eventCount : parent.rows().getRowCount();
         if (parentRowCount >= minParentRows) {
           List<TableScan> sources = selectSources(inputs, parent, cuboid.dimensionMask(), grain);
-          writeRollup(advertiserCode, cuboid, grain, sources, parentRowCount / MIN_REDUCTION_FACTOR)
+          writeRollup(sectionId, cuboid, grain, sources, parentRowCount / MIN_REDUCTION_FACTOR)
               .ifPresent(rollup -> cacheParent(parents, rollup));
         }
       }
+    }
+  }
+
+  /** Writes every {@link LongTermRollup} of the union of a section's inputs, whatever its size. */
+  public void writeLongTermRollups(int sectionId, List<RollupInput> inputs) throws IOException {
+    for (LongTermRollup rollup : LongTermRollup.ALL) {
+      List<TableScan> sources = selectSources(inputs, null, rollup.dimensionMask(), rollup.grain());
+      if (sources.isEmpty()) {
+        return;
+      }
+      TableLocation location;
+      try {
+        location =
+            writeUnboundedTable(
+                sources, rollup, Table.BLOCK_ROW_COUNT, memoryBytes / BYTES_PER_CELL_GROUP);
+      } catch (ArithmeticException e) {
+        // One row per source row cannot overflow.
+        location = writeUnboundedTable(sources, rollup, 1, 0);
+      }
+      directoryEntries.add(
+          RollupFile.createDirectoryEntry(
+              sectionId, rollup.dimensionMask(), rollup.grain(), location.offset(), location));
     }
   }
 
@@ -146,14 +168,12 @@ public final class RollupWriter implements Closeable {
 
   /** Writes a rollup unless it is too large or overflows, and returns a heap copy of it. */
   private Optional<Rollup> writeRollup(
-      int advertiserCode, Cuboid cuboid, Grain grain, List<TableScan> sources, long maxRowCount)
+      int sectionId, Cuboid cuboid, Grain grain, List<TableScan> sources, long maxRowCount)
       throws IOException {
     ByteOutput output = new ByteOutput();
     table.startTable(output);
     try {
-      GroupingKey key =
-          groupingKeys.computeIfAbsent(
-              cuboid, _ -> new GroupingKey(dictionary, cuboid.dimensionMask()));
+      GroupingKey key = getGroupingKey(cuboid.dimensionMask());
       if (!aggregateCells(
           sources, key, grain, Math.min(maxRowCount, memoryBytes / BYTES_PER_ENCODED_ROW))) {
         return Optional.empty();
@@ -164,7 +184,7 @@ public final class RollupWriter implements Closeable {
     TableLocation location = table.finishTable();
     directoryEntries.add(
         RollupFile.createDirectoryEntry(
-            advertiserCode, cuboid.dimensionMask(), grain, file.getPosition(), location));
+            sectionId, cuboid.dimensionMask(), grain, file.getPosition(), location));
     file.writeBytes(output.getBytes(), output.getLength());
     ByteSource copy =
         new ByteSource(
@@ -176,6 +196,7 @@ public final class RollupWriter implements Closeable {
             RollupFile.createScan(
                 Table.open(copy, location),
                 dictionary,
+                sectionId,
                 sources.getFirst().getAdvertiser(),
                 grain,
                 minTimeMs,
@@ -186,24 +207,17 @@ public final class RollupWriter implements Closeable {
   private boolean aggregateCells(
       List<TableScan> sources, GroupingKey key, Grain grain, long maxRowCount) throws IOException {
     long totalRowCount = countRows(sources);
-    int[] adTupleCode = new int[1];
-    sources.getFirst().readTupleCodes(buffers, DimensionGroup.AD, 0, 1, adTupleCode);
-    List<TableScan> remaining = new ArrayList<>(sources);
-    while (!remaining.isEmpty()) {
-      long cellStartMs = grain.getCellStart(findFirstTimeMs(remaining));
-      long cellEndMs = cellStartMs + grain.getWidthMs();
+    int adTupleCode = readAdTupleCode(sources);
+    for (CellCursor cells = new CellCursor(buffers, sources, grain); cells.advanceCell(); ) {
       aggregator.startCell(
           key, Math.min(maxRowCount - table.getRowCount(), memoryBytes / BYTES_PER_CELL_GROUP));
-      for (int index = 0; index < remaining.size(); index++) {
-        TableScan cellRows = remaining.get(index).sliceRows(buffers, Long.MIN_VALUE, cellEndMs);
-        if (!aggregator.addRows(buffers, cellRows)) {
+      for (TableScan rows : cells.getCellRows()) {
+        if (!aggregator.addRows(buffers, rows, 0, rows.getRowCount())) {
           return false;
         }
-        remaining.set(index, remaining.get(index).skipRows(cellRows.getRowCount(), cellEndMs));
       }
-      aggregator.writeGroups(cellStartMs, adTupleCode[0], table);
-      remaining.removeIf(scan -> scan.getRowCount() == 0);
-      double progress = 1 - (double) countRows(remaining) / totalRowCount;
+      aggregator.writeGroups(cells.getCellStartMs(), adTupleCode, table);
+      double progress = 1 - (double) countRows(cells.getRemainingRows()) / totalRowCount;
       if (table.getRowCount() > maxRowCount * (progress + ABANDON_MARGIN)) {
         return false;
       }
@@ -211,14 +225,43 @@ public final class RollupWriter implements Closeable {
     return true;
   }
 
-  private long findFirstTimeMs(List<TableScan> scans) {
-    long firstMs = Long.MAX_VALUE;
-    for (TableScan scan : scans) {
-      if (scan.getMinTimeMs() < firstMs) {
-        firstMs = Math.min(firstMs, scan.readTimeMs(buffers, 0));
+  /**
+   * Writes a table of any size straight to the file. A key gets another row whenever a step of
+   * stepRowCount source rows leaves more than maxGroupCount groups in memory.
+   */
+  private TableLocation writeUnboundedTable(
+      List<TableScan> sources, LongTermRollup rollup, int stepRowCount, long maxGroupCount)
+      throws IOException {
+    GroupingKey key = getGroupingKey(rollup.dimensionMask());
+    int adTupleCode = readAdTupleCode(sources);
+    table.startTable(file);
+    for (CellCursor cells = new CellCursor(buffers, sources, rollup.grain());
+        cells.advanceCell(); ) {
+      aggregator.startCell(key, maxGroupCount);
+      for (TableScan rows : cells.getCellRows()) {
+        for (int start = 0; start < rows.getRowCount(); start += stepRowCount) {
+          if (!aggregator.addRows(
+              buffers, rows, start, Math.min(rows.getRowCount(), start + stepRowCount))) {
+            aggregator.writeGroups(cells.getCellStartMs(), adTupleCode, table);
+            aggregator.startCell(key, maxGroupCount);
+          }
+        }
       }
+      aggregator.writeGroups(cells.getCellStartMs(), adTupleCode, table);
     }
-    return firstMs;
+    return table.finishTable();
+  }
+
+  private GroupingKey getGroupingKey(int dimensionMask) {
+    return groupingKeys.computeIfAbsent(
+        dimensionMask, _ -> new GroupingKey(dictionary, dimensionMask));
+  }
+
+  /** Returns the code of some AD tuple that has the sources' advertiser. */
+  private int readAdTupleCode(List<TableScan> sources) {
+    int[] codes = new int[1];
+    sources.getFirst().readTupleCodes(buffers, DimensionGroup.AD, 0, 1, codes);
+    return codes[0];
   }
 
   private static long countRows(List<TableScan> scans) {

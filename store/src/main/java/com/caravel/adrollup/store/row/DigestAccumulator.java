@@ -3,6 +3,7 @@ package com.caravel.adrollup.store.row;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.column.LittleEndian;
+import com.caravel.adrollup.store.column.Table;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
@@ -40,6 +41,21 @@ public final class DigestAccumulator {
       hash = RowBuffer.mixHash(hash, rows.getWord(row, RowBuffer.REVENUE_WORD));
       hash = RowBuffer.mixHash(hash, rows.computeIdentityHash(row, advertiser));
       addSums(rows.getTimeMs(row), weight, weight * hash);
+    }
+  }
+
+  /** Adds all rows of runs, with the weights of their sections. */
+  public void addRuns(List<RowRun> runs) {
+    RowBuffer block = new RowBuffer(RowRun.getMaxIdWordCount(runs), 0);
+    for (RowRun run : runs) {
+      for (int row = run.startRow(); row < run.endRow(); row += block.getRowCount()) {
+        run.source().readRows(row, Math.min(Table.BLOCK_ROW_COUNT, run.endRow() - row), block);
+        addRows(
+            block,
+            run.getAdvertiser(),
+            run.source().getDictionary(),
+            Sections.getRowWeight(run.sectionId()));
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.store.version;
 
 import com.caravel.adrollup.store.Conflict;
+import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.transport.Disk;
@@ -35,6 +36,15 @@ public record ConflictLog(List<Conflict> conflicts) {
 
   public void write(Disk disk) throws IOException {
     FILE.write(disk, this);
+  }
+
+  public ConflictLog removePurged(Retention retention) {
+    return retention.purgedAdvertisers().isEmpty()
+        ? this
+        : new ConflictLog(
+            conflicts.stream()
+                .filter(conflict -> !retention.isPurged(conflict.winner().advertiser()))
+                .toList());
   }
 
   public ConflictLog addConflicts(List<Conflict> newConflicts) {

@@ -5,6 +5,8 @@ import com.caravel.adrollup.store.dictionary.DictionaryFile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,12 +20,22 @@ public record Contents(
     return new Contents(progress, List.of(), List.of());
   }
 
-  /** Returns these contents with outputs instead of inputs. */
+  /** Returns these contents with outputs instead of inputs, and without unused old dictionaries. */
   public Contents replacePartitions(List<Partition> inputs, List<Partition> outputs) {
     List<Partition> result = new ArrayList<>(partitions);
     result.removeAll(inputs);
     result.addAll(outputs);
-    return new Contents(progress, dictionaries, result);
+    Set<Dictionary> usedDictionaries =
+        result.stream().map(Partition::getDictionary).collect(Collectors.toSet());
+    return new Contents(
+        progress,
+        dictionaries.stream()
+            .filter(
+                file ->
+                    usedDictionaries.contains(file.dictionary())
+                        || file.equals(dictionaries.getLast()))
+            .toList(),
+        result);
   }
 
   public Optional<DictionaryFile> findDictionaryFile(Dictionary dictionary) {

@@ -24,7 +24,10 @@ public record Manifest(
 
   /** The files of a {@link Partition}; dictionaryIndex is a position in the manifest's list. */
   public record PartitionEntry(
-      int dictionaryIndex, List<FileEntry> segments, @Nullable FileEntry rollups) {}
+      int dictionaryIndex,
+      List<FileEntry> segments,
+      @Nullable FileEntry rollups,
+      int purgedCount) {}
 
   public static Manifest describeContents(Contents contents) {
     List<Dictionary> generations =
@@ -36,7 +39,8 @@ public record Manifest(
           new PartitionEntry(
               generations.indexOf(partition.getDictionary()),
               partition.segments().stream().map(segment -> segment.getFile().getEntry()).toList(),
-              rollups == null ? null : rollups.getFile().getEntry()));
+              rollups == null ? null : rollups.getFile().getEntry(),
+              partition.purgedCount()));
     }
     return new Manifest(
         contents.progress(),
@@ -72,7 +76,8 @@ public record Manifest(
           new PartitionEntry(
               partition.dictionaryIndex,
               partition.segments.stream().map(renaming).toList(),
-              partition.rollups == null ? null : renaming.apply(partition.rollups)));
+              partition.rollups == null ? null : renaming.apply(partition.rollups),
+              partition.purgedCount));
     }
     return new Manifest(progress, dictionaries.stream().map(renaming).toList(), renamed);
   }
@@ -82,6 +87,9 @@ public record Manifest(
     List<DictionaryFile> generations = new ArrayList<>();
     for (FileEntry entry : dictionaries) {
       generations.add(DictionaryFile.load(directory.getDisk(), entry));
+      if (generations.size() < dictionaries.size()) {
+        generations.getLast().dictionary().spillToDisk(directory);
+      }
     }
     List<Partition> opened = new ArrayList<>();
     List<Segment> segments = new ArrayList<>();
@@ -96,11 +104,12 @@ public record Manifest(
                 List.copyOf(segments),
                 partition.rollups == null
                     ? null
-                    : RollupFile.open(directory, partition.rollups, dictionary)));
+                    : RollupFile.open(directory, partition.rollups, dictionary),
+                partition.purgedCount));
         segments.clear();
       }
     } catch (IOException e) {
-      opened.add(new Partition(segments, null));
+      opened.add(new Partition(segments, null, 0));
       Partition.listFiles(opened).forEach(DataFile::release);
       throw e;
     }

@@ -3,6 +3,7 @@ package com.caravel.adrollup.store.version;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.file.DataFile;
+import com.caravel.adrollup.store.rollup.Rollup;
 import com.caravel.adrollup.store.rollup.RollupFile;
 import com.caravel.adrollup.store.row.Grain;
 import com.caravel.adrollup.store.row.Sections;
@@ -11,15 +12,19 @@ import com.caravel.adrollup.store.segment.SegmentMetadata;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Segments of one UTC day and one dictionary, with the rollups of exactly their live rows, if
- * built.
+ * built. Once the raw rows have expired it has long-term rollups alone.
+ *
+ * @param purgedCount the number of purged advertisers at the time when they were last left out
  */
-public record Partition(List<Segment> segments, @Nullable RollupFile rollups) {
+public record Partition(List<Segment> segments, @Nullable RollupFile rollups, int purgedCount) {
   public static List<Segment> listSegments(List<Partition> partitions) {
     return partitions.stream().flatMap(partition -> partition.segments.stream()).toList();
   }
@@ -35,18 +40,47 @@ public record Partition(List<Segment> segments, @Nullable RollupFile rollups) {
     return files;
   }
 
+  /** Returns the codes of the advertisers that have rows in partitions, ascending. */
+  public static int[] listAdvertiserCodes(List<Partition> partitions, ReadBuffers buffers) {
+    BitSet codes = new BitSet();
+    for (Partition partition : partitions) {
+      IntStream sectionIds =
+          partition.hasExpired()
+              ? partition.getLongTermRollups().listSections(buffers)
+              : partition.segments.stream().flatMapToInt(segment -> segment.listSections(buffers));
+      sectionIds.map(Sections::getAdvertiserCode).forEach(codes::set);
+    }
+    return codes.stream().toArray();
+  }
+
   public static long countRows(List<Partition> partitions) {
     return partitions.stream().mapToLong(Partition::getRowCount).sum();
   }
 
+  public static long findMinTimeMs(List<Partition> partitions) {
+    return partitions.stream().mapToLong(Partition::getMinTimeMs).min().orElseThrow();
+  }
+
+  public static long findMaxTimeMs(List<Partition> partitions) {
+    return partitions.stream().mapToLong(Partition::getMaxTimeMs).max().orElseThrow();
+  }
+
+  /** Returns whether the raw rows are gone. */
+  public boolean hasExpired() {
+    return segments.isEmpty();
+  }
+
   public Dictionary getDictionary() {
-    return segments.getFirst().getDictionary();
+    return hasExpired()
+        ? getLongTermRollups().getDictionary()
+        : segments.getFirst().getDictionary();
   }
 
   public long getDayStartMs() {
-    return Grain.DAY.getCellStart(segments.getFirst().getMetadata().minTimeMs());
+    return Grain.DAY.getCellStart(getMinTimeMs());
   }
 
+  /** Returns the number of raw rows of all kinds. */
   public long getRowCount() {
     return mapSegments(metadata -> metadata.rows().rowCount()).sum();
   }
@@ -56,20 +90,27 @@ public record Partition(List<Segment> segments, @Nullable RollupFile rollups) {
   }
 
   public long getMinTimeMs() {
-    return mapSegments(SegmentMetadata::minTimeMs).min().orElseThrow();
+    return mapSegments(SegmentMetadata::minTimeMs)
+        .min()
+        .orElseGet(() -> getLongTermRollups().getMinTimeMs());
   }
 
   public long getMaxTimeMs() {
-    return mapSegments(SegmentMetadata::maxTimeMs).max().orElseThrow();
+    return mapSegments(SegmentMetadata::maxTimeMs)
+        .max()
+        .orElseGet(() -> getLongTermRollups().getMaxTimeMs());
   }
 
-  /** Returns the codes of the advertisers that have rows here, ascending. */
-  public int[] listAdvertiserCodes(ReadBuffers buffers) {
-    BitSet codes = new BitSet();
-    segments.forEach(
-        segment ->
-            segment.listSections(buffers).map(Sections::getAdvertiserCode).forEach(codes::set));
-    return codes.stream().toArray();
+  /** Returns the rollups of a section of advertiser that have all dimensions of requiredMask. */
+  public List<Rollup> findRollups(
+      ReadBuffers buffers, int sectionId, long advertiser, int requiredMask) {
+    return rollups == null
+        ? List.of()
+        : rollups.findRollups(buffers, sectionId, advertiser, requiredMask);
+  }
+
+  private RollupFile getLongTermRollups() {
+    return Objects.requireNonNull(rollups);
   }
 
   private LongStream mapSegments(ToLongFunction<SegmentMetadata> function) {

@@ -1,15 +1,17 @@
 package com.caravel.adrollup.store.version;
 
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.store.Retention;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * The log batches that a set of rows includes, and the watermarks by site group that they support.
+ * The log batches that a set of rows includes, and the watermarks by site group that they support,
+ * apart from what retention has dropped.
  */
-public record Progress(Coverage coverage, Map<String, Long> watermarksMs) {
-  public static final Progress EMPTY = new Progress(Coverage.EMPTY, Map.of());
+public record Progress(Coverage coverage, Map<String, Long> watermarksMs, Retention retention) {
+  public static final Progress EMPTY = new Progress(Coverage.EMPTY, Map.of(), Retention.KEEP_ALL);
 
   public Progress {
     watermarksMs = Collections.unmodifiableSortedMap(new TreeMap<>(watermarksMs));
@@ -19,6 +21,6 @@ public record Progress(Coverage coverage, Map<String, Long> watermarksMs) {
   public Progress union(Progress other) {
     Map<String, Long> result = new TreeMap<>(watermarksMs);
     other.watermarksMs.forEach((group, timeMs) -> result.merge(group, timeMs, Math::max));
-    return new Progress(coverage.union(other.coverage), result);
+    return new Progress(coverage.union(other.coverage), result, retention.union(other.retention));
   }
 }

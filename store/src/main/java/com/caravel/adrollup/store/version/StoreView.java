@@ -2,6 +2,7 @@ package com.caravel.adrollup.store.version;
 
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.store.Conflict;
+import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.dictionary.DictionaryFile;
 import com.caravel.adrollup.store.memtable.Memtable;
@@ -35,6 +36,10 @@ public record StoreView(
     return flushing == null ? List.of(active) : List.of(flushing, active);
   }
 
+  public Retention getDurableRetention() {
+    return version.getContents().progress().retention();
+  }
+
   public Coverage getDurableCoverage() {
     return version.getContents().progress().coverage();
   }
@@ -54,6 +59,6 @@ public record StoreView(
         flushing,
         newActive,
         progress.union(addedProgress),
-        conflictLog.addConflicts(conflicts));
+        conflictLog.addConflicts(conflicts).removePurged(addedProgress.retention()));
   }
 }

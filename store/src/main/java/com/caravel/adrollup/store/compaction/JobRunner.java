@@ -1,0 +1,135 @@
+package com.caravel.adrollup.store.compaction;
+
+import com.caravel.adrollup.store.CorruptStoreException;
+import com.caravel.adrollup.store.HourDigest;
+import com.caravel.adrollup.store.ReadBuffers;
+import com.caravel.adrollup.store.Retention;
+import com.caravel.adrollup.store.file.StoreDirectory;
+import com.caravel.adrollup.store.rollup.RollupInput;
+import com.caravel.adrollup.store.rollup.RollupWriter;
+import com.caravel.adrollup.store.row.DigestAccumulator;
+import com.caravel.adrollup.store.row.RowRun;
+import com.caravel.adrollup.store.row.Sections;
+import com.caravel.adrollup.store.segment.Segment;
+import com.caravel.adrollup.store.segment.SegmentBoundaries;
+import com.caravel.adrollup.store.segment.TableScan;
+import com.caravel.adrollup.store.version.Partition;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Writes the outputs of compaction jobs, on a worker. */
+public record JobRunner(
+    StoreDirectory directory,
+    CompactionPolicy policy,
+    long rollupMemoryBytes,
+    Retention retention) {
+  /**
+   * Returns the outputs, with one reference to each file. The inputs must stay pinned meanwhile.
+   */
+  public List<Partition> runJob(CompactionJob job) throws IOException {
+    try (PartitionWriter writer = new PartitionWriter(directory)) {
+      return writer.finishPartitions(
+          switch (job.kind()) {
+            case MERGE_SEGMENTS -> mergeSegments(Partition.listSegments(job.inputs()), writer);
+            case MERGE_ROLLUPS -> List.of(mergeRollups(job.inputs(), writer));
+            case EXPIRE_SEGMENTS -> List.of(expireSegments(job.inputs(), writer));
+            case DELETE -> List.of();
+          });
+    }
+  }
+
+  private List<Partition> mergeSegments(List<Segment> inputs, PartitionWriter writer)
+      throws IOException {
+    List<RowRun> runs = new ArrayList<>();
+    List<RowRun> purgedRuns = new ArrayList<>();
+    for (Segment input : inputs) {
+      input
+          .createRuns(null)
+          .forEach(run -> (retention.isPurged(run.getAdvertiser()) ? purgedRuns : runs).add(run));
+    }
+    List<Segment> segments =
+        writer.writeSegments(
+            inputs.getFirst().getDictionary(),
+            runs,
+            SegmentBoundaries.findQuantiles(runs, policy.maxSegmentRows()));
+    DigestAccumulator digests = Segment.sumDigests(segments);
+    digests.addRuns(purgedRuns);
+    checkDigests(digests.getDigests(), Segment.sumDigests(inputs).getDigests());
+    List<Partition> outputs = new ArrayList<>();
+    for (Segment segment : segments) {
+      Partition merged =
+          new Partition(List.of(segment), null, retention.purgedAdvertisers().size());
+      outputs.add(policy.needsRollups(merged) ? mergeRollups(List.of(merged), writer) : merged);
+    }
+    return outputs;
+  }
+
+  private void checkDigests(List<HourDigest> actualDigests, List<HourDigest> expectedDigests) {
+    if (!actualDigests.equals(expectedDigests)) {
+      String message =
+          "Merged segments have digests=%s, expected %s".formatted(actualDigests, expectedDigests);
+      directory.corruptionListener().accept(message);
+      throw new CorruptStoreException(message);
+    }
+  }
+
+  private Partition mergeRollups(List<Partition> inputs, PartitionWriter writer)
+      throws IOException {
+    ReadBuffers buffers = new ReadBuffers();
+    try (RollupWriter rollups = startRollups(inputs)) {
+      for (int advertiserCode : Partition.listAdvertiserCodes(inputs, buffers)) {
+        int sectionId = Sections.getLiveSection(advertiserCode);
+        rollups.writeLattice(sectionId, createRollupInputs(inputs, sectionId, buffers));
+      }
+      return new Partition(
+          Partition.listSegments(inputs),
+          writer.finishRollups(rollups),
+          inputs.stream().mapToInt(Partition::purgedCount).min().orElseThrow());
+    }
+  }
+
+  private Partition expireSegments(List<Partition> inputs, PartitionWriter writer)
+      throws IOException {
+    ReadBuffers buffers = new ReadBuffers();
+    try (RollupWriter rollups = startRollups(inputs)) {
+      for (int advertiserCode : Partition.listAdvertiserCodes(inputs, buffers)) {
+        int liveSection = Sections.getLiveSection(advertiserCode);
+        if (!retention.isPurged(
+            Sections.getAdvertiser(inputs.getFirst().getDictionary(), liveSection))) {
+          for (int sectionId :
+              new int[] {liveSection, Sections.getRetractionSection(liveSection)}) {
+            rollups.writeLongTermRollups(sectionId, createRollupInputs(inputs, sectionId, buffers));
+          }
+        }
+      }
+      return new Partition(
+          List.of(), writer.finishRollups(rollups), retention.purgedAdvertisers().size());
+    }
+  }
+
+  private RollupWriter startRollups(List<Partition> inputs) throws IOException {
+    return new RollupWriter(
+        directory,
+        inputs.getFirst().getDictionary(),
+        Partition.findMinTimeMs(inputs),
+        Partition.findMaxTimeMs(inputs),
+        policy.minRollupRows(),
+        rollupMemoryBytes);
+  }
+
+  private static List<RollupInput> createRollupInputs(
+      List<Partition> partitions, int sectionId, ReadBuffers buffers) {
+    long advertiser = Sections.getAdvertiser(partitions.getFirst().getDictionary(), sectionId);
+    List<RollupInput> inputs = new ArrayList<>();
+    for (Partition partition : partitions) {
+      List<TableScan> rawScans = new ArrayList<>();
+      for (Segment segment : partition.segments()) {
+        segment.addScan(buffers, sectionId, advertiser, Long.MIN_VALUE, Long.MAX_VALUE, rawScans);
+      }
+      inputs.add(
+          new RollupInput(rawScans, partition.findRollups(buffers, sectionId, advertiser, 0)));
+    }
+    return inputs;
+  }
+}

@@ -1,0 +1,35 @@
+package com.caravel.adrollup.store.rollup;
+
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.store.row.Grain;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A rollup that every advertiser keeps after its raw rows have expired. */
+public record LongTermRollup(int dimensionMask, Grain grain) {
+  /** Describes {@link #ALL} to users. */
+  public static final String DESCRIPTION =
+      "whole quarter hours with campaign alone, or whole UTC days with one of these sets: campaign, ad_group, creative; publisher, placement; country, region; device, os, browser, ad_format; campaign, country, device";
+
+  static final List<LongTermRollup> ALL =
+      Stream.concat(
+              Stream.of(
+                  create(List.of(Dimension.CAMPAIGN), Grain.QUARTER_HOUR),
+                  create(
+                      List.of(Dimension.CAMPAIGN, Dimension.COUNTRY, Dimension.DEVICE), Grain.DAY)),
+              DimensionGroup.ALL.stream().map(group -> create(group.getDimensions(), Grain.DAY)))
+          .toList();
+
+  /** Returns a bit for the index of each grain at which requiredMask's dimensions are kept. */
+  public static int findGrains(int requiredMask) {
+    return ALL.stream()
+        .filter(rollup -> DimensionMask.containsAll(rollup.dimensionMask, requiredMask))
+        .mapToInt(rollup -> 1 << rollup.grain.getIndex())
+        .reduce(0, (first, second) -> first | second);
+  }
+
+  private static LongTermRollup create(List<Dimension> dimensions, Grain grain) {
+    return new LongTermRollup(DimensionMask.createMask(dimensions), grain);
+  }
+}
