@@ -44,9 +44,7 @@ public final class AdmissionController {
     if (background) {
       return QueryClass.BACKGROUND;
     }
-    return costMicros > 1_000 * environment.settings().getMillis(QuerySettings.LARGE_QUERY_COST)
-        ? QueryClass.LARGE
-        : QueryClass.SMALL;
+    return costMicros > getLargeCostMicros() ? QueryClass.LARGE : QueryClass.SMALL;
   }
 
   /** Throws an OVERLOADED error unless a task of {@code advertiser} would start soon enough. */
@@ -69,9 +67,17 @@ public final class AdmissionController {
     return advertiser == null ? ALL_ADVERTISERS : advertiser;
   }
 
-  /** Returns the predicted time in which the queries of waiting clients finish. */
-  public long getBacklogMs() {
-    return smallQueue.getBacklogMs() + largeQueue.getBacklogMs();
+  /** Estimates how much the present tasks would delay a small query of another advertiser. */
+  public long estimateLoadMs() {
+    long maxCostMicros = getLargeCostMicros();
+    long costMicros =
+        smallQueue.estimateCompetingCostMicros(maxCostMicros)
+            + largeQueue.estimateCompetingCostMicros(maxCostMicros);
+    return costMicros / 1_000 / environment.loop().getParallelism(WorkerPool.QUERY);
+  }
+
+  private long getLargeCostMicros() {
+    return 1_000 * environment.settings().getMillis(QuerySettings.LARGE_QUERY_COST);
   }
 
   public AdmissionQueue getQueue(QueryClass queryClass) {

@@ -95,9 +95,13 @@ public final class AdmissionQueue {
     return ticket;
   }
 
-  /** Returns the predicted time in which the running and queued tasks finish. */
-  public long getBacklogMs() {
-    return predictTimeMs(runningCostMicros + queue.getTotalCost());
+  /**
+   * Returns the estimated CPU time of the tasks that a new advertiser's task would compete with. It
+   * omits a flood's backlog, which that task would overtake.
+   */
+  long estimateCompetingCostMicros(long maxCostPerTaskMicros) {
+    return Math.min(runningCostMicros, runningCount * maxCostPerTaskMicros)
+        + Math.min(queue.getMeanCost(), maxCostPerTaskMicros) * queue.getFlowCount();
   }
 
   public int getQueuedCount() {
@@ -147,8 +151,9 @@ public final class AdmissionQueue {
     dispatching = false;
   }
 
+  /** The slots beyond {@code slotsPerAdvertiser} are only for advertisers that have none. */
   private boolean hasFreeSlot(Long advertiser) {
-    return runningCountByAdvertiser.getOrDefault(advertiser, 0) < slotsPerAdvertiser;
+    return runningCount < slotsPerAdvertiser || !runningCountByAdvertiser.containsKey(advertiser);
   }
 
   private void releaseSlot(Ticket ticket, boolean succeeded) {

@@ -53,7 +53,7 @@ final class FairQueue<T> {
     if (flowsByAdvertiser.keySet().stream().noneMatch(isEligible)) {
       return null;
     }
-    long quantum = Math.max(1, totalCost / size);
+    long quantum = Math.max(1, getMeanCost());
     while (true) {
       Map.Entry<Long, Flow<T>> entry = flowsByAdvertiser.firstEntry();
       Flow<T> flow = entry.getValue();
@@ -73,7 +73,7 @@ final class FairQueue<T> {
   /** Estimates the cost that is dequeued before a new element of {@code advertiser}. */
   long estimateCostAhead(long advertiser) {
     Flow<T> ownFlow = flowsByAdvertiser.get(advertiser);
-    long costPerFlow = (ownFlow == null ? 0 : ownFlow.queuedCost) + totalCost / Math.max(1, size);
+    long costPerFlow = (ownFlow == null ? 0 : ownFlow.queuedCost) + getMeanCost();
     long costAhead = 0;
     for (Flow<T> flow : flowsByAdvertiser.values()) {
       costAhead += Math.min(flow.queuedCost, costPerFlow);
@@ -90,7 +90,11 @@ final class FairQueue<T> {
     return flow == null ? 0 : flow.costByElement.size();
   }
 
-  long getTotalCost() {
-    return totalCost;
+  int getFlowCount() {
+    return flowsByAdvertiser.size();
+  }
+
+  long getMeanCost() {
+    return totalCost / Math.max(1, size);
   }
 }

@@ -1,11 +1,13 @@
 package com.caravel.adrollup.query.session;
 
+import com.caravel.adrollup.query.admission.AdmissionController;
 import com.caravel.adrollup.query.session.ShardProtocol.ProbeRequest;
 import com.caravel.adrollup.query.session.ShardProtocol.ProbeResponse;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Lane;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -28,15 +30,16 @@ final class NodeMonitor {
   private static final long FAILURE_PENALTY_MS = 1_000;
   private static final long NEVER_MS = Long.MIN_VALUE / 2;
 
-  /** The load assumed for each session, since the last probe may not reflect it yet. */
-  private static final long SESSION_LOAD_MS = 5;
+  /** Spreads an advertiser's concurrent queries, which share one fair queue on each replica. */
+  private static final long SESSION_LOAD_MS = 10;
 
   private final NodeEnvironment environment;
   private final String name;
   private final Set<ReplicaSession> sessions = new LinkedHashSet<>();
   private CompletableFuture<?> lastProbe = CompletableFuture.completedFuture(null);
   private @Nullable Map<String, Long> watermarkMsByGroup;
-  private long backlogMs;
+  private final Map<Long, Integer> sessionCountByFlow = new HashMap<>();
+  private long loadMs;
   private long probeSentMs = NEVER_MS;
   private long stateReceivedMs = NEVER_MS;
   private long failureTimeMs = NEVER_MS;
@@ -53,12 +56,17 @@ final class NodeMonitor {
   }
 
   void addSession(ReplicaSession session) {
-    sessions.add(session);
+    if (sessions.add(session)) {
+      sessionCountByFlow.merge(session.getFlowKey(), 1, Integer::sum);
+    }
     scheduleTimer();
   }
 
   void removeSession(ReplicaSession session) {
-    sessions.remove(session);
+    if (sessions.remove(session)) {
+      sessionCountByFlow.computeIfPresent(
+          session.getFlowKey(), (_, count) -> count == 1 ? null : count - 1);
+    }
   }
 
   /** Probes the node unless its state is recent. Returns the probe if that state is obsolete. */
@@ -100,8 +108,11 @@ final class NodeMonitor {
     return lagMs - Math.max(0, peer.stateReceivedMs - stateReceivedMs);
   }
 
-  long estimateLoadMs() {
-    return Math.max(0, backlogMs - getAgeMs(stateReceivedMs)) + SESSION_LOAD_MS * sessions.size();
+  /** Returns the node's reported load, plus this coordinator's sessions of {@code advertiser}. */
+  long estimateLoadMs(@Nullable Long advertiser) {
+    return Math.max(0, loadMs - getAgeMs(stateReceivedMs))
+        + SESSION_LOAD_MS
+            * sessionCountByFlow.getOrDefault(AdmissionController.getFlowKey(advertiser), 0);
   }
 
   private void scheduleTimer() {
@@ -150,7 +161,7 @@ final class NodeMonitor {
 
   private void recordResponse(ProbeResponse response, List<ReplicaSession> probedSessions) {
     watermarkMsByGroup = response.watermarkMsByGroup();
-    backlogMs = response.backlogMs();
+    loadMs = response.loadMs();
     stateReceivedMs = environment.clock().getMonotonicMs();
     // The cap keeps one long pause from hiding the next.
     smoothedRoundTripMs +=

@@ -66,7 +66,7 @@ final class ReplicaSelector {
     if (!refreshed.isDone()) {
       environment.loop().schedule(REFRESH_WAIT_MS, () -> refreshed.complete(null));
     }
-    return refreshed.handle((_, _) -> sortReplicas(replicas));
+    return refreshed.handle((_, _) -> sortReplicas(replicas, advertiser));
   }
 
   /** Takes one hedge from the budget, if it has one. */
@@ -78,11 +78,12 @@ final class ReplicaSelector {
     return true;
   }
 
-  private static List<NodeMonitor> sortReplicas(List<NodeMonitor> replicas) {
+  private static List<NodeMonitor> sortReplicas(
+      List<NodeMonitor> replicas, @Nullable Long advertiser) {
     long minLoadMs =
         replicas.stream()
             .filter(NodeMonitor::isHealthy)
-            .mapToLong(NodeMonitor::estimateLoadMs)
+            .mapToLong(replica -> replica.estimateLoadMs(advertiser))
             .min()
             .orElse(0);
     List<Candidate> candidates = new ArrayList<>();
@@ -90,7 +91,10 @@ final class ReplicaSelector {
       long lagMs = replicas.stream().mapToLong(replica::computeLagMs).max().orElse(0);
       candidates.add(
           new Candidate(
-              replica, !replica.isHealthy(), lagMs, replica.estimateLoadMs() - minLoadMs));
+              replica,
+              !replica.isHealthy(),
+              lagMs,
+              replica.estimateLoadMs(advertiser) - minLoadMs));
     }
     return candidates.stream().sorted(PREFERENCE_ORDER).map(Candidate::node).toList();
   }

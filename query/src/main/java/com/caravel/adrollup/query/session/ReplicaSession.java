@@ -2,6 +2,7 @@ package com.caravel.adrollup.query.session;
 
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.query.admission.AdmissionController;
 import com.caravel.adrollup.query.result.SnapshotWatermarks;
 import com.caravel.adrollup.query.session.ShardProtocol.Activity;
 import com.caravel.adrollup.query.session.ShardProtocol.CallRequest;
@@ -144,6 +145,10 @@ final class ReplicaSession {
 
   long getSessionId() {
     return sessionId;
+  }
+
+  long getFlowKey() {
+    return AdmissionController.getFlowKey(options.advertiser());
   }
 
   NodeMonitor getNode() {

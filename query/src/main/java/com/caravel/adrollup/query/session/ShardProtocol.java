@@ -78,11 +78,11 @@ final class ShardProtocol {
    * A node's state.
    *
    * @param watermarkMsByGroup null while the replica may not answer queries
-   * @param backlogMs the predicted time in which its admitted queries finish
+   * @param loadMs the estimated delay that its present tasks add to a small query
    * @param activities one for each of the request's {@code sessionIds}
    */
   record ProbeResponse(
-      @Nullable Map<String, Long> watermarkMsByGroup, long backlogMs, List<Activity> activities) {}
+      @Nullable Map<String, Long> watermarkMsByGroup, long loadMs, List<Activity> activities) {}
 
   /** What a node is doing for a session. */
   enum Activity {

@@ -174,9 +174,9 @@ final class ShardServer {
               : session.renewLease(environment.clock().getMonotonicMs()));
     }
     try (StoreSnapshot snapshot = snapshotSupplier.get()) {
-      return new ProbeResponse(snapshot.getWatermarksMs(), admission.getBacklogMs(), activities);
+      return new ProbeResponse(snapshot.getWatermarksMs(), admission.estimateLoadMs(), activities);
     } catch (ServiceException | CorruptStoreException e) {
-      return new ProbeResponse(null, admission.getBacklogMs(), activities);
+      return new ProbeResponse(null, admission.estimateLoadMs(), activities);
     }
   }
 

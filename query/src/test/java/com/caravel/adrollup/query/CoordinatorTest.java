@@ -1,0 +1,226 @@
+package com.caravel.adrollup.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.caravel.adrollup.model.error.ErrorCategory;
+import com.caravel.adrollup.model.query.ReportQueryParser;
+import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.query.TimedCluster.Answer;
+import com.caravel.adrollup.query.result.Completeness;
+import com.caravel.adrollup.query.session.SessionErrors;
+import com.caravel.adrollup.simulation.Simulation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+
+class CoordinatorTest {
+  /** A replica of the second shard, so that it calls the first shard's replicas remotely. */
+  private static final String COORDINATOR = "central-4";
+
+  private static final long ADVERTISER = 7;
+
+  private final TimedCluster cluster = new TimedCluster(2);
+  private final Simulation simulation = cluster.simulation;
+
+  @Test
+  void advertiserKeepsItsReplicaAndAdvertisersSpread() {
+    Set<String> usedNodes = new TreeSet<>();
+    for (long advertiser = 0; advertiser < 20; advertiser++) {
+      String nodeName =
+          simulation.await(cluster.runQuery(COORDINATOR, advertiser, 2)).getNodeName();
+      assertThat(simulation.await(cluster.runQuery("central-1", advertiser, 2)).getNodeName())
+          .isEqualTo(nodeName);
+      usedNodes.add(nodeName);
+    }
+    assertThat(usedNodes).hasSize(3);
+  }
+
+  @Test
+  void pausedReplicaDelaysOneQueryBriefly() {
+    String preferredNode = runSmallQuery().getNodeName();
+    simulation.getMachine(preferredNode).setPaused(true);
+    assertThat(runSmallQuery().elapsedMs()).isBetween(50L, 150L);
+    assertThat(runSmallQuery().elapsedMs()).isLessThan(30);
+    simulation.getMachine(preferredNode).setPaused(false);
+    simulation.runFor(3_000);
+    assertThat(runSmallQuery().getNodeName()).isEqualTo(preferredNode);
+  }
+
+  @Test
+  void largeScanRunsOncePerShard() {
+    simulation.await(cluster.runQuery(COORDINATOR, ADVERTISER, 30_000));
+    assertThat(cluster.getTotalCpuTimeMs()).isEqualTo(60_000);
+  }
+
+  @Test
+  void largeScanMovesWhenItsReplicaPauses() {
+    String preferredNode = runSmallQuery().getNodeName();
+    CompletableFuture<Answer> answer = cluster.runQuery(COORDINATOR, ADVERTISER, 2_000);
+    simulation.runFor(1_000);
+    simulation.getMachine(preferredNode).setPaused(true);
+    assertThat(simulation.await(answer).elapsedMs()).isBetween(3_000L, 3_800L);
+  }
+
+  @Test
+  void answersWithOneReplicaAndRefusesWithNone() {
+    simulation.getMachine("central-1").kill();
+    cluster.getNode("central-2").serving = false;
+    assertThat(runSmallQuery().getNodeName()).isEqualTo("central-3");
+    simulation.getMachine("central-3").setPaused(true);
+    cluster.assertFailsWith(cluster.runQuery(COORDINATOR, ADVERTISER, 2), "shard_unavailable");
+  }
+
+  @Test
+  void staleReplicaIsAvoided() {
+    String preferredNode = runSmallQuery().getNodeName();
+    cluster.getNode(preferredNode).lagMsByGroup.put("west", 60_000L);
+    simulation.runFor(3_000);
+    Answer answer = runSmallQuery();
+    assertThat(answer.getNodeName()).isNotEqualTo(preferredNode);
+    assertThat(answer.completeness().status()).isEqualTo(Completeness.Status.COMPLETE);
+  }
+
+  @Test
+  void minWatermarkWaitsBrieflyWithoutScanning() {
+    long minWatermarkMs = simulation.getTimeMs() + 2_000;
+    Answer answer = simulation.await(runWithMinWatermark(minWatermarkMs));
+    assertThat(Objects.requireNonNull(answer.completeness().watermark()).epochMs())
+        .isBetween(minWatermarkMs, minWatermarkMs + 50);
+    cluster.assertFailsWith(runWithMinWatermark(minWatermarkMs + 60_000), "watermark_not_reached");
+    assertThat(cluster.getTotalCpuTimeMs()).isEqualTo(4);
+  }
+
+  @Test
+  void cancellationAndTimeoutStopEveryNode() {
+    CompletableFuture<Answer> answer = cluster.runQuery(COORDINATOR, ADVERTISER, 600_000);
+    simulation.runFor(500);
+    answer.cancel(false);
+    assertStopsWithin(100);
+
+    answer = cluster.runQuery(COORDINATOR, ADVERTISER, 600_000);
+    simulation.runFor(500);
+    QueryService service = cluster.getNode(COORDINATOR).service;
+    assertThat(
+            simulation.await(
+                service.cancelQuery(simulation.await(service.listQueries()).getFirst().id())))
+        .isTrue();
+    cluster.assertFailsWith(answer, "query_cancelled");
+    assertStopsWithin(100);
+
+    cluster.assertFailsWith(cluster.runQuery(COORDINATOR, ADVERTISER, 600_000), "query_timeout");
+    assertStopsWithin(100);
+  }
+
+  @Test
+  void leaseStopsTheScanOfADeadCoordinator() {
+    var _ = cluster.runQuery(COORDINATOR, ADVERTISER, 600_000);
+    simulation.runFor(500);
+    cluster.startNode(COORDINATOR);
+    assertThat(cluster.getTotalPinnedCount()).isPositive();
+    assertStopsWithin(17_000);
+  }
+
+  @Test
+  void idleCoordinatorSendsNothing() {
+    runSmallQuery();
+    simulation.runFor(1_000);
+    long messageCount = simulation.getNetwork().getMessageCount();
+    simulation.runFor(60_000);
+    assertThat(simulation.getNetwork().getMessageCount()).isEqualTo(messageCount);
+  }
+
+  @Test
+  void treeOverAThousandNodesReadsEachShardOnce() {
+    TimedCluster largeCluster = new TimedCluster(333);
+    largeCluster.simulation.getMachine("central-1").kill();
+    Answer answer =
+        largeCluster.simulation.await(
+            largeCluster.runQuery(COORDINATOR, TimedCluster.createQuery(ADVERTISER), 2, 2));
+    assertReadsEachShardOnce(largeCluster, answer);
+  }
+
+  @Test
+  void underFaultsEveryAnswerReadsOneSnapshotOfEachShard() {
+    int answerCount = 0;
+    for (int seed = 0; seed < 20; seed++) {
+      TimedCluster faultyCluster =
+          new TimedCluster(
+              seed, 5, Settings.DEFAULTS.with("max_fan_out", seed % 2 == 0 ? "2" : "32"));
+      List<CompletableFuture<Answer>> answers = runQueriesUnderFaults(faultyCluster);
+      for (CompletableFuture<Answer> answer : answers) {
+        if (answer.isCompletedExceptionally()) {
+          assertThat(SessionErrors.hasCategory(answer.exceptionNow(), ErrorCategory.UNAVAILABLE))
+              .as("%s", answer)
+              .isTrue();
+        } else {
+          assertReadsEachShardOnce(faultyCluster, answer.resultNow());
+          answerCount++;
+        }
+      }
+      assertThat(faultyCluster.getTotalPinnedCount())
+          .as("pinned snapshots with seed=%d", seed)
+          .isZero();
+    }
+    assertThat(answerCount).isGreaterThan(380);
+  }
+
+  private static List<CompletableFuture<Answer>> runQueriesUnderFaults(TimedCluster cluster) {
+    Simulation simulation = cluster.simulation;
+    RandomGenerator random = simulation.getRandom();
+    simulation.getNetwork().setFaultProbability(0.01);
+    List<CompletableFuture<Answer>> answers = new ArrayList<>();
+    for (int step = 0; step < 20; step++) {
+      answers.add(
+          cluster.runQuery(
+              "central-1",
+              TimedCluster.createQuery(step),
+              random.nextInt(200),
+              random.nextInt(1, 4)));
+      simulation.runFor(random.nextInt(200));
+      String nodeName = "central-" + random.nextInt(2, 16);
+      simulation.getMachine(nodeName).setPaused(true);
+      simulation.runFor(random.nextInt(2_000));
+      simulation.getMachine(nodeName).setPaused(false);
+      if (random.nextBoolean()) {
+        cluster.startNode(nodeName);
+      }
+    }
+    simulation.runFor(120_000);
+    return answers;
+  }
+
+  private static void assertReadsEachShardOnce(TimedCluster cluster, Answer answer) {
+    Topology topology = cluster.simulation.getTopology();
+    assertThat(
+            answer.snapshots().stream()
+                .map(snapshot -> topology.getShardOfNode(snapshot.replaceAll("/.*", ""))))
+        .containsExactlyInAnyOrderElementsOf(topology.shards());
+  }
+
+  private void assertStopsWithin(long delayMs) {
+    simulation.runFor(delayMs);
+    long cpuTimeMs = cluster.getTotalCpuTimeMs();
+    assertThat(cluster.getTotalPinnedCount()).isZero();
+    simulation.runFor(1_000);
+    assertThat(cluster.getTotalCpuTimeMs()).isEqualTo(cpuTimeMs);
+  }
+
+  private Answer runSmallQuery() {
+    return simulation.await(cluster.runQuery(COORDINATOR, ADVERTISER, 2));
+  }
+
+  private CompletableFuture<Answer> runWithMinWatermark(long minWatermarkMs) {
+    return cluster.runQuery(
+        COORDINATOR,
+        ReportQueryParser.parseQuery(
+            "{\"from\":0,\"to\":1,\"min_watermark\":" + minWatermarkMs + "}"),
+        2,
+        1);
+  }
+}

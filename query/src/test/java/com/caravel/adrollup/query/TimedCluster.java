@@ -1,0 +1,211 @@
+package com.caravel.adrollup.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.caravel.adrollup.engine.result.ScanStats;
+import com.caravel.adrollup.engine.schedule.Cancellation;
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.query.coordinator.QueryKind;
+import com.caravel.adrollup.query.result.Completeness;
+import com.caravel.adrollup.query.session.ClusterSession;
+import com.caravel.adrollup.query.session.Codec;
+import com.caravel.adrollup.query.session.ShardOperation;
+import com.caravel.adrollup.query.session.ShardRequest;
+import com.caravel.adrollup.query.session.ShardTask;
+import com.caravel.adrollup.simulation.Simulation;
+import com.caravel.adrollup.store.StoreSnapshot;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import java.lang.reflect.Proxy;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** Simulated central nodes whose only operation uses a given amount of simulated CPU time. */
+final class TimedCluster {
+  static final List<String> SITES = List.of("east", "west");
+  private static final int SLICE_MS = 2;
+
+  final Simulation simulation;
+  final Map<String, Node> nodes = new TreeMap<>();
+
+  /** Identifies the snapshots that a call has read, as "node/snapshotNumber". */
+  record Reads(List<String> snapshots) {}
+
+  record Answer(List<String> snapshots, Completeness completeness, long elapsedMs) {
+    String getNodeName() {
+      return snapshots.getFirst().replaceAll("/.*", "");
+    }
+  }
+
+  /** One process with two query threads. */
+  static final class Node extends ShardOperation<Integer, Reads> {
+    final NodeEnvironment environment;
+    final QueryService service;
+    final Map<String, Long> lagMsByGroup = new TreeMap<>(Map.of("east", 0L, "west", 0L));
+    private final long[] threadFreeTimesMs = new long[2];
+    boolean serving = true;
+    int pinnedCount;
+    long cpuTimeMs;
+
+    Node(NodeEnvironment environment) {
+      super("timed", Integer.class, Codec.ofJson(Reads.class));
+      this.environment = environment;
+      service = new QueryService(environment, this::pinSnapshot);
+      service.registerOperation(this);
+    }
+
+    @Override
+    public CompletableFuture<ShardTask<Reads>> planTask(
+        ShardRequest<Integer> request, StoreSnapshot snapshot) {
+      return CompletableFuture.completedFuture(
+          new ShardTask<>(
+              1_000L * request.parameters(),
+              cancellation -> {
+                CompletableFuture<Boolean> completion = new CompletableFuture<>();
+                runSlice(request.parameters(), cancellation, completion);
+                return completion.thenApply(
+                    _ -> new Reads(List.of(environment.nodeName() + "/" + snapshot.hashCode())));
+              }));
+    }
+
+    @Override
+    public CompletableFuture<Reads> gatherResult(
+        ShardRequest<Integer> request, ClusterSession session) {
+      return session
+          .callAllTargets(this, request)
+          .thenApply(
+              results ->
+                  new Reads(
+                      results.stream().flatMap(reads -> reads.snapshots().stream()).toList()));
+    }
+
+    @Override
+    public long estimateResultBytes(Reads result) {
+      return 0;
+    }
+
+    private void runSlice(
+        int remainingMs, Cancellation cancellation, CompletableFuture<Boolean> completion) {
+      if (cancellation.isCancelled()) {
+        completion.cancel(false);
+      } else if (remainingMs <= 0) {
+        completion.complete(true);
+      } else {
+        long nowMs = environment.clock().getMonotonicMs();
+        Arrays.sort(threadFreeTimesMs);
+        threadFreeTimesMs[0] = Math.max(threadFreeTimesMs[0], nowMs) + SLICE_MS;
+        cpuTimeMs += SLICE_MS;
+        environment
+            .loop()
+            .schedule(
+                threadFreeTimesMs[0] - nowMs,
+                () -> runSlice(remainingMs - SLICE_MS, cancellation, completion));
+      }
+    }
+
+    private StoreSnapshot pinSnapshot() {
+      if (!serving) {
+        throw ServiceException.unavailable("catching_up", "The replica is catching up", 1_000);
+      }
+      Map<String, Long> watermarks = new TreeMap<>(lagMsByGroup);
+      watermarks.replaceAll((_, lagMs) -> environment.clock().getWallTimeMs() - lagMs);
+      int snapshotNumber = environment.random().nextInt();
+      AtomicBoolean closed = new AtomicBoolean();
+      pinnedCount++;
+      return (StoreSnapshot)
+          Proxy.newProxyInstance(
+              StoreSnapshot.class.getClassLoader(),
+              new Class<?>[] {StoreSnapshot.class},
+              (_, method, _) ->
+                  switch (method.getName()) {
+                    case "getWatermarksMs" -> watermarks;
+                    case "hashCode" -> snapshotNumber;
+                    case "close" -> closed.getAndSet(true) ? pinnedCount : --pinnedCount;
+                    default -> throw new UnsupportedOperationException(method.getName());
+                  });
+    }
+  }
+
+  TimedCluster(long seed, int shardCount, Settings settings) {
+    simulation =
+        new Simulation(
+            seed,
+            Simulation.createTopology(
+                SITES, shardCount, settings.with("slow_query_threshold", "1h")));
+    simulation.getTopology().getCentralNodes().forEach(node -> startNode(node.name()));
+  }
+
+  TimedCluster(int shardCount) {
+    this(1, shardCount, Settings.DEFAULTS);
+  }
+
+  void startNode(String nodeName) {
+    nodes.put(nodeName, new Node(simulation.getMachine(nodeName).start()));
+  }
+
+  Node getNode(String nodeName) {
+    return Objects.requireNonNull(nodes.get(nodeName));
+  }
+
+  static ReportQuery createQuery(long advertiser) {
+    return ReportQuery.builder(0, 1).advertiser(advertiser).build();
+  }
+
+  CompletableFuture<Answer> runQuery(String coordinator, long advertiser, int cpuTimeMs) {
+    return runQuery(coordinator, createQuery(advertiser), cpuTimeMs, 1);
+  }
+
+  /**
+   * Makes {@code callCount} consecutive calls in one session, and returns the distinct snapshots
+   * read.
+   */
+  CompletableFuture<Answer> runQuery(
+      String coordinator, ReportQuery query, int cpuTimeMs, int callCount) {
+    Node node = getNode(coordinator);
+    return node.service.runQuery(
+        query,
+        callCount == 1 ? QueryKind.SINGLE_CALL : QueryKind.MULTIPLE_CALLS,
+        attempt -> {
+          Set<String> snapshots = new TreeSet<>();
+          CompletableFuture<Boolean> calls = CompletableFuture.completedFuture(true);
+          for (int call = 0; call < callCount; call++) {
+            calls =
+                calls
+                    .thenCompose(
+                        _ ->
+                            node.gatherResult(
+                                new ShardRequest<>(query, cpuTimeMs), attempt.getSession()))
+                    .thenApply(reads -> snapshots.addAll(reads.snapshots()));
+          }
+          return calls.thenApply(
+              _ ->
+                  new Answer(
+                      List.copyOf(snapshots),
+                      attempt.checkCompleteness(),
+                      attempt.createStats(ScanStats.NONE).elapsedMs()));
+        });
+  }
+
+  long getTotalCpuTimeMs() {
+    return nodes.values().stream().mapToLong(node -> node.cpuTimeMs).sum();
+  }
+
+  int getTotalPinnedCount() {
+    return nodes.values().stream().mapToInt(node -> node.pinnedCount).sum();
+  }
+
+  void assertFailsWith(CompletableFuture<?> result, String expectedCode) {
+    assertThatThrownBy(() -> simulation.await(result))
+        .isInstanceOfSatisfying(
+            ServiceException.class, error -> assertThat(error.getCode()).isEqualTo(expectedCode));
+  }
+}

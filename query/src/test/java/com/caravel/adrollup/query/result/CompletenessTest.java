@@ -1,0 +1,91 @@
+package com.caravel.adrollup.query.result;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.query.CompletenessRequirement;
+import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.simulation.Simulation;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+
+class CompletenessTest {
+  private static final Topology TOPOLOGY =
+      Simulation.createTopology(List.of("east", "west"), 2, Settings.DEFAULTS);
+  private static final long NOW_MS = Instant.parse("2027-01-07T12:00:02.250Z").toEpochMilli();
+  private static final SnapshotWatermarks FRESH =
+      new SnapshotWatermarks(NOW_MS, Map.of("east", NOW_MS, "west", NOW_MS));
+
+  @Test
+  void watermarkIsTheMinimumOverShardsAndSites() {
+    Completeness completeness = computeWithWestLag(1_000, NOW_MS - 1_000);
+    assertThat(completeness.status()).isEqualTo(Completeness.Status.COMPLETE);
+    assertThat(completeness.watermark()).hasToString("2027-01-07T12:00:01.250Z");
+    assertThat(completeness.closedBefore()).hasToString("2027-01-05T11:40:01.250Z");
+    assertThat(computeWithWestLag(1_000, NOW_MS - 999).status())
+        .isEqualTo(Completeness.Status.CURRENT);
+  }
+
+  @Test
+  void delayedSiteMakesEveryRangePartial() {
+    assertThat(computeWithWestLag(15_000, 1).status()).isEqualTo(Completeness.Status.COMPLETE);
+    Completeness completeness = computeWithWestLag(15_001, 1);
+    assertThat(completeness.status()).isEqualTo(Completeness.Status.PARTIAL);
+    assertThat(completeness.sites())
+        .extracting(Completeness.Site::delayed)
+        .containsExactly(false, true);
+    assertThatThrownBy(
+            () -> completeness.checkRequirement(new CompletenessRequirement(true, false, null), 1))
+        .hasMessageContaining("[west] are delayed");
+  }
+
+  @Test
+  void slowCoordinatorClockDoesNotHideADelay() {
+    SnapshotWatermarks stale =
+        new SnapshotWatermarks(NOW_MS, Map.of("east", NOW_MS, "west", NOW_MS - 60_000));
+    assertThat(
+            Completeness.compute(TOPOLOGY, List.of(FRESH, stale), NOW_MS - 3_600_000, 1).status())
+        .isEqualTo(Completeness.Status.PARTIAL);
+  }
+
+  @Test
+  void unreachedSiteHasNullWatermarks() throws IOException {
+    Completeness completeness =
+        Completeness.compute(
+            TOPOLOGY,
+            List.of(FRESH, new SnapshotWatermarks(NOW_MS, Map.of("east", NOW_MS))),
+            NOW_MS,
+            1);
+    assertThat(Json.MAPPER.writeValueAsString(completeness))
+        .isEqualToIgnoringWhitespace(
+            """
+            {"status": "partial", "watermark": null, "closed_before": null, "sites": [
+              {"site": "east", "watermark": "2027-01-07T12:00:02.250Z", "delayed": false},
+              {"site": "west", "watermark": null, "delayed": true}]}
+            """);
+    assertThat(Json.MAPPER.readValue(Json.toBytes(completeness), Completeness.class))
+        .isEqualTo(completeness);
+  }
+
+  @Test
+  void requireClosedComparesTheEndOfTheRange() {
+    Completeness completeness = computeWithWestLag(0, 1);
+    long closedBeforeMs = Objects.requireNonNull(completeness.closedBefore()).epochMs();
+    CompletenessRequirement requirement = new CompletenessRequirement(false, true, null);
+    completeness.checkRequirement(requirement, closedBeforeMs);
+    assertThatThrownBy(() -> completeness.checkRequirement(requirement, closedBeforeMs + 1))
+        .hasMessageContaining("after closed_before");
+  }
+
+  private static Completeness computeWithWestLag(long lagMs, long toMs) {
+    SnapshotWatermarks lagging =
+        new SnapshotWatermarks(NOW_MS, Map.of("east", NOW_MS, "west", NOW_MS - lagMs));
+    return Completeness.compute(TOPOLOGY, List.of(FRESH, lagging), NOW_MS, toMs);
+  }
+}
