@@ -89,19 +89,7 @@ final class PartitionedMerge {
     if (query.having().isEmpty()) {
       checkRowCount(groupCount);
     }
-    long width = (long) range.hashEnd() - range.hashStart();
-    if (width == 1) {
-      throw ResultFinisher.createTooLargeError(maxFetchRowCount);
-    }
-    // Parts are filled to three quarters, so that random variation rarely causes a second split.
-    long partCount = Math.min(width, Math.ceilDiv(groupCount * 4, maxFetchRowCount * 3L));
-    for (long part = 0; part < partCount; part++) {
-      pendingRanges.add(
-          GroupSelection.ofHashRange(
-              range.hashStart() + (int) (width * part / partCount),
-              range.hashStart() + (int) (width * (part + 1) / partCount),
-              maxFetchRowCount));
-    }
+    pendingRanges.addAll(range.splitRange(groupCount));
   }
 
   private synchronized void addRange(PartialResult groups) {

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.engine.result;
 
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * Which of a query's groups a shard returns. It travels between nodes as JSON.
@@ -49,5 +50,25 @@ public record GroupSelection(
 
   public boolean restrictsHashes() {
     return hashStart > 0 || hashEnd < GroupHash.LIMIT || !hashes.isEmpty();
+  }
+
+  /**
+   * Divides this hash range, which has {@code groupCount} groups, into ascending parts that fit.
+   */
+  public List<GroupSelection> splitRange(long groupCount) {
+    long width = (long) hashEnd - hashStart;
+    if (width == 1) {
+      throw ResultFinisher.createTooLargeError(maxRowCount);
+    }
+    // Parts are filled to three quarters, so that random variation rarely causes a second split.
+    long partCount = Math.min(width, Math.ceilDiv(groupCount * 4, maxRowCount * 3L));
+    return LongStream.range(0, partCount)
+        .mapToObj(
+            part ->
+                ofHashRange(
+                    hashStart + (int) (width * part / partCount),
+                    hashStart + (int) (width * (part + 1) / partCount),
+                    maxRowCount))
+        .toList();
   }
 }
