@@ -1,0 +1,215 @@
+package com.caravel.adrollup.testing.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(600)
+class KafkaSourceIT {
+  private static final int FIRST_RECORD_COUNT = 1000;
+  private static final int RECORD_COUNT = 300_000;
+  private static final int INVALID_RECORD_INTERVAL = 100;
+  private static final int PARTITION_COUNT = 3;
+
+  /** The aborted record and its transaction marker. */
+  private static final int ABORTED_OFFSET_COUNT = 2;
+
+  @TempDir private Path directory;
+  private final long eventTimeMs = System.currentTimeMillis();
+  private Process source;
+
+  @AfterEach
+  void killSource() throws InterruptedException {
+    if (source != null) {
+      source.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
+  void countsEachRecordOnceWhenTheSourceIsKilled() throws Exception {
+    try (KafkaBroker broker = new KafkaBroker(directory);
+        Admin admin = Admin.create(Map.of("bootstrap.servers", broker.getAddress()));
+        IngestCluster cluster = new IngestCluster(directory.resolve("cluster"))) {
+      admin
+          .createTopics(
+              List.of(
+                  new NewTopic("events", PARTITION_COUNT, (short) 1),
+                  new NewTopic("rejected", 1, (short) 1)))
+          .all()
+          .get();
+      cluster.startNodes();
+      produceRecords(broker, 0, FIRST_RECORD_COUNT);
+      produceAbortedRecord(broker);
+      startSource(cluster, broker);
+      long firstOffsetCount = FIRST_RECORD_COUNT + ABORTED_OFFSET_COUNT;
+      waitUntil(() -> sumCommittedOffsets(admin) == firstOffsetCount);
+
+      // With one node left the site acknowledges nothing, so no offset may be committed.
+      cluster.stopNodes("us-east-1", "us-east-2");
+      produceRecords(broker, FIRST_RECORD_COUNT, RECORD_COUNT);
+      waitUntil(
+          () -> readSourceLog().matches("(?s).*retrying.*[1-9][0-9,]* bytes unacknowledged.*"));
+      killSource();
+      assertThat(sumCommittedOffsets(admin)).isEqualTo(firstOffsetCount);
+
+      cluster.startNodes();
+      startSource(cluster, broker);
+      waitUntil(() -> sumCommittedOffsets(admin) > firstOffsetCount);
+      killSource();
+      assertThat(sumCommittedOffsets(admin)).isLessThan(RECORD_COUNT);
+
+      startSource(cluster, broker);
+      waitUntil(() -> sumCommittedOffsets(admin) == RECORD_COUNT + ABORTED_OFFSET_COUNT);
+      source.destroy();
+      assertThat(source.waitFor(Duration.ofSeconds(30))).isTrue();
+
+      int[] validIndexes =
+          IntStream.range(0, RECORD_COUNT).filter(KafkaSourceIT::isValid).toArray();
+      cluster.assertTotals(validIndexes.length, IntStream.of(validIndexes).asLongStream().sum());
+      assertThat(readDeadLetters(broker))
+          .isEqualTo(
+              IntStream.range(0, RECORD_COUNT)
+                  .filter(index -> !isValid(index))
+                  .mapToObj(index -> "unknown_field " + createValue(index))
+                  .collect(Collectors.toSet()));
+    }
+  }
+
+  private static boolean isValid(int index) {
+    return index % INVALID_RECORD_INTERVAL != 1;
+  }
+
+  private String createValue(int index) {
+    String json =
+        "{\n\"event_id\":\"e"
+            + index
+            + "\",\"event_time\":"
+            + eventTimeMs
+            + ",\"type\":\"click\",\"advertiser\":7,\"trace\":{},\"cost_micros\":"
+            + index
+            + "}";
+    return isValid(index) ? json : json.replace("cost_micros", "cost");
+  }
+
+  private void produceRecords(KafkaBroker broker, int startIndex, int endIndex) {
+    try (KafkaProducer<String, String> producer =
+        new KafkaProducer<>(
+            Map.of("bootstrap.servers", broker.getAddress(), "batch.size", 256 << 10),
+            new StringSerializer(),
+            new StringSerializer())) {
+      for (int index = startIndex; index < endIndex; index++) {
+        var _ =
+            producer.send(
+                new ProducerRecord<>("events", index % PARTITION_COUNT, null, createValue(index)));
+      }
+    }
+  }
+
+  private void produceAbortedRecord(KafkaBroker broker) throws Exception {
+    try (KafkaProducer<String, String> producer =
+        new KafkaProducer<>(
+            Map.of("bootstrap.servers", broker.getAddress(), "transactional.id", "aborting"),
+            new StringSerializer(),
+            new StringSerializer())) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>("events", createValue(RECORD_COUNT))).get();
+      producer.abortTransaction();
+    }
+  }
+
+  private void startSource(IngestCluster cluster, KafkaBroker broker) throws IOException {
+    // Static membership lets a restarted source take over without waiting for a session timeout.
+    Path configFile =
+        Files.writeString(directory.resolve("source.properties"), "group.instance.id=source");
+    source =
+        cluster.startCommandProcess(
+            directory.resolve("source.log"),
+            "kafka-source",
+            "--bootstrap-server",
+            broker.getAddress(),
+            "--topic",
+            "events",
+            "--dead-letter-topic",
+            "rejected",
+            "--ignore-fields",
+            "trace",
+            "--kafka-config",
+            configFile.toString());
+  }
+
+  private String readSourceLog() throws IOException {
+    return Files.readString(directory.resolve("source.log"));
+  }
+
+  private static long sumCommittedOffsets(Admin admin) throws Exception {
+    return admin
+        .listConsumerGroupOffsets("adrollup")
+        .partitionsToOffsetAndMetadata()
+        .get()
+        .values()
+        .stream()
+        .mapToLong(OffsetAndMetadata::offset)
+        .sum();
+  }
+
+  private static Set<String> readDeadLetters(KafkaBroker broker) {
+    Set<String> letters = new HashSet<>();
+    TopicPartition partition = new TopicPartition("rejected", 0);
+    try (KafkaConsumer<String, String> consumer =
+        new KafkaConsumer<>(
+            Map.of("bootstrap.servers", broker.getAddress(), "auto.offset.reset", "earliest"),
+            new StringDeserializer(),
+            new StringDeserializer())) {
+      consumer.assign(List.of(partition));
+      long endOffset = consumer.endOffsets(List.of(partition)).get(partition);
+      while (consumer.position(partition) < endOffset) {
+        consumer
+            .poll(Duration.ofSeconds(1))
+            .forEach(
+                record ->
+                    letters.add(
+                        new String(
+                                record.headers().lastHeader("adrollup.error.code").value(), UTF_8)
+                            + " "
+                            + record.value()));
+      }
+    }
+    return letters;
+  }
+
+  private void waitUntil(Callable<Boolean> condition) throws Exception {
+    Instant deadline = Instant.now().plusSeconds(120);
+    while (!condition.call()) {
+      assertThat(source.isAlive() && Instant.now().isBefore(deadline))
+          .as("The source's log: %s", readSourceLog())
+          .isTrue();
+      Thread.sleep(50);
+    }
+  }
+}
