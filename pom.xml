@@ -18,6 +18,7 @@
     <module>mirror</module>
     <module>store</module>
     <module>replica</module>
+    <module>control</module>
     <module>engine</module>
     <module>query</module>
     <module>server</module>

@@ -18,7 +18,7 @@
     </dependency>
     <dependency>
       <groupId>com.caravel.adrollup</groupId>
-      <artifactId>adrollup-replica</artifactId>
+      <artifactId>adrollup-control</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

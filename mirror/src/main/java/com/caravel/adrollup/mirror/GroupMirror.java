@@ -9,6 +9,7 @@ import com.caravel.adrollup.mirror.MirrorProtocol.FreshRequest;
 import com.caravel.adrollup.mirror.MirrorProtocol.FreshResponse;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.model.topology.Topology;
@@ -56,11 +57,7 @@ final class GroupMirror {
     poller = new InventoryPoller(environment, client, group.nodes(), this::processInventories);
     context =
         new MirrorContext(
-            environment,
-            client,
-            poller,
-            new ChunkIndex(),
-            environment.topology().getFoldingShards().stream().map(Shard::range).toList());
+            environment, client, poller, new ChunkIndex(), listRanges(environment.topology()));
     freshLane = new FreshLane(context, this::notifyReaders);
     backlogLane = new BacklogLane(context, freshLane);
     releaser = new Releaser(context);
@@ -109,7 +106,9 @@ final class GroupMirror {
   }
 
   boolean isCompatibleWith(Topology topology) {
-    return topology.findGroup(groupName) != null && shardIds.equals(listShardIds(topology));
+    return topology.findGroup(groupName) != null
+        && shardIds.equals(listShardIds(topology))
+        && context.ranges().equals(listRanges(topology));
   }
 
   /** Runs once per poll interval. */
@@ -236,6 +235,10 @@ final class GroupMirror {
           0);
     }
     return index;
+  }
+
+  private static List<HashRange> listRanges(Topology topology) {
+    return topology.getFoldingShards().stream().map(Shard::range).toList();
   }
 
   private static List<Integer> listShardIds(Topology topology) {

@@ -29,11 +29,11 @@ final class CatchUp {
 
   /** Thread-safe. */
   boolean isAnswering() {
-    return phase != Phase.BEHIND && !context.isCorrupt();
+    return phase != Phase.BEHIND && !context.isCorrupt() && getMissingRetired().isEmpty();
   }
 
   boolean isReady() {
-    return phase == Phase.READY && !context.isCorrupt();
+    return phase == Phase.READY && isAnswering();
   }
 
   /** Advances the phase; freshWatermarks says whether every group has a current checkpoint. */
@@ -79,6 +79,8 @@ final class CatchUp {
   @Nullable String describeWait() {
     if (context.isCorrupt()) {
       return "the store must be repaired from a peer: " + context.store().getCorruption();
+    } else if (!getMissingRetired().isEmpty()) {
+      return "missing the batches %s of retired groups".formatted(getMissingRetired());
     } else if (phase == Phase.READY) {
       return null;
     } else if (phase == Phase.FLUSHING) {
@@ -96,6 +98,14 @@ final class CatchUp {
     return "waiting for an answer from "
         + silentPeers
         + (phase == Phase.ANSWERING ? ", or for a current checkpoint of every site" : "");
+  }
+
+  private Coverage getMissingRetired() {
+    return context
+        .environment()
+        .topology()
+        .getRetiredCoverage()
+        .difference(context.store().getCoverage());
   }
 
   private List<String> listPeersAhead() {

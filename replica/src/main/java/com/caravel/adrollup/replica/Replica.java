@@ -6,6 +6,7 @@ import com.caravel.adrollup.store.CorruptStoreException;
 import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.WorkerPool;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +33,10 @@ public final class Replica {
 
   /** Opens the store and starts catching up. The result does not wait for the catch-up. */
   public CompletableFuture<Void> start() {
-    return CompletableFuture.completedFuture(environment)
-        .thenComposeAsync(ShardStore::open, environment.loop())
+    return environment
+        .loop()
+        .offload(WorkerPool.DISK, () -> RangeMarker.claimDirectory(environment.disk(), shard))
+        .thenComposeAsync(_ -> ShardStore.open(environment), environment.loop())
         .thenAcceptAsync(
             store -> {
               ReplicaNode started =

@@ -18,7 +18,8 @@ public record Topology(
     List<SiteGroup> groups,
     List<Shard> shards,
     Settings settings,
-    List<DataLoss> dataLosses) {
+    List<DataLoss> dataLosses,
+    List<RetiredGroup> retiredGroups) {
   /** The number of nodes in a site group and of replicas in a shard. */
   public static final int REPLICATION_FACTOR = 3;
 
@@ -27,9 +28,10 @@ public record Topology(
     groups = List.copyOf(groups);
     shards = shards.stream().sorted(Comparator.comparingInt(Shard::id)).toList();
     dataLosses = List.copyOf(dataLosses);
+    retiredGroups = List.copyOf(retiredGroups);
   }
 
-  /** Creates a topology without declared losses. */
+  /** Creates a topology without declared losses or retired groups. */
   public Topology(
       String clusterId,
       long version,
@@ -37,7 +39,7 @@ public record Topology(
       List<SiteGroup> groups,
       List<Shard> shards,
       Settings settings) {
-    this(clusterId, version, nodes, groups, shards, settings, List.of());
+    this(clusterId, version, nodes, groups, shards, settings, List.of(), List.of());
   }
 
   /**
@@ -73,12 +75,14 @@ public record Topology(
 
   /** Returns the next version, in which newSettings replace the settings. */
   public Topology withSettings(Settings newSettings) {
-    return new Topology(clusterId, version + 1, nodes, groups, shards, newSettings, dataLosses);
+    return new Topology(
+        clusterId, version + 1, nodes, groups, shards, newSettings, dataLosses, retiredGroups);
   }
 
   /** Returns this version with newSettings. Only for a version that is not published yet. */
   public Topology amendSettings(Settings newSettings) {
-    return new Topology(clusterId, version, nodes, groups, shards, newSettings, dataLosses);
+    return new Topology(
+        clusterId, version, nodes, groups, shards, newSettings, dataLosses, retiredGroups);
   }
 
   /** Returns the shards that answer queries. Their ranges partition the hash space. */
@@ -99,6 +103,14 @@ public record Topology(
   /** Returns the batches that an operator has declared lost. */
   public Coverage getLostCoverage() {
     return dataLosses.stream().map(DataLoss::ranges).reduce(Coverage.EMPTY, Coverage::union);
+  }
+
+  /** Returns the batches of retired groups that a replica must hold before it answers. */
+  public Coverage getRetiredCoverage() {
+    return retiredGroups.stream()
+        .map(RetiredGroup::coverage)
+        .reduce(Coverage.EMPTY, Coverage::union)
+        .difference(getLostCoverage());
   }
 
   /** Returns the shard from which child is being split, or null. */

@@ -1,0 +1,73 @@
+package com.caravel.adrollup.control;
+
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.model.topology.SiteGroup;
+import com.caravel.adrollup.model.topology.Topology;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * What the nodes that answered hold. Each of them had stored at least the version of topology when
+ * it answered. A corrupt replica does not answer.
+ */
+public record ClusterObservation(
+    Topology topology,
+    long wallTimeMs,
+    Map<String, SiteNode> siteNodes,
+    Map<String, ReplicaNode> replicas) {
+  /** The inventory of a site node. */
+  public record SiteNode(boolean caughtUp, Coverage stored, Coverage released) {}
+
+  /** The contents of a replica. */
+  public record ReplicaNode(
+      boolean ready, Coverage coverage, Coverage durable, Map<String, Long> watermarksMs) {}
+
+  public boolean isReachable(String nodeName) {
+    return siteNodes.containsKey(nodeName) || replicas.containsKey(nodeName);
+  }
+
+  /** Returns whether a node of either role answered and has caught up. */
+  public boolean isReady(String nodeName) {
+    SiteNode siteNode = siteNodes.get(nodeName);
+    ReplicaNode replica = replicas.get(nodeName);
+    return (siteNode != null && siteNode.caughtUp()) || (replica != null && replica.ready());
+  }
+
+  /** Returns whether the group's inventories include every batch that it had acknowledged. */
+  public boolean hasQuorum(SiteGroup group) {
+    return group.nodes().stream().filter(this::isReady).count() >= 2;
+  }
+
+  /** Returns the union of one part of the inventories of group. */
+  public Coverage uniteInventories(SiteGroup group, Function<SiteNode, Coverage> part) {
+    return group.nodes().stream()
+        .flatMap(name -> Stream.ofNullable(siteNodes.get(name)))
+        .map(part)
+        .reduce(Coverage.EMPTY, Coverage::union);
+  }
+
+  /** Returns the replicas of shard that answered. */
+  public List<ReplicaNode> getReplicas(Shard shard) {
+    return shard.replicas().stream()
+        .flatMap(name -> Stream.ofNullable(replicas.get(name)))
+        .toList();
+  }
+
+  /** Returns the batches that at least one replica of shard holds. */
+  public Coverage getCoverage(Shard shard) {
+    return getReplicas(shard).stream()
+        .map(ReplicaNode::coverage)
+        .reduce(Coverage.EMPTY, Coverage::union);
+  }
+
+  /** Returns the newest watermark of group among the replicas of shard, or 0. */
+  public long getWatermarkMs(Shard shard, String group) {
+    return getReplicas(shard).stream()
+        .mapToLong(replica -> replica.watermarksMs().getOrDefault(group, 0L))
+        .max()
+        .orElse(0);
+  }
+}

@@ -1,0 +1,178 @@
+package com.caravel.adrollup.control;
+
+import com.caravel.adrollup.control.PaxosProtocol.Ballot;
+import com.caravel.adrollup.log.LogClient;
+import com.caravel.adrollup.mirror.CoverageDelta;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.replica.ReplicaProtocol;
+import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.Lane;
+import com.caravel.adrollup.transport.Message;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Publishes topology versions and observes the cluster, on any central node. Thread-safe. */
+public final class TopologyService {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TopologyService.class);
+  private static final long OBSERVATION_TIMEOUT_MS = 3_000;
+  private static final int MAX_ROUND_COUNT = 2;
+
+  private final NodeEnvironment environment;
+  private final LogClient logClient;
+  private long highestRound;
+
+  public TopologyService(NodeEnvironment environment) {
+    this.environment = environment;
+    logClient = new LogClient(environment.rpc());
+  }
+
+  /** Starts this node's acceptor. */
+  public CompletableFuture<Void> start() {
+    return new TopologyAcceptor(environment).start();
+  }
+
+  /**
+   * Makes candidate the successor of the current version. Repeating a call is harmless.
+   *
+   * <p>The result fails with {@code topology_conflict} if another topology has taken that version,
+   * and with {@code topology_no_quorum} if the outcome is open; the next call then decides it.
+   *
+   * @param skipVote publishes without the acceptors, for when two of them are lost. The caller must
+   *     know that no other change is running and that no unreachable node has a newer version.
+   */
+  public CompletableFuture<Topology> publishTopology(Topology candidate, boolean skipVote) {
+    return CompletableFuture.completedFuture(candidate)
+        .thenComposeAsync(
+            _ -> {
+              checkCandidate(candidate);
+              return chooseSuccessor(candidate, skipVote, MAX_ROUND_COUNT);
+            },
+            environment.loop())
+        .thenCompose(
+            chosen ->
+                environment
+                    .topologyStore()
+                    .install(chosen)
+                    .thenApply(
+                        current -> {
+                          if (!candidate.equals(
+                              current.version() == candidate.version() ? current : chosen)) {
+                            throw TopologyRules.createConflict(
+                                "Another change has published version=%d; the current version is %d"
+                                    .formatted(candidate.version(), current.version()));
+                          }
+                          LOGGER.info("Published topology version={}", candidate.version());
+                          return candidate;
+                        }));
+  }
+
+  /** Asks every node what it holds, which also brings its topology up to this node's version. */
+  public CompletableFuture<ClusterObservation> observeCluster() {
+    return CompletableFuture.completedFuture(true)
+        .thenComposeAsync(_ -> observeNodes(environment.topology()), environment.loop())
+        .thenCompose(
+            observation ->
+                observation.topology().version() == environment.topology().version()
+                    ? CompletableFuture.completedFuture(observation)
+                    : observeCluster());
+  }
+
+  private void checkCandidate(Topology candidate) {
+    Topology current = environment.topology();
+    if (!candidate.clusterId().equals(current.clusterId())) {
+      throw ServiceException.invalidRequest(
+          "invalid_topology",
+          "cluster_id=%s, expected %s".formatted(candidate.clusterId(), current.clusterId()));
+    }
+    TopologyRules.checkTopology(candidate);
+    environment.topologyStore().verifySignature(candidate);
+    if (candidate.version() > current.version() + 1) {
+      throw TopologyRules.createConflict(
+          "version=%d is not the successor of this node's version=%d"
+              .formatted(candidate.version(), current.version()));
+    }
+  }
+
+  /** Returns the topology chosen for the version of candidate, or a later one. */
+  private CompletableFuture<Topology> chooseSuccessor(
+      Topology candidate, boolean skipVote, int remainingRoundCount) {
+    Topology current = environment.topology();
+    if (current.version() >= candidate.version()) {
+      return CompletableFuture.completedFuture(current);
+    } else if (skipVote) {
+      return CompletableFuture.completedFuture(candidate);
+    }
+    PaxosRound round =
+        new PaxosRound(
+            environment,
+            PaxosProtocol.getAcceptors(current),
+            new Ballot(candidate.version(), ++highestRound, environment.random().nextLong()));
+    return round
+        .chooseTopology(candidate)
+        .exceptionallyCompose(
+            failure -> {
+              highestRound = Math.max(highestRound, round.getHighestRound());
+              boolean decided = environment.topology().version() >= candidate.version();
+              return decided || remainingRoundCount > 1
+                  ? chooseSuccessor(candidate, false, remainingRoundCount - 1)
+                  : CompletableFuture.failedFuture(failure);
+            });
+  }
+
+  private CompletableFuture<ClusterObservation> observeNodes(Topology topology) {
+    Map<String, ClusterObservation.SiteNode> siteNodes = new TreeMap<>();
+    Map<String, ClusterObservation.ReplicaNode> replicas = new TreeMap<>();
+    long wallTimeMs = environment.clock().getWallTimeMs();
+    List<CompletableFuture<Void>> requests =
+        topology.nodes().stream()
+            .map(
+                node ->
+                    node.role() == NodeRole.SITE
+                        ? observeSiteNode(node.name())
+                            .thenAccept(state -> siteNodes.put(node.name(), state))
+                        : observeReplica(node.name())
+                            .thenAccept(state -> replicas.put(node.name(), state)))
+            .toList();
+    return Futures.collectAll(requests)
+        .handle((_, _) -> new ClusterObservation(topology, wallTimeMs, siteNodes, replicas));
+  }
+
+  private CompletableFuture<ClusterObservation.SiteNode> observeSiteNode(String nodeName) {
+    return logClient
+        .getInventory(nodeName, OBSERVATION_TIMEOUT_MS)
+        .thenApply(
+            inventory ->
+                new ClusterObservation.SiteNode(
+                    inventory.caughtUp(), inventory.stored(), inventory.released()));
+  }
+
+  private CompletableFuture<ClusterObservation.ReplicaNode> observeReplica(String nodeName) {
+    CoverageDelta.Base base = CoverageDelta.Base.EMPTY;
+    return environment
+        .rpc()
+        .call(
+            nodeName,
+            Lane.CONTROL,
+            ReplicaProtocol.GET_STATE,
+            Message.of(new ReplicaProtocol.StateRequest(base.id())),
+            OBSERVATION_TIMEOUT_MS)
+        .thenApply(
+            message -> {
+              ReplicaProtocol.StateResponse state = message.body();
+              Coverage coverage = state.coverage().decodeCoverage(base);
+              return new ClusterObservation.ReplicaNode(
+                  state.ready(),
+                  coverage,
+                  coverage.difference(state.unflushed()),
+                  state.watermarksMs());
+            });
+  }
+}

@@ -1,0 +1,69 @@
+package com.caravel.adrollup.control.change;
+
+import com.caravel.adrollup.control.TopologyRules;
+import com.caravel.adrollup.model.error.ErrorCategory;
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.topology.NodeSpec;
+import com.caravel.adrollup.model.topology.RetiredGroup;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.model.topology.TopologyBuilder;
+import java.util.List;
+
+/** The checks that several topology changes share. */
+final class ChangeChecks {
+  private ChangeChecks() {}
+
+  /** Returns a builder with newNodes added, none of whose names may be in use. */
+  static TopologyBuilder addNodes(Topology topology, List<NodeSpec> newNodes, int expectedCount) {
+    if (newNodes.size() != expectedCount) {
+      throw ServiceException.invalidRequest(
+          "invalid_topology",
+          "The change needs %d new nodes, but has %d".formatted(expectedCount, newNodes.size()));
+    }
+    TopologyBuilder builder = new TopologyBuilder(topology);
+    for (NodeSpec node : newNodes) {
+      if (topology.findNode(node.name()) != null) {
+        throw TopologyRules.createConflict(
+            "node=%s is already in topology version=%d".formatted(node.name(), topology.version()));
+      }
+      builder.putNode(node);
+    }
+    return builder;
+  }
+
+  /**
+   * Throws unless the nodes that an earlier step added are expectedNodes, or have replaced them. An
+   * empty expectedNodes continues whichever change is in progress.
+   */
+  static void checkSameNodes(
+      Topology topology, List<String> actualNames, List<NodeSpec> expectedNodes, String subject) {
+    for (NodeSpec expected : expectedNodes) {
+      NodeSpec actual =
+          actualNames.contains(expected.name()) ? topology.getNode(expected.name()) : null;
+      if (actual == null
+          || (!actual.equals(expected) && actual.generation() <= expected.generation())) {
+        throw TopologyRules.createConflict(
+            "Another change has given %s the nodes %s, which do not include %s"
+                .formatted(subject, actualNames, expected));
+      }
+    }
+  }
+
+  static List<String> getNames(List<NodeSpec> nodes) {
+    return nodes.stream().map(NodeSpec::name).toList();
+  }
+
+  static RetiredGroup getRetiredGroup(Topology topology, String groupName) {
+    return topology.retiredGroups().stream()
+        .filter(group -> group.name().equals(groupName))
+        .findFirst()
+        .orElseThrow(() -> createNotFound(topology, "group", groupName));
+  }
+
+  static ServiceException createNotFound(Topology topology, String kind, Object name) {
+    return new ServiceException(
+        ErrorCategory.NOT_FOUND,
+        "unknown_" + kind,
+        "Topology version=%d has no %s '%s'".formatted(topology.version(), kind, name));
+  }
+}

@@ -1,0 +1,62 @@
+package com.caravel.adrollup.control.change;
+
+import com.caravel.adrollup.control.ClusterObservation;
+import com.caravel.adrollup.control.TopologyRules;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.model.topology.SiteGroup;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.model.topology.TopologyBuilder;
+
+/**
+ * Removes a group that cannot be drained, so that watermarks advance without it. Whatever a
+ * surviving node still stores is mirrored first. Every later answer reports the loss.
+ */
+public record DeclareGroupLost(String groupName, String reason) implements TopologyChange {
+  @Override
+  public Step planStep(ClusterObservation observation) {
+    Topology topology = observation.topology();
+    SiteGroup group = topology.findGroup(groupName);
+    if (group == null) {
+      return new Step.Done(
+          "Group %s is removed"
+              .formatted(ChangeChecks.getRetiredGroup(topology, groupName).name()));
+    } else if (observation.hasQuorum(group)) {
+      throw TopologyRules.createConflict(
+          "group=%s has two caught-up nodes, so nothing is lost; retire it instead"
+              .formatted(groupName));
+    }
+    LossAssessment assessment = new LossAssessment(observation, groupName);
+    Step wait = assessment.awaitReplicas();
+    if (wait != null) {
+      return wait;
+    }
+    Coverage recoverable =
+        assessment
+            .getHeldByAllShards()
+            .union(observation.uniteInventories(group, ClusterObservation.SiteNode::stored))
+            .difference(topology.getLostCoverage());
+    for (Shard shard : topology.getActiveShards()) {
+      if (observation.getReplicas(shard).stream()
+              .filter(replica -> replica.durable().containsAll(recoverable))
+              .count()
+          < 2) {
+        return new Step.Wait(
+            "Waiting until shard %d has the recoverable batches of group %s on two disks"
+                .formatted(shard.id(), groupName));
+      }
+    }
+    Coverage lost =
+        assessment
+            .getHeldByAnyShard()
+            .union(observation.uniteInventories(group, ClusterObservation.SiteNode::released))
+            .difference(recoverable)
+            .difference(topology.getLostCoverage());
+    return new Step.Publish(
+        new TopologyBuilder(topology)
+            .retireGroup(group, recoverable)
+            .addDataLoss(assessment.createLoss(group.site(), lost, true, reason))
+            .build(),
+        "Declaring group %s lost".formatted(groupName));
+  }
+}

@@ -1,0 +1,62 @@
+package com.caravel.adrollup.control.change;
+
+import com.caravel.adrollup.control.ClusterObservation;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.topology.RetiredGroup;
+import com.caravel.adrollup.model.topology.SiteGroup;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.model.topology.TopologyBuilder;
+
+/**
+ * Lets a group's watermark pass batches that a shard can never fold. Every later answer lists them.
+ *
+ * @param ranges the batches to give up; empty selects those that a shard lacks and no site node
+ *     stores. Batches that every shard holds, or that do not exist, are never declared.
+ */
+public record DeclareRangesLost(String groupName, Coverage ranges, String reason)
+    implements TopologyChange {
+  @Override
+  public Step planStep(ClusterObservation observation) {
+    Topology topology = observation.topology();
+    SiteGroup group = topology.findGroup(groupName);
+    if (group == null) {
+      RetiredGroup retired = ChangeChecks.getRetiredGroup(topology, groupName);
+      return declareLoss(observation, retired.site(), retired.coverage(), Coverage.EMPTY);
+    }
+    Step wait =
+        Step.Wait.createUnlessAll(
+            group.nodes(),
+            observation::isReachable,
+            "answer, in case the batches are stored there");
+    Coverage stored = observation.uniteInventories(group, ClusterObservation.SiteNode::stored);
+    return wait != null
+        ? wait
+        : declareLoss(
+            observation,
+            group.site(),
+            stored.union(
+                observation.uniteInventories(group, ClusterObservation.SiteNode::released)),
+            stored);
+  }
+
+  private Step declareLoss(
+      ClusterObservation observation, String site, Coverage known, Coverage stored) {
+    Topology topology = observation.topology();
+    LossAssessment assessment = new LossAssessment(observation, groupName);
+    Step wait = assessment.awaitReplicas();
+    if (wait != null) {
+      return wait;
+    }
+    Coverage lost =
+        (ranges.isEmpty() ? known.difference(stored) : known.intersection(ranges))
+            .difference(assessment.getHeldByAllShards())
+            .difference(topology.getLostCoverage());
+    return lost.isEmpty()
+        ? new Step.Done("Group %s has no further batches to declare lost".formatted(groupName))
+        : new Step.Publish(
+            new TopologyBuilder(topology)
+                .addDataLoss(assessment.createLoss(site, lost, false, reason))
+                .build(),
+            "Declaring %d batches lost: %s".formatted(lost.getBatchCount(), lost));
+  }
+}

@@ -1,0 +1,52 @@
+package com.caravel.adrollup.control.change;
+
+import com.caravel.adrollup.control.ClusterObservation;
+import com.caravel.adrollup.control.TopologyRules;
+import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.model.topology.NodeSpec;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.model.topology.TopologyBuilder;
+
+/**
+ * Replaces a dead machine with an empty one of the same name.
+ *
+ * @param replacement its generation is higher than that of the dead machine
+ */
+public record ReplaceNode(NodeSpec replacement) implements TopologyChange {
+  @Override
+  public Step planStep(ClusterObservation observation) {
+    Topology topology = observation.topology();
+    String nodeName = replacement.name();
+    NodeSpec current = topology.findNode(nodeName);
+    if (current == null) {
+      throw ChangeChecks.createNotFound(topology, "node", nodeName);
+    } else if (current.equals(replacement)) {
+      return observation.isReady(nodeName)
+          ? new Step.Done("%s has caught up".formatted(nodeName))
+          : new Step.Wait(
+              "Waiting for %s to %s"
+                  .formatted(nodeName, observation.isReachable(nodeName) ? "catch up" : "start"));
+    } else if (current.generation() >= replacement.generation()) {
+      throw TopologyRules.createConflict(
+          "Another change has replaced node=%s with %s".formatted(nodeName, current));
+    } else if (observation.isReachable(nodeName)) {
+      throw TopologyRules.createConflict(
+          "node=%s is running; stop it before replacing it".formatted(nodeName));
+    }
+    if (current.role() == NodeRole.SITE) {
+      // A batch may be on this node and one peer only, so two empty disks could lose it unreported.
+      Step wait =
+          Step.Wait.createUnlessAll(
+              topology.getGroupOfNode(nodeName).getPeers(nodeName),
+              observation::isReachable,
+              "answer, since %s may share batches with one peer only. If two disks are gone, declare the group lost"
+                  .formatted(nodeName));
+      if (wait != null) {
+        return wait;
+      }
+    }
+    return new Step.Publish(
+        new TopologyBuilder(topology).putNode(replacement).build(),
+        "Replacing %s with generation %d".formatted(nodeName, replacement.generation()));
+  }
+}

@@ -1,0 +1,74 @@
+package com.caravel.adrollup.model.topology;
+
+import com.caravel.adrollup.model.coverage.Coverage;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Derives the successor of a topology. */
+public final class TopologyBuilder {
+  private final Topology base;
+  private final Map<String, NodeSpec> nodesByName = new TreeMap<>();
+  private final Map<String, SiteGroup> groupsByName = new LinkedHashMap<>();
+  private final Map<Integer, Shard> shardsById = new TreeMap<>();
+  private final List<DataLoss> dataLosses;
+  private final List<RetiredGroup> retiredGroups;
+
+  public TopologyBuilder(Topology base) {
+    this.base = base;
+    base.nodes().forEach(this::putNode);
+    base.groups().forEach(this::putGroup);
+    base.shards().forEach(this::putShard);
+    dataLosses = new ArrayList<>(base.dataLosses());
+    retiredGroups = new ArrayList<>(base.retiredGroups());
+  }
+
+  public TopologyBuilder putNode(NodeSpec node) {
+    nodesByName.put(node.name(), node);
+    return this;
+  }
+
+  public TopologyBuilder putGroup(SiteGroup group) {
+    groupsByName.put(group.name(), group);
+    return this;
+  }
+
+  public TopologyBuilder putShard(Shard shard) {
+    shardsById.put(shard.id(), shard);
+    return this;
+  }
+
+  /** Removes group and its nodes; coverage is what every replica must hold of its log. */
+  public TopologyBuilder retireGroup(SiteGroup group, Coverage coverage) {
+    groupsByName.remove(group.name());
+    group.nodes().forEach(nodesByName::remove);
+    retiredGroups.add(new RetiredGroup(group.name(), group.site(), coverage));
+    return this;
+  }
+
+  /** Removes shard and its nodes. */
+  public TopologyBuilder removeShard(Shard shard) {
+    shardsById.remove(shard.id());
+    shard.replicas().forEach(nodesByName::remove);
+    return this;
+  }
+
+  public TopologyBuilder addDataLoss(DataLoss loss) {
+    dataLosses.add(loss);
+    return this;
+  }
+
+  public Topology build() {
+    return new Topology(
+        base.clusterId(),
+        base.version() + 1,
+        List.copyOf(nodesByName.values()),
+        List.copyOf(groupsByName.values()),
+        List.copyOf(shardsById.values()),
+        base.settings(),
+        dataLosses,
+        retiredGroups);
+  }
+}
