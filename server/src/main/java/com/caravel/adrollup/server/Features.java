@@ -5,6 +5,7 @@ import com.caravel.adrollup.model.settings.Setting;
 import com.caravel.adrollup.server.auth.AuthSettings;
 import com.caravel.adrollup.server.events.EventsFeature;
 import com.caravel.adrollup.server.health.HealthFeature;
+import com.caravel.adrollup.server.metadata.MetadataFeature;
 import com.caravel.adrollup.server.node.Feature;
 import com.caravel.adrollup.server.openapi.OpenApiFeature;
 import com.caravel.adrollup.server.query.QueryFeature;
@@ -24,6 +25,7 @@ public final class Features {
           new SiteLogFeature(),
           new EventsFeature(),
           new ReplicaFeature(),
+          new MetadataFeature(),
           new QueryFeature());
 
   private Features() {}

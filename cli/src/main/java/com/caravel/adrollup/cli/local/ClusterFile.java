@@ -1,12 +1,15 @@
 package com.caravel.adrollup.cli.local;
 
+import com.caravel.adrollup.client.ConnectionConfig;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The contents of a local cluster's {@code cluster.json}: how clients reach its nodes. */
@@ -36,6 +39,13 @@ public record ClusterFile(List<Node> nodes, Tokens tokens, @Nullable String caFi
 
   public List<Node> getNodes(NodeRole role) {
     return nodes.stream().filter(node -> node.role() == role).toList();
+  }
+
+  /** Returns the configuration with which a client reaches the nodes that selector accepts. */
+  public ConnectionConfig createConnection(Predicate<Node> selector, String token) {
+    return ConnectionConfig.of(
+            nodes.stream().filter(selector).map(node -> URI.create(node.url())).toList(), token)
+        .withTrustFile(caFile == null ? null : Path.of(caFile));
   }
 
   public Node getNode(String name) {

@@ -133,8 +133,12 @@ public final class Exchange {
 
   /** Maps the request body to type, or throws an {@code invalid_json} error that names the key. */
   public <T> T readJson(Class<T> type) throws IOException {
+    return readJson(type, MAX_JSON_BYTES);
+  }
+
+  public <T> T readJson(Class<T> type, int maxBytes) throws IOException {
     try {
-      T value = Json.MAPPER.readValue(readBody(MAX_JSON_BYTES), type);
+      T value = Json.MAPPER.readValue(readBody(maxBytes), type);
       if (value == null) {
         throw ServiceException.invalidRequest(
             "invalid_json", "Invalid request body: expected a JSON object, but found null");

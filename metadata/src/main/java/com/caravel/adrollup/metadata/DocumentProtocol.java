@@ -1,0 +1,84 @@
+package com.caravel.adrollup.metadata;
+
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.transport.Access;
+import com.caravel.adrollup.transport.Empty;
+import com.caravel.adrollup.transport.Endpoint;
+import com.caravel.adrollup.transport.EventLoop;
+import com.caravel.adrollup.transport.Message;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.WorkerPool;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+
+/** The endpoints through which central nodes exchange documents. Content travels as the payload. */
+final class DocumentProtocol {
+  /** Asks for the ids under keyPrefix, unless their fingerprint equals the caller's. */
+  record ListRequest(String keyPrefix, String fingerprint) {}
+
+  record ListResponse(List<DocumentId> ids) {}
+
+  static final Endpoint<ListRequest, ListResponse> LIST =
+      new Endpoint<>("documents.list", ListRequest.class, ListResponse.class, Access.CENTRAL);
+  static final Endpoint<DocumentId, Empty> GET =
+      new Endpoint<>("documents.get", DocumentId.class, Empty.class, Access.CENTRAL);
+  static final Endpoint<DocumentId, Empty> PUT =
+      new Endpoint<>("documents.put", DocumentId.class, Empty.class, Access.CENTRAL);
+
+  private DocumentProtocol() {}
+
+  static void registerHandlers(NodeEnvironment environment, LocalDocuments documents) {
+    EventLoop loop = environment.loop();
+    environment
+        .rpc()
+        .register(
+            LIST,
+            (_, request) ->
+                loop.offload(
+                    WorkerPool.DISK,
+                    () -> {
+                      List<DocumentId> ids = documents.listIds(request.body().keyPrefix());
+                      return Message.of(
+                          new ListResponse(
+                              computeFingerprint(ids).equals(request.body().fingerprint())
+                                  ? List.of()
+                                  : ids));
+                    }));
+    environment
+        .rpc()
+        .register(
+            GET,
+            (_, request) ->
+                loop.offload(
+                    WorkerPool.DISK,
+                    () -> {
+                      byte[] content = documents.readContent(request.body());
+                      if (content == null) {
+                        throw new NoSuchFileException(request.body().toString());
+                      }
+                      return new Message<>(new Empty(), ByteBuffer.wrap(content));
+                    }));
+    environment
+        .rpc()
+        .register(
+            PUT,
+            (_, request) ->
+                loop.offload(
+                    WorkerPool.DISK,
+                    () -> {
+                      documents.writeContent(request.body(), copyPayload(request));
+                      return Empty.MESSAGE;
+                    }));
+  }
+
+  static String computeFingerprint(List<DocumentId> ids) {
+    return DocumentId.computeDigest(Json.toBytes(ids));
+  }
+
+  static byte[] copyPayload(Message<?> message) {
+    byte[] content = new byte[message.payload().remaining()];
+    message.payload().duplicate().get(content);
+    return content;
+  }
+}

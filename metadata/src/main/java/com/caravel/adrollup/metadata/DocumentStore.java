@@ -1,0 +1,218 @@
+package com.caravel.adrollup.metadata;
+
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.topology.NodeSpec;
+import com.caravel.adrollup.transport.Endpoint;
+import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.Lane;
+import com.caravel.adrollup.transport.Message;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Small documents, such as statements and catalog entries, of which every central node holds a
+ * copy. Copies merge by keeping each document's highest revision, so nodes converge without a
+ * leader.
+ *
+ * <p>A write is on two disks before it returns, and a listing consults all nodes but one, so it
+ * finds every completed write. Thread-safe; methods block, so they are not for the event loop.
+ */
+public final class DocumentStore implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DocumentStore.class);
+  private static final long TIMEOUT_MS = 10_000;
+  private static final long RETRY_AFTER_MS = 1_000;
+  // The wait for further responses once enough nodes have answered.
+  private static final long STRAGGLER_TIMEOUT_MS = 500;
+  private static final long SYNCHRONIZATION_INTERVAL_MS = 10_000;
+
+  private record PeerResponse<R>(String nodeName, R body) {}
+
+  private final NodeEnvironment environment;
+  private final LocalDocuments documents;
+  private final CountDownLatch closed = new CountDownLatch(1);
+  private volatile boolean caughtUp;
+
+  /** Opens the documents on disk and serves them to peers. */
+  public DocumentStore(NodeEnvironment environment) throws IOException {
+    this.environment = environment;
+    documents = new LocalDocuments(environment.disk());
+    DocumentProtocol.registerHandlers(environment, documents);
+  }
+
+  /** Starts catch-up, anti-entropy and scrubbing in the background. */
+  public void start() {
+    Thread.ofVirtual().name("documents").start(this::runSynchronization);
+  }
+
+  /** Returns whether this node has copied its peers' documents since it started. */
+  public boolean isCaughtUp() {
+    return caughtUp;
+  }
+
+  /**
+   * Stores a revision here and on at least one other node, and offers it to all. A node that has a
+   * higher version keeps that one. An immutable document has version 0.
+   */
+  public void putDocument(String kind, String name, long version, byte[] content)
+      throws IOException, InterruptedException {
+    DocumentId id = new DocumentId(kind, name, version, DocumentId.computeDigest(content));
+    Message<DocumentId> request = new Message<>(id, ByteBuffer.wrap(content));
+    documents.writeContent(id, content);
+    callPeers(getPeers(), 1, 0, DocumentProtocol.PUT, request);
+  }
+
+  /** Returns the cluster's newest revisions of kind, in name order, after copying them here. */
+  public List<DocumentId> listDocuments(String kind) throws IOException, InterruptedException {
+    synchronizeWithCluster(kind + '.');
+    return documents.listIds(kind + '.');
+  }
+
+  /** Returns the newest content of a document, or null if the cluster has none. */
+  public byte @Nullable [] getDocument(String kind, String name)
+      throws IOException, InterruptedException {
+    String key = DocumentId.createKey(kind, name);
+    List<DocumentId> ids = documents.listIds(key);
+    byte[] content = ids.isEmpty() ? null : documents.readContent(ids.getFirst());
+    if (content != null && ids.getFirst().version() == 0) {
+      return content;
+    }
+    synchronizeWithCluster(key);
+    for (ids = documents.listIds(key); !ids.isEmpty(); ids = documents.listIds(key)) {
+      content = documents.readContent(ids.getFirst());
+      if (content != null) {
+        return content;
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public void close() {
+    closed.countDown();
+  }
+
+  private void runSynchronization() {
+    try {
+      long round = 0;
+      do {
+        runSynchronizationRound(round++);
+      } while (!closed.await(
+          caughtUp ? SYNCHRONIZATION_INTERVAL_MS : RETRY_AFTER_MS, TimeUnit.MILLISECONDS));
+    } catch (InterruptedException e) {
+      environment.loop().halt(e);
+    }
+  }
+
+  private void runSynchronizationRound(long round) throws InterruptedException {
+    try {
+      if (!caughtUp) {
+        synchronizeWithCluster("");
+        caughtUp = true;
+        return;
+      }
+      List<DocumentId> ids = documents.listIds("");
+      if (!ids.isEmpty()) {
+        documents.readContent(ids.get(Math.floorMod(round, ids.size())));
+      }
+      List<String> peers = getPeers();
+      copyNewerRevisions(List.of(peers.get(environment.random().nextInt(peers.size()))), 1, "");
+    } catch (IOException | RuntimeException e) {
+      LOGGER.debug("Document synchronization failed, and will be repeated", e);
+    }
+  }
+
+  private void synchronizeWithCluster(String keyPrefix) throws IOException, InterruptedException {
+    List<String> peers = getPeers();
+    copyNewerRevisions(peers, peers.size() - 1, keyPrefix);
+  }
+
+  private void copyNewerRevisions(List<String> peers, int requiredCount, String keyPrefix)
+      throws IOException, InterruptedException {
+    var request =
+        new DocumentProtocol.ListRequest(
+            keyPrefix, DocumentProtocol.computeFingerprint(documents.listIds(keyPrefix)));
+    // Before catch-up this node may have lost one of a write's two copies, so it awaits every peer.
+    for (var response :
+        callPeers(
+            peers,
+            requiredCount,
+            caughtUp ? STRAGGLER_TIMEOUT_MS : TIMEOUT_MS,
+            DocumentProtocol.LIST,
+            Message.of(request))) {
+      for (DocumentId id : response.body().ids()) {
+        if (documents.needsRevision(id)) {
+          documents.writeContent(id, fetchContent(response.nodeName(), id));
+        }
+      }
+    }
+  }
+
+  private byte[] fetchContent(String peer, DocumentId id) throws InterruptedException {
+    try {
+      return DocumentProtocol.copyPayload(
+          environment
+              .rpc()
+              .call(peer, Lane.BACKLOG, DocumentProtocol.GET, Message.of(id), TIMEOUT_MS)
+              .get());
+    } catch (ExecutionException e) {
+      throw createUnavailableError(
+          "node=%s did not supply a document: %s".formatted(peer, Futures.unwrap(e)));
+    }
+  }
+
+  /** Returns at least requiredCount responses, and those that follow within stragglerTimeoutMs. */
+  private <Q, R> List<PeerResponse<R>> callPeers(
+      List<String> peers,
+      int requiredCount,
+      long stragglerTimeoutMs,
+      Endpoint<Q, R> endpoint,
+      Message<Q> request)
+      throws InterruptedException {
+    List<PeerResponse<R>> responses = new CopyOnWriteArrayList<>();
+    CountDownLatch allEnded = new CountDownLatch(peers.size());
+    CountDownLatch decided = new CountDownLatch(1);
+    for (String peer : peers) {
+      var _ =
+          environment
+              .rpc()
+              .call(peer, Lane.BACKLOG, endpoint, request, TIMEOUT_MS)
+              .whenComplete(
+                  (response, failure) -> {
+                    if (failure == null) {
+                      responses.add(new PeerResponse<>(peer, response.body()));
+                    }
+                    allEnded.countDown();
+                    if (responses.size() >= requiredCount || allEnded.getCount() == 0) {
+                      decided.countDown();
+                    }
+                  });
+    }
+    if (!decided.await(TIMEOUT_MS, TimeUnit.MILLISECONDS) || responses.size() < requiredCount) {
+      throw createUnavailableError(
+          "%d other central nodes answered, but %d must"
+              .formatted(responses.size(), requiredCount));
+    }
+    var _ = allEnded.await(stragglerTimeoutMs, TimeUnit.MILLISECONDS);
+    return List.copyOf(responses);
+  }
+
+  private List<String> getPeers() {
+    return environment.topology().getCentralNodes().stream()
+        .map(NodeSpec::name)
+        .filter(name -> !name.equals(environment.nodeName()))
+        .toList();
+  }
+
+  private static ServiceException createUnavailableError(String detail) {
+    return ServiceException.unavailable("documents_unavailable", detail, RETRY_AFTER_MS);
+  }
+}

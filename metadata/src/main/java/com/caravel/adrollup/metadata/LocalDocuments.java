@@ -1,0 +1,83 @@
+package com.caravel.adrollup.metadata;
+
+import com.caravel.adrollup.transport.Disk;
+import java.io.IOException;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The newest revision of each document on this node's disk. Thread-safe; methods may block.
+ *
+ * <p>Format version 1: {@code documents/v1/} has one file per document, named by its {@link
+ * DocumentId}, which includes the checksum, and holding just the content.
+ */
+final class LocalDocuments {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LocalDocuments.class);
+  private static final String DIRECTORY = "documents/v1";
+
+  private final Disk disk;
+  private final NavigableMap<String, DocumentId> idsByKey = new ConcurrentSkipListMap<>();
+
+  LocalDocuments(Disk disk) throws IOException {
+    this.disk = disk;
+    disk.createDirectory(DIRECTORY);
+    // A previous process may have ended between a rename and the directory's fsync.
+    disk.syncDirectory(DIRECTORY);
+    for (String fileName : disk.list(DIRECTORY)) {
+      if (DocumentId.isValid(fileName)) {
+        keepNewerRevision(DocumentId.parse(fileName));
+      } else {
+        disk.delete(DIRECTORY + '/' + fileName);
+      }
+    }
+  }
+
+  /** Returns the ids whose keys start with keyPrefix, in key order, without blocking. */
+  List<DocumentId> listIds(String keyPrefix) {
+    return List.copyOf(idsByKey.subMap(keyPrefix, keyPrefix + Character.MAX_VALUE).values());
+  }
+
+  boolean needsRevision(DocumentId id) {
+    return id.supersedes(idsByKey.get(id.getKey()));
+  }
+
+  /** Durably stores a revision, unless this node has it or a newer one. */
+  synchronized void writeContent(DocumentId id, byte[] content) throws IOException {
+    if (!DocumentId.computeDigest(content).equals(id.digest())) {
+      throw new IOException("The content of document=%s does not match its digest".formatted(id));
+    }
+    if (needsRevision(id)) {
+      disk.writeAtomically(getPath(id), content);
+      keepNewerRevision(id);
+    }
+  }
+
+  /** Returns the content, or null. A damaged revision is forgotten, so that it is copied again. */
+  synchronized byte @Nullable [] readContent(DocumentId id) throws IOException {
+    if (!id.equals(idsByKey.get(id.getKey()))) {
+      return null;
+    }
+    byte[] content = disk.exists(getPath(id)) ? disk.readAll(getPath(id)) : null;
+    if (content == null || !DocumentId.computeDigest(content).equals(id.digest())) {
+      LOGGER.error("File {} is missing or corrupt, and will be copied from a peer", getPath(id));
+      idsByKey.remove(id.getKey());
+      return null;
+    }
+    return content;
+  }
+
+  private void keepNewerRevision(DocumentId id) throws IOException {
+    DocumentId obsolete = needsRevision(id) ? idsByKey.put(id.getKey(), id) : id;
+    if (obsolete != null) {
+      disk.delete(getPath(obsolete));
+    }
+  }
+
+  private static String getPath(DocumentId id) {
+    return DIRECTORY + '/' + id;
+  }
+}

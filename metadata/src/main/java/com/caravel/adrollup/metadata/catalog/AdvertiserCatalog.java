@@ -1,0 +1,77 @@
+package com.caravel.adrollup.metadata.catalog;
+
+import com.caravel.adrollup.metadata.DocumentId;
+import com.caravel.adrollup.metadata.DocumentStore;
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.error.ServiceException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+
+/** The entries that the operator has uploaded, one document per advertiser. Thread-safe; blocks. */
+public final class AdvertiserCatalog {
+  public static final String DOCUMENT_KIND = "catalog";
+
+  private record Summary(DocumentId revision, AdvertiserEntry entry) {}
+
+  private final DocumentStore documents;
+  private final Map<String, Summary> summariesById = new ConcurrentHashMap<>();
+
+  public AdvertiserCatalog(DocumentStore documents) {
+    this.documents = documents;
+  }
+
+  /** Replaces the entries of the given advertisers, and leaves the others as they are. */
+  public void putEntries(List<AdvertiserEntry> entries) throws IOException, InterruptedException {
+    Set<String> ids = new HashSet<>();
+    for (AdvertiserEntry entry : entries) {
+      if (!ids.add(entry.id())) {
+        throw ServiceException.invalidRequest(
+            "duplicate_advertiser", "advertisers lists id=%s twice".formatted(entry.id()));
+      }
+    }
+    long version =
+        1
+            + documents.listDocuments(DOCUMENT_KIND).stream()
+                .mapToLong(DocumentId::version)
+                .max()
+                .orElse(0);
+    for (AdvertiserEntry entry : entries) {
+      documents.putDocument(DOCUMENT_KIND, entry.id(), version, Json.toBytes(entry));
+    }
+  }
+
+  /** Returns the entry of advertiser, which has only an id if none was uploaded. */
+  public AdvertiserEntry getEntry(long advertiser) throws IOException, InterruptedException {
+    byte[] content = documents.getDocument(DOCUMENT_KIND, Long.toString(advertiser));
+    return content == null
+        ? AdvertiserEntry.createUnnamed(advertiser)
+        : Json.fromBytes(ByteBuffer.wrap(content), AdvertiserEntry.class);
+  }
+
+  /**
+   * Returns the entries that isVisible accepts, without their campaigns, ad groups and creatives.
+   */
+  public List<AdvertiserEntry> listEntries(Predicate<Long> isVisible)
+      throws IOException, InterruptedException {
+    List<AdvertiserEntry> entries = new ArrayList<>();
+    for (DocumentId revision : documents.listDocuments(DOCUMENT_KIND)) {
+      long advertiser = Long.parseLong(revision.name());
+      if (isVisible.test(advertiser)) {
+        Summary summary = summariesById.get(revision.name());
+        if (summary == null || !summary.revision().equals(revision)) {
+          summary = new Summary(revision, getEntry(advertiser).withoutAdNames());
+          summariesById.put(revision.name(), summary);
+        }
+        entries.add(summary.entry());
+      }
+    }
+    return entries;
+  }
+}

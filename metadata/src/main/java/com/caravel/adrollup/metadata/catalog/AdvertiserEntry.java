@@ -1,0 +1,101 @@
+package com.caravel.adrollup.metadata.catalog;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.time.DateTimeException;
+import java.time.ZoneId;
+import java.util.Collections;
+import java.util.Currency;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The display names, currency and time zone of one advertiser. Ids are decimal strings, which every
+ * JSON parser keeps exact.
+ *
+ * @param currency an ISO 4217 code
+ * @param timeZone an IANA name
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record AdvertiserEntry(
+    String id,
+    @Nullable String name,
+    @Nullable String currency,
+    @Nullable String timeZone,
+    Map<String, String> campaigns,
+    Map<String, String> adGroups,
+    Map<String, String> creatives) {
+  private static final int MAX_NAME_LENGTH = 1_024;
+
+  public AdvertiserEntry {
+    id = normalizeId("id", id);
+    if (name != null) {
+      checkName("name", name);
+    }
+    if (currency != null
+        && Currency.availableCurrencies()
+            .map(Currency::getCurrencyCode)
+            .noneMatch(currency::equals)) {
+      throw new IllegalArgumentException(
+          "currency=%s is not an ISO 4217 code such as USD".formatted(currency));
+    }
+    if (timeZone != null) {
+      checkTimeZone(timeZone);
+    }
+    campaigns = normalizeNames("campaigns", campaigns);
+    adGroups = normalizeNames("ad_groups", adGroups);
+    creatives = normalizeNames("creatives", creatives);
+  }
+
+  /** Returns the entry of an advertiser that the catalog does not list. */
+  static AdvertiserEntry createUnnamed(long id) {
+    return new AdvertiserEntry(Long.toString(id), null, null, null, Map.of(), Map.of(), Map.of());
+  }
+
+  AdvertiserEntry withoutAdNames() {
+    return new AdvertiserEntry(id, name, currency, timeZone, Map.of(), Map.of(), Map.of());
+  }
+
+  /** Parses an id, or throws an IllegalArgumentException that names field. */
+  public static long parseId(String field, @Nullable String text) {
+    if (text == null || !text.matches("\\d{1,19}") || Long.parseUnsignedLong(text) < 0) {
+      throw new IllegalArgumentException(
+          "%s=%s is not an integer from 0 to 2^63-1".formatted(field, text));
+    }
+    return Long.parseLong(text);
+  }
+
+  private static String normalizeId(String field, @Nullable String text) {
+    return Long.toString(parseId(field, text));
+  }
+
+  private static Map<String, String> normalizeNames(
+      String field, @Nullable Map<String, String> namesById) {
+    SortedMap<String, String> normalized = new TreeMap<>();
+    if (namesById != null) {
+      namesById.forEach(
+          (id, name) -> {
+            checkName(field + '.' + id, name);
+            normalized.put(normalizeId(field + " key", id), name);
+          });
+    }
+    return Collections.unmodifiableSortedMap(normalized);
+  }
+
+  private static void checkName(String field, @Nullable String name) {
+    if (name == null || name.isEmpty() || name.length() > MAX_NAME_LENGTH) {
+      throw new IllegalArgumentException(
+          "%s must have 1 to %d characters".formatted(field, MAX_NAME_LENGTH));
+    }
+  }
+
+  private static void checkTimeZone(String timeZone) {
+    try {
+      var _ = ZoneId.of(timeZone);
+    } catch (DateTimeException e) {
+      throw new IllegalArgumentException(
+          "time_zone=%s is not an IANA name such as Asia/Kolkata".formatted(timeZone), e);
+    }
+  }
+}

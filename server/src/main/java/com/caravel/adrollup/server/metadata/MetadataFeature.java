@@ -1,0 +1,84 @@
+package com.caravel.adrollup.server.metadata;
+
+import com.caravel.adrollup.metadata.DocumentStore;
+import com.caravel.adrollup.metadata.catalog.AdvertiserCatalog;
+import com.caravel.adrollup.metadata.catalog.AdvertiserEntry;
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.server.auth.Scope;
+import com.caravel.adrollup.server.config.JsonErrors;
+import com.caravel.adrollup.server.http.Router;
+import com.caravel.adrollup.server.node.Feature;
+import com.caravel.adrollup.server.node.NodeContext;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Adds the document store and the advertiser catalog to central nodes. */
+public final class MetadataFeature implements Feature {
+  private static final int MAX_UPLOAD_BYTES = 32 << 20;
+
+  record Entries(List<AdvertiserEntry> advertisers) {
+    Entries {
+      JsonErrors.requireKey("advertisers", advertisers);
+      advertisers.forEach(entry -> JsonErrors.requireKey("advertisers[]", entry));
+    }
+  }
+
+  @Override
+  public void install(NodeContext node) throws IOException {
+    if (node.getRole() != NodeRole.CENTRAL) {
+      return;
+    }
+    DocumentStore documents = new DocumentStore(node.getEnvironment());
+    documents.start();
+    node.addComponent(DocumentStore.class, documents);
+    node.addResource(documents);
+    node.addReadinessCheck(
+        () ->
+            documents.isCaughtUp()
+                ? Optional.empty()
+                : Optional.of(
+                    "Statements and the catalog are not yet copied from the other central nodes"));
+    addCatalogRoutes(node.getRouter(), new AdvertiserCatalog(documents));
+  }
+
+  private static void addCatalogRoutes(Router router, AdvertiserCatalog catalog) {
+    router.addRoute(
+        "POST",
+        "/v1/catalog",
+        Scope.ADMIN,
+        exchange -> {
+          List<AdvertiserEntry> entries =
+              exchange.readJson(Entries.class, MAX_UPLOAD_BYTES).advertisers();
+          exchange.addAuditDetail("advertiser_count", entries.size());
+          catalog.putEntries(entries);
+          exchange.sendJson(200, Map.of("stored", entries.size()));
+        });
+    router.addRoute(
+        "GET",
+        "/v1/catalog",
+        Scope.REPORT,
+        exchange ->
+            exchange.sendJson(
+                200, new Entries(catalog.listEntries(exchange.getPrincipal()::canReadAdvertiser))));
+    router.addRoute(
+        "GET",
+        "/v1/catalog/{advertiser}",
+        Scope.REPORT,
+        exchange -> {
+          long advertiser = parseAdvertiser(exchange.getPathParameter("advertiser"));
+          exchange.getPrincipal().checkAdvertiser(advertiser);
+          exchange.sendJson(200, catalog.getEntry(advertiser));
+        });
+  }
+
+  private static long parseAdvertiser(String text) {
+    try {
+      return AdvertiserEntry.parseId("advertiser", text);
+    } catch (IllegalArgumentException e) {
+      throw ServiceException.invalidRequest("invalid_advertiser", String.valueOf(e.getMessage()));
+    }
+  }
+}

@@ -1,0 +1,56 @@
+paths:
+  /v1/catalog:
+    post:
+      operationId: uploadCatalog
+      summary: Replaces the catalog entries of the listed advertisers.
+      security: [{token: [admin]}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/CatalogEntries"}}}
+      responses:
+        "200":
+          description: The entries are on at least two central nodes.
+          content:
+            application/json:
+              schema: {type: object, required: [stored], properties: {stored: {type: integer}}}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: listCatalogEntries
+      summary: Lists the token's advertisers, without the names of their ads.
+      security: [{token: [report]}]
+      responses:
+        "200":
+          description: The entries.
+          content: {application/json: {schema: {$ref: "#/components/schemas/CatalogEntries"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/catalog/{advertiser}:
+    get:
+      operationId: getCatalogEntry
+      summary: Returns one advertiser's entry, which has only an id if none was uploaded.
+      security: [{token: [report]}]
+      parameters: [{name: advertiser, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200":
+          description: The entry.
+          content: {application/json: {schema: {$ref: "#/components/schemas/CatalogEntry"}}}
+        default: {$ref: "#/components/responses/Problem"}
+components:
+  schemas:
+    CatalogEntries:
+      type: object
+      required: [advertisers]
+      properties:
+        advertisers: {type: array, items: {$ref: "#/components/schemas/CatalogEntry"}}
+    CatalogEntry:
+      type: object
+      required: [id]
+      additionalProperties: false
+      properties:
+        id: {type: [string, integer], description: Always a string in responses.}
+        name: {type: string}
+        currency: {type: string, description: An ISO 4217 code.}
+        time_zone: {type: string, description: An IANA name.}
+        campaigns: {$ref: "#/components/schemas/NamesById"}
+        ad_groups: {$ref: "#/components/schemas/NamesById"}
+        creatives: {$ref: "#/components/schemas/NamesById"}
+    NamesById: {type: object, additionalProperties: {type: string}}

@@ -1,0 +1,74 @@
+package com.caravel.adrollup.server.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.caravel.adrollup.server.Features;
+import com.caravel.adrollup.server.TestCluster;
+import com.caravel.adrollup.server.auth.Scope;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CatalogTest {
+  private static final String UPLOAD =
+      """
+      {"advertisers": [
+        {"id": 7, "name": "%s", "currency": "EUR", "time_zone": "Europe/Berlin",
+         "campaigns": {"9223372036854775807": "<b>Winter</b>"}},
+        {"id": "8", "name": "Other"}]}
+      """;
+
+  @Test
+  void servesTheNewestEntriesAfterNodeAndFileLoss(@TempDir Path root) throws Exception {
+    try (TestCluster cluster = new TestCluster(root, "http")) {
+      cluster.startAllNodes();
+      assertThat(uploadCatalog(cluster, UPLOAD.formatted("First")).statusCode()).isEqualTo(200);
+      assertThat(uploadCatalog(cluster, UPLOAD.replace("EUR", "Euro")).body())
+          .contains("currency=Euro");
+      cluster.stopNode("central-3");
+      assertThat(uploadCatalog(cluster, UPLOAD.formatted("Second")).statusCode()).isEqualTo(200);
+
+      cluster.stopNode("central-1");
+      cluster.startNode("central-3", Features.ALL);
+      TestCluster.waitUntil(() -> readCatalog(cluster, "/7").statusCode() != 503);
+      assertThat(readCatalog(cluster, "/7").body())
+          .contains("Second", "\"9223372036854775807\":\"<b>Winter</b>\"");
+
+      try (Stream<Path> files =
+          Files.list(Path.of(cluster.readConfig("central-3").dataDir(), "documents", "v1"))) {
+        for (Path file : files.toList()) {
+          Files.writeString(file, "{\"id\": 7, \"name\": \"Corrupt\"}");
+        }
+      }
+      assertThat(readCatalog(cluster, "/7").body()).contains("Second");
+      assertThat(readCatalog(cluster, "").body())
+          .contains("Second")
+          .doesNotContain("Other", "Winter");
+      assertThat(TestCluster.getOutcome(readCatalog(cluster, "/8")))
+          .isEqualTo("403 advertiser_forbidden");
+
+      cluster.stopNode("central-2");
+      assertThat(TestCluster.getOutcome(readCatalog(cluster, "/7")))
+          .isEqualTo("503 documents_unavailable");
+    }
+  }
+
+  private static HttpResponse<String> uploadCatalog(TestCluster cluster, String body)
+      throws Exception {
+    return cluster.sendRequest(
+        cluster
+            .createRequest("central-1", "/v1/catalog", cluster.createToken(Scope.ADMIN))
+            .POST(HttpRequest.BodyPublishers.ofString(body)));
+  }
+
+  private static HttpResponse<String> readCatalog(TestCluster cluster, String suffix)
+      throws Exception {
+    return cluster.sendRequest(
+        cluster.createRequest(
+            "central-3", "/v1/catalog" + suffix, cluster.createToken(Scope.REPORT)));
+  }
+}
