@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Mirrors one site group for one fixed list of shards. Event loop only. */
 final class GroupMirror {
-  private static final long READER_TIMEOUT_MS = 2_000;
+  private static final long READER_TIMEOUT_MS = 3_000;
+  private static final long UNUSED_TIMEOUT_MS = 5_000;
   private static final long IDLE_TIMEOUT_MS = 5_000;
 
   private record Waiter(
@@ -47,7 +48,10 @@ final class GroupMirror {
   private long updateCount;
   private long lastUpdateMs;
   private long readerExpiryMs;
-  private long idleExpiryMs;
+  private long unusedExpiryMs;
+  private long lastActivityMs;
+  private long lastPollMs;
+  private boolean groupIdle;
 
   GroupMirror(NodeEnvironment environment, LogClient client, SiteGroup group) {
     this.environment = environment;
@@ -61,6 +65,7 @@ final class GroupMirror {
     freshLane = new FreshLane(context, this::notifyReaders);
     backlogLane = new BacklogLane(context, freshLane);
     releaser = new Releaser(context);
+    lastActivityMs = context.getNowMs();
     encoder = new CoverageDelta.Encoder(environment);
   }
 
@@ -86,6 +91,7 @@ final class GroupMirror {
   }
 
   CompletableFuture<Message<BacklogResponse>> readBacklog(String nodeName, BacklogRequest request) {
+    recordActivity();
     return backlogLane.readBatches(
         nodeName,
         request.missing(),
@@ -98,11 +104,11 @@ final class GroupMirror {
 
   /** Postpones the time at which this mirror ends for lack of requests. */
   void recordRequest() {
-    idleExpiryMs = context.getNowMs() + context.scaleTimeoutMs(IDLE_TIMEOUT_MS);
+    unusedExpiryMs = context.getNowMs() + context.scaleTimeoutMs(UNUSED_TIMEOUT_MS);
   }
 
-  boolean isIdle() {
-    return context.getNowMs() > idleExpiryMs;
+  boolean isUnused() {
+    return context.getNowMs() > unusedExpiryMs;
   }
 
   boolean isCompatibleWith(Topology topology) {
@@ -113,10 +119,23 @@ final class GroupMirror {
 
   /** Runs once per poll interval. */
   void runMaintenance(long capacityBytes) {
+    Topology topology = environment.topology();
+    long idleIntervalMs = MirrorSettings.getIdlePollIntervalMs(topology);
+    if (!poller.hasCheckpointWithin(idleIntervalMs + MirrorSettings.getPollIntervalMs(topology))) {
+      recordActivity();
+    } else if (groupIdle && context.getNowMs() - lastPollMs < idleIntervalMs) {
+      return;
+    }
+    lastPollMs = context.getNowMs();
     poller.startRound();
     freshLane.runMaintenance(capacityBytes / 2);
     backlogLane.runMaintenance(capacityBytes / 2);
-    Topology topology = environment.topology();
+    if (hasReaders()) {
+      releaser.runMaintenance();
+    }
+    if (groupIdle) {
+      return;
+    }
     // Batches keep flowing while too few nodes have caught up for a checkpoint.
     if (!poller.hasCheckpointWithin(2 * MirrorSettings.getPollIntervalMs(topology))
         && !poller.getInventories().isEmpty()) {
@@ -124,9 +143,6 @@ final class GroupMirror {
     }
     if (context.getNowMs() - lastUpdateMs >= MirrorSettings.getHeartbeatIntervalMs(topology)) {
       notifyReaders();
-    }
-    if (hasReaders()) {
-      releaser.runMaintenance();
     }
   }
 
@@ -163,19 +179,29 @@ final class GroupMirror {
     return context.getNowMs() < readerExpiryMs;
   }
 
+  /** Returns to the normal poll interval. */
+  private void recordActivity() {
+    lastActivityMs = context.getNowMs();
+    groupIdle = false;
+  }
+
   private void processInventories() {
+    Coverage previouslyKnown = known;
     Checkpoint checkpoint = poller.getCheckpoint();
     known =
         poller
             .uniteInventories(Inventory::getCoverage)
             .union(checkpoint == null ? Coverage.EMPTY : checkpoint.coverage());
+    if (!known.equals(previouslyKnown)) {
+      recordActivity();
+    }
     if (hasReaders()) {
       freshLane.updateKnown(known);
     }
     // Otherwise the checkpoint travels with the batches that it names, which halves the responses.
     if (freshLane.isIdle()
         && context.getNowMs() - lastUpdateMs
-            >= MirrorSettings.getIdleIntervalMs(environment.topology())) {
+            >= MirrorSettings.getMinUpdateIntervalMs(environment.topology())) {
       notifyReaders();
     }
   }
@@ -185,6 +211,8 @@ final class GroupMirror {
     lastUpdateMs = context.getNowMs();
     connectivity = poller.getConnectivity();
     problem = describeProblem();
+    groupIdle =
+        problem == null && lastUpdateMs - lastActivityMs > context.scaleTimeoutMs(IDLE_TIMEOUT_MS);
     List<Waiter> waiters = List.copyOf(waitersByNode.values());
     waitersByNode.clear();
     waiters.forEach(this::sendResponse);
@@ -204,7 +232,8 @@ final class GroupMirror {
             checkpoint == null ? null : checkpoint.timeMs(),
             checkpoint == null ? Coverage.EMPTY : known.difference(checkpoint.coverage()),
             connectivity,
-            problem);
+            problem,
+            groupIdle);
     waiter.response().complete(new Message<>(response, delivery.createPayload()));
   }
 

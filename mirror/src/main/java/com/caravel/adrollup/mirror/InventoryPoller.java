@@ -19,8 +19,8 @@ final class InventoryPoller {
   private static final long REQUEST_TIMEOUT_MS = 10_000;
   private static final long GROUP_TIMEOUT_MS = 3_000;
 
-  /** A node whose last response is this much older than another node's is paused or cut off. */
-  private static final long NODE_TIMEOUT_MS = 800;
+  /** A node that is more rounds than this behind another node is paused or cut off. */
+  private static final long MAX_MISSED_ROUNDS = 3;
 
   private record Response(long roundNumber, long receivedMs, Inventory inventory) {}
 
@@ -39,7 +39,7 @@ final class InventoryPoller {
   private final Runnable checkpointListener;
   private final Map<String, Response> responsesByNode = new TreeMap<>();
   private long roundCount;
-  private long lastResponseMs;
+  private long newestAnsweredRound;
   private long roundTripMs;
   private @Nullable Checkpoint checkpoint;
   private long checkpointRoundNumber;
@@ -81,14 +81,12 @@ final class InventoryPoller {
 
   /** Returns the latest inventory of each node that currently answers, by node name. */
   Map<String, Inventory> getInventories() {
-    long oldestMs =
-        Math.max(
-            getNowMs() - scaleTimeoutMs(GROUP_TIMEOUT_MS),
-            lastResponseMs - scaleTimeoutMs(NODE_TIMEOUT_MS));
+    long oldestMs = getNowMs() - scaleTimeoutMs(GROUP_TIMEOUT_MS);
     Map<String, Inventory> inventories = new TreeMap<>();
     responsesByNode.forEach(
         (nodeName, response) -> {
-          if (response.receivedMs() >= oldestMs) {
+          if (response.receivedMs() >= oldestMs
+              && newestAnsweredRound - response.roundNumber() <= MAX_MISSED_ROUNDS) {
             inventories.put(nodeName, response.inventory());
           }
         });
@@ -144,11 +142,12 @@ final class InventoryPoller {
   }
 
   private void acceptInventory(Round round, String nodeName, Inventory inventory) {
-    lastResponseMs = getNowMs();
-    responsesByNode.put(nodeName, new Response(round.number, lastResponseMs, inventory));
+    long nowMs = getNowMs();
+    newestAnsweredRound = Math.max(newestAnsweredRound, round.number);
+    responsesByNode.put(nodeName, new Response(round.number, nowMs, inventory));
     if (!round.answered) {
       round.answered = true;
-      roundTripMs = lastResponseMs - round.startMs;
+      roundTripMs = nowMs - round.startMs;
     }
     if (!inventory.caughtUp()) {
       return;
@@ -161,7 +160,7 @@ final class InventoryPoller {
           Math.min(round.wallTimeMs, Math.min(first.wallTimeMs(), inventory.wallTimeMs()));
       checkpoint = new Checkpoint(timeMs, first.getCoverage().union(inventory.getCoverage()));
       checkpointRoundNumber = round.number;
-      checkpointCreatedMs = lastResponseMs;
+      checkpointCreatedMs = nowMs;
       checkpointListener.run();
     }
   }

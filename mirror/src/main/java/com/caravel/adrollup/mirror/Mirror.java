@@ -90,7 +90,7 @@ public final class Mirror {
 
   private void runMaintenance() {
     maintenanceScheduled = false;
-    closeMirrors(GroupMirror::isIdle);
+    closeMirrors(GroupMirror::isUnused);
     Map<String, MirrorStatus.Traffic> trafficByGroup = new TreeMap<>(closedTrafficByGroup);
     mirrorsByGroup.forEach(
         (groupName, mirror) -> {

@@ -57,6 +57,7 @@ public final class MirrorProtocol {
    * @param checkpointTimeMs the time of the newest checkpoint, or null if there is none
    * @param afterCheckpoint the part of known that is not in that checkpoint
    * @param problem why checkpoints or batches cannot be obtained, or null
+   * @param groupIdle whether the mirror polls less often, so that its next response takes longer
    */
   public record FreshResponse(
       Cursor cursor,
@@ -66,7 +67,8 @@ public final class MirrorProtocol {
       @Nullable Long checkpointTimeMs,
       Coverage afterCheckpoint,
       Connectivity connectivity,
-      @Nullable String problem) {}
+      @Nullable String problem,
+      boolean groupIdle) {}
 
   /**
    * Names everything that the caller lacks, so that the mirror keeps what it fetches for others.

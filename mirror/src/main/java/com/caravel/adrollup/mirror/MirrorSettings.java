@@ -1,5 +1,6 @@
 package com.caravel.adrollup.mirror;
 
+import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.settings.Setting;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.Topology;
@@ -27,8 +28,10 @@ public final class MirrorSettings {
   public static final List<Setting<?>> ALL = List.of(POLL_INTERVAL, CACHE_SIZE, MAX_ROUND_TRIP);
 
   private static final long MIN_POLL_INTERVAL_MS = 10;
+  private static final int MAX_IDLE_POLL_FACTOR = 5;
+  private static final int MIN_POLLS_PER_MAX_LAG = 8;
   private static final long MIN_TIMEOUT_UNIT_MS = 250;
-  private static final long MAX_IDLE_INTERVAL_MS = 1_000;
+  private static final long MAX_UPDATE_INTERVAL_MS = 1_000;
   private static final long MIN_CACHE_BYTES = 64 << 10;
   private static final long MAX_DEFAULT_CACHE_BYTES = 4L << 30;
 
@@ -46,18 +49,31 @@ public final class MirrorSettings {
   }
 
   /** Returns the longest time for which a live mirror leaves a read unanswered. */
-  public static long getMaxResponseDelayMs(Topology topology) {
-    return getHeartbeatIntervalMs(topology) + getPollIntervalMs(topology);
+  public static long getMaxResponseDelayMs(Topology topology, boolean groupIdle) {
+    return getHeartbeatIntervalMs(topology)
+        + (groupIdle ? getIdlePollIntervalMs(topology) : getPollIntervalMs(topology));
+  }
+
+  /** Returns the poll interval for a group without recent writes. */
+  static long getIdlePollIntervalMs(Topology topology) {
+    long intervalMs = getPollIntervalMs(topology);
+    return intervalMs
+        * Math.clamp(
+            topology.settings().getMillis(CommonSettings.MAX_LAG)
+                / MIN_POLLS_PER_MAX_LAG
+                / intervalMs,
+            1,
+            MAX_IDLE_POLL_FACTOR);
   }
 
   static long getHeartbeatIntervalMs(Topology topology) {
-    return Math.max(getIdleIntervalMs(topology), getPollIntervalMs(topology) * 3 / 2);
+    return Math.max(getMinUpdateIntervalMs(topology), getPollIntervalMs(topology) * 3 / 2);
   }
 
   /** Returns the minimum time between responses without data: about 1,000 a second per mirror. */
-  static long getIdleIntervalMs(Topology topology) {
+  static long getMinUpdateIntervalMs(Topology topology) {
     return Math.min(
-        MAX_IDLE_INTERVAL_MS, (long) Topology.REPLICATION_FACTOR * topology.shards().size());
+        MAX_UPDATE_INTERVAL_MS, (long) Topology.REPLICATION_FACTOR * topology.shards().size());
   }
 
   static long getCacheBytes(Settings settings) {

@@ -72,8 +72,11 @@ final class AntiEntropy {
     }
     decided = true;
     if (context.isCorrupt()) {
+      // A released batch is on two disks, so with both peers intact nothing exists only here.
+      boolean discardLocal =
+          peers.stream().filter(PeerMonitor::isSameShard).allMatch(PeerMonitor::isReady);
       selectPeer(PeerMonitor::isSameShard)
-          .ifPresent(peer -> startRepair(new FileRepair(context, peer), true));
+          .ifPresent(peer -> startRepair(new FileRepair(context, peer, discardLocal), true));
     } else if (catchUp.isAnswering() || !startBulkRepair()) {
       Coverage stalled = findStalledBatches(subscriptionsByGroup);
       selectPeer(peer -> !stalled.intersection(peer.getCoverage()).isEmpty())
@@ -106,7 +109,7 @@ final class AntiEntropy {
         getNewestWatermarkMs(source.getWatermarksMs())
             - getNewestWatermarkMs(context.store().getWatermarksMs());
     if (mostlyMissing && source.isSameShard() && !filesRejected) {
-      startRepair(new FileRepair(context, source), true);
+      startRepair(new FileRepair(context, source, false), true);
     } else if (mostlyMissing
         || lagMs > context.environment().settings().getMillis(ReplicaSettings.PEER_REPAIR_LAG)) {
       startRepair(new RowRepair(context, source), true);

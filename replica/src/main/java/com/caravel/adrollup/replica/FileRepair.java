@@ -24,10 +24,14 @@ final class FileRepair extends Repair {
   private static final int CONCURRENT_FILE_COUNT = 4;
   private static final int BLOCKS_IN_FLIGHT = 3;
 
+  /** Whether the copy may lack batches of the local coverage. */
+  private final boolean discardLocal;
+
   private final Deque<FileEntry> remainingFiles = new ArrayDeque<>();
 
-  FileRepair(ReplicaContext context, PeerMonitor source) {
+  FileRepair(ReplicaContext context, PeerMonitor source, boolean discardLocal) {
     super(context, source, "bytes");
+    this.discardLocal = discardLocal;
   }
 
   @Override
@@ -38,7 +42,7 @@ final class FileRepair extends Repair {
 
   private CompletableFuture<Boolean> importFiles(SnapshotDescriptor descriptor) {
     ShardStore store = context.store();
-    if (!descriptor.coverage().containsAll(store.getCoverage())) {
+    if (!discardLocal && !descriptor.coverage().containsAll(store.getCoverage())) {
       return CompletableFuture.completedFuture(false);
     }
     recordSnapshot(
@@ -58,7 +62,7 @@ final class FileRepair extends Repair {
                 target.close();
               }
             })
-        .thenCompose(_ -> store.installImport(target));
+        .thenCompose(_ -> store.installImport(target, discardLocal));
   }
 
   private CompletableFuture<Boolean> copyNextFile(SnapshotImport target) {

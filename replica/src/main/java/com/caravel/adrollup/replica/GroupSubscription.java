@@ -46,6 +46,7 @@ final class GroupSubscription {
   private long backlogProgressMs;
   private long backlogRequestCount;
   private @Nullable String backlogMirror;
+  private boolean groupIdle;
   private boolean closed;
 
   GroupSubscription(
@@ -146,6 +147,7 @@ final class GroupSubscription {
           if (response == null) {
             problem = "mirror %s does not answer".formatted(mirror);
             selector.recordFailure(mirror);
+            groupIdle = false;
             context.getLoop().schedule(context.scaleTimeoutMs(RETRY_DELAY_MS), this::readFresh);
           } else if (!closed) {
             acceptFresh(response.body(), response.payload());
@@ -163,6 +165,7 @@ final class GroupSubscription {
     // A mirror that has never reached the site knows nothing, which does not shrink the backlog.
     known = connectivity == Connectivity.UNREACHABLE ? known.union(reported) : reported;
     pending = response.pending();
+    groupIdle = response.groupIdle();
     problem = response.problem();
     addBatches(Lane.FRESH, response.runs(), payload);
     Long checkpointTimeMs = response.checkpointTimeMs();
@@ -238,6 +241,7 @@ final class GroupSubscription {
   }
 
   private long getTimeoutMs(long marginMs) {
-    return MirrorSettings.getMaxResponseDelayMs(context.environment().topology()) + marginMs;
+    return MirrorSettings.getMaxResponseDelayMs(context.environment().topology(), groupIdle)
+        + marginMs;
   }
 }

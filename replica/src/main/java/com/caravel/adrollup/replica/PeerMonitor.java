@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Polls what one other replica holds, and takes over its checkpoints. Event loop only. */
 final class PeerMonitor {
   private static final long POLL_INTERVAL_MS = 1_000;
+  private static final long IDLE_POLL_INTERVAL_MS = 2_500;
   private static final long REQUEST_TIMEOUT_MS = 1_500;
 
   /** A peer's state at one instant. */
@@ -45,8 +46,13 @@ final class PeerMonitor {
       nextPollMs = Long.MAX_VALUE;
       requestState(
           newState -> {
+            boolean idle =
+                newState != null && newState.ready() && newState.coverage().equals(earlierCoverage);
             nextPollMs =
-                newState == null ? startMs : startMs + context.scaleTimeoutMs(POLL_INTERVAL_MS);
+                newState == null
+                    ? startMs
+                    : startMs
+                        + context.scaleTimeoutMs(idle ? IDLE_POLL_INTERVAL_MS : POLL_INTERVAL_MS);
             acceptState(newState);
             listener.run();
           });
@@ -93,6 +99,10 @@ final class PeerMonitor {
     return attempted;
   }
 
+  boolean isReady() {
+    return state != null && state.ready();
+  }
+
   boolean isReachable() {
     return state != null;
   }
@@ -125,7 +135,7 @@ final class PeerMonitor {
   }
 
   ReplicaStatus.Peer createStatus() {
-    return new ReplicaStatus.Peer(nodeName, state != null, state != null && state.ready());
+    return new ReplicaStatus.Peer(nodeName, isReachable(), isReady());
   }
 
   private void acceptState(@Nullable State newState) {
