@@ -11,6 +11,7 @@ import com.caravel.adrollup.server.openapi.OpenApiFeature;
 import com.caravel.adrollup.server.query.QueryFeature;
 import com.caravel.adrollup.server.replica.ReplicaFeature;
 import com.caravel.adrollup.server.sitelog.SiteLogFeature;
+import com.caravel.adrollup.server.topology.TopologyFeature;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -25,6 +26,7 @@ public final class Features {
           new SiteLogFeature(),
           new EventsFeature(),
           new ReplicaFeature(),
+          new TopologyFeature(),
           new MetadataFeature(),
           new QueryFeature());
 

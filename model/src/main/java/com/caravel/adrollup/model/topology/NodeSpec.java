@@ -11,4 +11,8 @@ public record NodeSpec(String name, NodeRole role, int generation, String rpcAdd
   public NodeSpec {
     Names.checkName("node", name);
   }
+
+  public NodeSpec withGeneration(int newGeneration) {
+    return new NodeSpec(name, role, newGeneration, rpcAddress, url);
+  }
 }

@@ -85,6 +85,11 @@ public record Topology(
         clusterId, version, nodes, groups, shards, newSettings, dataLosses, retiredGroups);
   }
 
+  /** Returns a generation that no node of any name has had, for a node that the successor adds. */
+  public int getNextGeneration() {
+    return Math.toIntExact(version + 1);
+  }
+
   /** Returns the shards that answer queries. Their ranges partition the hash space. */
   public List<Shard> getActiveShards() {
     return shards.stream().filter(shard -> shard.state() == ShardState.ACTIVE).toList();

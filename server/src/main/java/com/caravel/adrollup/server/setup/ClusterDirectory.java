@@ -58,6 +58,11 @@ public record ClusterDirectory(Path root) {
     return TopologySignatures.signTopology(topology, readKey(getTopologyKeyFile()));
   }
 
+  /** Throws {@code topology_signature_invalid} unless this operator signed topology. */
+  public void verifyTopology(Topology topology) {
+    TopologySignatures.verifyTopology(topology, readKey(getTopologyKeyFile()));
+  }
+
   /** Stores a signed topology here, and in each existing node directory. */
   public void writeTopology(Topology signedTopology) throws IOException {
     for (NodeSpec node : signedTopology.nodes()) {

@@ -11,6 +11,7 @@ import com.caravel.adrollup.transport.netty.Addresses;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -46,6 +47,16 @@ public final class HostList {
       }
     }
     return hosts;
+  }
+
+  /** Returns a node of generation 1 on the machine {@code HOST [HTTP_PORT RPC_PORT]}. */
+  public static NodeSpec parseNode(String name, NodeRole role, String host) {
+    String[] fields = host.strip().split("\\s+", -1);
+    if (fields.length != 1 && fields.length != 3) {
+      throw new IllegalArgumentException(
+          "Invalid host '%s': expected HOST [HTTP_PORT RPC_PORT]".formatted(host));
+    }
+    return new HostList().createNode(name, role, fields);
   }
 
   /** Returns version 1, in which each three consecutive hosts of a site form a group or a shard. */
@@ -88,23 +99,25 @@ public final class HostList {
       throw new IllegalArgumentException("expected SITE HOST [HTTP_PORT RPC_PORT]");
     }
     String site = fields[0];
+    List<NodeSpec> nodes = nodesBySite.computeIfAbsent(site, _ -> new ArrayList<>());
+    nodes.add(
+        createNode(
+            site + "-" + (nodes.size() + 1),
+            site.equals(CENTRAL_SITE) ? NodeRole.CENTRAL : NodeRole.SITE,
+            Arrays.copyOfRange(fields, 1, fields.length)));
+  }
+
+  private NodeSpec createNode(String name, NodeRole role, String[] fields) {
     String httpAddress =
-        reserveAddress(fields[1], fields.length == 4 ? fields[2] : DEFAULT_HTTP_PORT);
+        reserveAddress(fields[0], fields.length == 3 ? fields[1] : DEFAULT_HTTP_PORT);
     String rpcAddress =
-        reserveAddress(fields[1], fields.length == 4 ? fields[3] : DEFAULT_RPC_PORT);
+        reserveAddress(fields[0], fields.length == 3 ? fields[2] : DEFAULT_RPC_PORT);
     String url = "https://" + httpAddress;
     if (URI.create(url).getHost() == null) {
       throw new IllegalArgumentException(
-          "'%s' is not a host name or IP address".formatted(fields[1]));
+          "'%s' is not a host name or IP address".formatted(fields[0]));
     }
-    List<NodeSpec> nodes = nodesBySite.computeIfAbsent(site, _ -> new ArrayList<>());
-    nodes.add(
-        new NodeSpec(
-            site + "-" + (nodes.size() + 1),
-            site.equals(CENTRAL_SITE) ? NodeRole.CENTRAL : NodeRole.SITE,
-            1,
-            rpcAddress,
-            url));
+    return new NodeSpec(name, role, 1, rpcAddress, url);
   }
 
   private String reserveAddress(String host, String port) {

@@ -1,0 +1,191 @@
+package com.caravel.adrollup.cli.topology;
+
+import com.caravel.adrollup.control.ClusterObservation;
+import com.caravel.adrollup.control.change.Step;
+import com.caravel.adrollup.control.change.TopologyChange;
+import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.model.topology.NodeSpec;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.server.config.NodeConfig;
+import com.caravel.adrollup.server.setup.ClusterDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Carries out topology changes step by step, and prints their progress. */
+public final class ChangeExecutor {
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final int MAX_CONSECUTIVE_FAILURES = 4;
+
+  private final ClusterDirectory directory;
+  private final ControlClient client;
+  private final Provisioner provisioner;
+  private final Instant deadline;
+  private final boolean skipVote;
+  private final Set<NodeSpec> startedNodes = new HashSet<>();
+  private long provisionedVersion;
+  private String lastDescription = "";
+
+  ChangeExecutor(
+      ClusterDirectory directory,
+      Provisioner provisioner,
+      @Nullable Duration timeout,
+      boolean skipVote) {
+    this.directory = directory;
+    this.provisioner = provisioner;
+    this.skipVote = skipVote;
+    client = new ControlClient(directory);
+    deadline = timeout == null ? Instant.MAX : Instant.now().plus(timeout);
+  }
+
+  public ClusterDirectory getDirectory() {
+    return directory;
+  }
+
+  public ClusterObservation observeCluster() throws IOException, InterruptedException {
+    return client.observeCluster();
+  }
+
+  /** Returns once change, which adds no node, is done. */
+  public void executeChange(TopologyChange change) throws IOException, InterruptedException {
+    executeChange(change, List.of());
+  }
+
+  /** Returns once change is done. Starts newNodes as soon as they are in the topology. */
+  void executeChange(TopologyChange change, List<NodeSpec> newNodes)
+      throws IOException, InterruptedException {
+    int failureCount = 0;
+    boolean done = false;
+    while (!done) {
+      try {
+        done = executeStep(change, newNodes);
+        failureCount = 0;
+      } catch (IOException e) {
+        // After a lost race the next plan either builds on the winner or reports the conflict.
+        if (++failureCount == MAX_CONSECUTIVE_FAILURES) {
+          throw e;
+        }
+        printProgress("Retrying: " + e.getMessage());
+        Thread.sleep(POLL_INTERVAL);
+      }
+      if (!done && Instant.now().isAfter(deadline)) {
+        throw new IOException(
+            "--timeout has expired; run the same command to continue. Last step: "
+                + lastDescription);
+      }
+    }
+  }
+
+  /**
+   * Returns the nodes that a change adds.
+   *
+   * @param addedNames the nodes that an earlier run of the change has added, if any
+   */
+  List<NodeSpec> createNodes(
+      Topology topology,
+      String namePrefix,
+      NodeRole role,
+      int count,
+      List<String> addedNames,
+      List<String> hosts)
+      throws IOException {
+    if (!hosts.isEmpty() && hosts.size() != count) {
+      throw new IllegalArgumentException(
+          "--host is given %d times, expected %d".formatted(hosts.size(), count));
+    } else if (hosts.isEmpty() && !addedNames.isEmpty()) {
+      return addedNames.stream().map(topology::getNode).toList();
+    }
+    int lastNumber =
+        topology.nodes().stream()
+            .map(NodeSpec::name)
+            .filter(name -> name.matches(Pattern.quote(namePrefix) + "-\\d{1,9}"))
+            .mapToInt(name -> Integer.parseInt(name.substring(namePrefix.length() + 1)))
+            .max()
+            .orElse(0);
+    List<NodeSpec> nodes = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      String name =
+          addedNames.isEmpty()
+              ? namePrefix + "-" + (lastNumber + 1 + index)
+              : addedNames.get(index);
+      int generation =
+          addedNames.isEmpty() ? topology.getNextGeneration() : topology.getNode(name).generation();
+      nodes.add(
+          provisioner
+              .createNode(name, role, hosts.isEmpty() ? null : hosts.get(index))
+              .withGeneration(generation));
+    }
+    return nodes;
+  }
+
+  Provisioner getProvisioner() {
+    return provisioner;
+  }
+
+  private boolean executeStep(TopologyChange change, List<NodeSpec> newNodes)
+      throws IOException, InterruptedException {
+    ClusterObservation observation = client.observeCluster();
+    if (observation.topology().version() < directory.readTopology().version()) {
+      throw new IOException(
+          "The central node has topology version=%d, which is older than %s"
+              .formatted(observation.topology().version(), directory.getTopologyFile()));
+    }
+    Step step = change.planStep(observation);
+    provisionNodes(observation, newNodes);
+    switch (step) {
+      case Step.Publish(Topology successor, String description) -> {
+        provisioner.prepareTopology(observation.topology(), successor);
+        client.publishTopology(successor, skipVote);
+        printProgress("%s (version %d)".formatted(description, successor.version()));
+      }
+      case Step.Wait(String description) -> {
+        printProgress(description);
+        Thread.sleep(POLL_INTERVAL);
+      }
+      case Step.Done(String description) -> printProgress(description);
+    }
+    return step instanceof Step.Done;
+  }
+
+  private void provisionNodes(ClusterObservation observation, List<NodeSpec> newNodes)
+      throws IOException {
+    Topology topology = observation.topology();
+    if (topology.version() == provisionedVersion) {
+      return;
+    }
+    for (NodeSpec node : topology.nodes()) {
+      Path configFile = directory.getNodeConfigFile(node.name());
+      if (!Files.exists(configFile)
+          || NodeConfig.read(configFile).generation() < node.generation()) {
+        provisioner.configureNode(topology, node);
+      }
+    }
+    directory.writeTopology(directory.readTopology());
+    List<NodeSpec> stoppedNodes =
+        newNodes.stream()
+            .filter(
+                node ->
+                    node.equals(topology.findNode(node.name()))
+                        && !observation.isReachable(node.name())
+                        && !startedNodes.contains(node))
+            .toList();
+    provisioner.startNodes(stoppedNodes);
+    startedNodes.addAll(stoppedNodes);
+    provisionedVersion = topology.version();
+  }
+
+  private void printProgress(String description) {
+    if (!description.equals(lastDescription)) {
+      lastDescription = description;
+      System.out.println(description);
+    }
+  }
+}

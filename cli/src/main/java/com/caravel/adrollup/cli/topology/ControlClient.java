@@ -1,0 +1,79 @@
+package com.caravel.adrollup.cli.topology;
+
+import com.caravel.adrollup.client.ApiClient;
+import com.caravel.adrollup.client.ApiRequest;
+import com.caravel.adrollup.client.ConnectionConfig;
+import com.caravel.adrollup.control.ClusterObservation;
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.server.auth.Scope;
+import com.caravel.adrollup.server.setup.ClusterDirectory;
+import com.caravel.adrollup.server.topology.TopologyFeature;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+
+/** Calls the topology routes of a cluster's central nodes, with the operator's keys. */
+record ControlClient(ClusterDirectory directory) {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration TOKEN_LIFETIME = Duration.ofMinutes(30);
+
+  /** Observes the cluster, and keeps the directory's topology current. */
+  ClusterObservation observeCluster() throws IOException, InterruptedException {
+    ClusterObservation observation =
+        Json.MAPPER.readValue(
+            sendRequest(ApiRequest.of("GET", TopologyFeature.OBSERVATION_PATH)),
+            ClusterObservation.class);
+    storeTopology(observation.topology());
+    return observation;
+  }
+
+  void publishTopology(Topology successor, boolean skipVote)
+      throws IOException, InterruptedException {
+    Topology signed = directory.signTopology(successor);
+    String path =
+        "%s?%s=%s"
+            .formatted(
+                TopologyFeature.TOPOLOGY_PATH, TopologyFeature.SKIP_VOTE_PARAMETER, skipVote);
+    sendRequest(
+        ApiRequest.of("PUT", path)
+            .withBody("application/json", Json.toBytes(signed))
+            .asIdempotent());
+    storeTopology(signed);
+  }
+
+  private void storeTopology(Topology published) throws IOException {
+    // The next version is derived from this one, so a node must not be able to alter it.
+    directory.verifyTopology(published);
+    if (published.version() > directory.readTopology().version()) {
+      directory.writeTopology(published);
+    }
+  }
+
+  // The nodes change from version to version, so each request has its own client.
+  private String sendRequest(ApiRequest request) throws IOException, InterruptedException {
+    Topology topology = directory.readTopology();
+    List<URI> urls =
+        topology.getActiveShards().stream()
+            .flatMap(shard -> shard.replicas().stream())
+            .map(name -> URI.create(topology.getNode(name).url()))
+            .toList();
+    String token =
+        directory
+            .createTokenIssuer()
+            .createToken(
+                "topology:" + System.getProperty("user.name"),
+                List.of(Scope.ADMIN),
+                List.of(),
+                TOKEN_LIFETIME);
+    try (ApiClient client =
+        new ApiClient(
+            new ConnectionConfig(urls, () -> token, directory.getCaFile()),
+            REQUEST_TIMEOUT,
+            RETRY_TIMEOUT)) {
+      return client.sendRequest(request).getText();
+    }
+  }
+}

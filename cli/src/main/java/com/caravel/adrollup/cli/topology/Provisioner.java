@@ -1,0 +1,23 @@
+package com.caravel.adrollup.cli.topology;
+
+import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.model.topology.NodeSpec;
+import com.caravel.adrollup.model.topology.Topology;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Prepares the machines that a topology change adds. */
+interface Provisioner {
+  /** Returns the addresses of a new node; host is a value of --host, if one was given. */
+  NodeSpec createNode(String name, NodeRole role, @Nullable String host) throws IOException;
+
+  /** Runs before successor is published. */
+  default void prepareTopology(Topology current, Topology successor) throws IOException {}
+
+  /** Writes the configuration of a node that is in the published topology. */
+  void configureNode(Topology topology, NodeSpec node) throws IOException;
+
+  /** Starts configured nodes, or tells the operator to. Runs once per version. */
+  void startNodes(List<NodeSpec> nodes) throws IOException;
+}

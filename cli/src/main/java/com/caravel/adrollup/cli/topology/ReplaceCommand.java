@@ -1,0 +1,66 @@
+package com.caravel.adrollup.cli.topology;
+
+import com.caravel.adrollup.control.ClusterObservation;
+import com.caravel.adrollup.control.change.ReplaceNode;
+import com.caravel.adrollup.control.change.Step;
+import com.caravel.adrollup.model.topology.NodeSpec;
+import com.caravel.adrollup.server.config.ConfigFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code adrollup topology replace}. */
+@Command(
+    name = "replace",
+    description = "Replaces a dead machine with an empty one, and waits until it has caught up.")
+final class ReplaceCommand implements Callable<Integer> {
+  @Mixin private ChangeOptions options = new ChangeOptions();
+
+  @Parameters(paramLabel = "NODE", description = "The node's name, which the new machine keeps.")
+  private String nodeName = "";
+
+  @Option(
+      names = "--host",
+      paramLabel = "HOST",
+      description = "The new machine, as 'HOST [HTTP_PORT RPC_PORT]'. Default: the same address.")
+  private @Nullable String host;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ChangeExecutor executor = options.createExecutor();
+    ClusterObservation observation = executor.observeCluster();
+    NodeSpec current = observation.topology().getNode(nodeName);
+    NodeSpec replacement =
+        host == null
+            ? current
+            : executor
+                .getProvisioner()
+                .createNode(nodeName, current.role(), host)
+                .withGeneration(current.generation());
+    // The cluster cannot tell a dead node from a replacement that has not started yet; this file
+    // can.
+    Path pendingFile = executor.getDirectory().root().resolve("replacing-" + nodeName + ".json");
+    boolean pending =
+        Files.exists(pendingFile)
+            && ConfigFiles.readJson("pending replacement", pendingFile.toString(), NodeSpec.class)
+                .equals(current);
+    boolean running = current.generation() > 1 && observation.isReachable(nodeName);
+    if (!replacement.equals(current) || !(pending || running)) {
+      replacement = replacement.withGeneration(observation.topology().getNextGeneration());
+    }
+    ReplaceNode change = new ReplaceNode(replacement);
+    if (!(change.planStep(observation) instanceof Step.Done)) {
+      ConfigFiles.writeJson(pendingFile, replacement);
+    }
+    executor.executeChange(change, List.of(replacement));
+    Files.deleteIfExists(pendingFile);
+    return 0;
+  }
+}

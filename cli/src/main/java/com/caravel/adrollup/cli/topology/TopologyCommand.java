@@ -1,0 +1,346 @@
+package com.caravel.adrollup.cli.topology;
+
+import com.caravel.adrollup.cli.admin.DirectoryOption;
+import com.caravel.adrollup.cli.query.TextTable;
+import com.caravel.adrollup.control.ClusterObservation;
+import com.caravel.adrollup.control.change.AddGroup;
+import com.caravel.adrollup.control.change.CancelSplit;
+import com.caravel.adrollup.control.change.DeclareGroupLost;
+import com.caravel.adrollup.control.change.DeclareRangesLost;
+import com.caravel.adrollup.control.change.RetireGroup;
+import com.caravel.adrollup.control.change.SplitShard;
+import com.caravel.adrollup.control.change.TopologyChange;
+import com.caravel.adrollup.control.change.UpdateSettings;
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.coverage.StreamId;
+import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.model.topology.NodeSpec;
+import com.caravel.adrollup.model.topology.RetiredGroup;
+import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.model.topology.SiteGroup;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.server.Features;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code adrollup topology}. */
+@Command(
+    name = "topology",
+    description = {
+      "Shows and changes a running cluster's nodes, shards, sites and settings.",
+      "Every change can be interrupted; the same command continues it."
+    },
+    subcommands = ReplaceCommand.class)
+public final class TopologyCommand {
+  private static final String HOST_DESCRIPTION =
+      "A new machine, as 'HOST [HTTP_PORT RPC_PORT]'; once per node. Not for a local cluster.";
+  private static final String REASON_DESCRIPTION =
+      "The explanation that every later answer shows, to advertisers too.";
+  private static final Pattern RANGE = Pattern.compile("(.+):(\\d{1,18})-(\\d{1,18})");
+
+  @Command(name = "show", description = "Lists the nodes with their group or shard and its state.")
+  void showTopology(@Mixin DirectoryOption directoryOption)
+      throws IOException, InterruptedException {
+    ClusterObservation observation =
+        new ControlClient(directoryOption.getDirectory()).observeCluster();
+    Topology topology = observation.topology();
+    ArrayNode rows = Json.MAPPER.createArrayNode();
+    topology
+        .groups()
+        .forEach(
+            group ->
+                addRows(
+                    rows,
+                    observation,
+                    group.nodes(),
+                    group.site(),
+                    "group " + group.name(),
+                    group.state()));
+    topology
+        .shards()
+        .forEach(
+            shard ->
+                addRows(
+                    rows,
+                    observation,
+                    shard.replicas(),
+                    "central",
+                    "shard " + shard.id(),
+                    shard.state()));
+    PrintWriter output = new PrintWriter(System.out, true, System.out.charset());
+    output.printf("Cluster %s, version %d%n", topology.clusterId(), topology.version());
+    TextTable.printRows(rows, output);
+    topology
+        .retiredGroups()
+        .forEach(
+            group -> output.printf("Retired: group %s of site %s%n", group.name(), group.site()));
+    topology
+        .dataLosses()
+        .forEach(
+            loss ->
+                output.printf(
+                    "Lost: %s of group %s, declared at %s: %s%n",
+                    loss.wholeGroup() ? "the unmirrored batches" : loss.ranges(),
+                    loss.group(),
+                    Instant.ofEpochMilli(loss.declaredAtMs()),
+                    loss.reason()));
+    output.flush();
+  }
+
+  @Command(
+      name = "split-shard",
+      description = "Splits a shard into two on six new nodes, and removes its three nodes.")
+  void splitShard(
+      @Mixin ChangeOptions options,
+      @Parameters(paramLabel = "SHARD", description = "The shard's id.") int shardId,
+      @Option(names = "--host", paramLabel = "HOST", description = HOST_DESCRIPTION)
+          @Nullable List<String> hosts)
+      throws IOException, InterruptedException {
+    ChangeExecutor executor = options.createExecutor();
+    Topology topology = executor.observeCluster().topology();
+    Shard parent = topology.findShard(shardId);
+    List<NodeSpec> nodes =
+        parent == null
+            ? List.of()
+            : executor.createNodes(
+                topology,
+                "central",
+                NodeRole.CENTRAL,
+                SplitShard.NODE_COUNT,
+                topology.getChildren(parent).stream()
+                    .flatMap(child -> child.replicas().stream())
+                    .toList(),
+                Objects.requireNonNullElse(hosts, List.of()));
+    executor.executeChange(new SplitShard(shardId, nodes), nodes);
+  }
+
+  @Command(
+      name = "cancel-split",
+      description = "Removes the children of a shard, unless they already answer queries.")
+  void cancelSplit(
+      @Mixin ChangeOptions options,
+      @Parameters(paramLabel = "SHARD", description = "The parent shard's id.") int shardId)
+      throws IOException, InterruptedException {
+    options.createExecutor().executeChange(new CancelSplit(shardId));
+  }
+
+  @Command(name = "add-group", description = "Adds a group of three nodes to a site.")
+  void addGroup(
+      @Mixin ChangeOptions options,
+      @Parameters(paramLabel = "SITE", description = "The site's name.") String site,
+      @Parameters(paramLabel = "GROUP", description = "The new group's name.") String groupName,
+      @Option(names = "--host", paramLabel = "HOST", description = HOST_DESCRIPTION)
+          @Nullable List<String> hosts)
+      throws IOException, InterruptedException {
+    ChangeExecutor executor = options.createExecutor();
+    Topology topology = executor.observeCluster().topology();
+    var _ = listGroupsOfSite(topology, site);
+    executeAddition(executor, topology, site, groupName, hosts);
+  }
+
+  @Command(name = "add-site", description = "Adds a site with one group of three nodes.")
+  void addSite(
+      @Mixin ChangeOptions options,
+      @Parameters(paramLabel = "SITE", description = "The new site's name.") String site,
+      @Option(names = "--host", paramLabel = "HOST", description = HOST_DESCRIPTION)
+          @Nullable List<String> hosts)
+      throws IOException, InterruptedException {
+    if (site.equals("central")) {
+      throw new IllegalArgumentException("SITE=central is reserved for the central nodes");
+    }
+    ChangeExecutor executor = options.createExecutor();
+    executeAddition(executor, executor.observeCluster().topology(), site, site, hosts);
+  }
+
+  @Command(
+      name = "retire-group",
+      description = "Stops a group's writes, waits until its log is in the shards, and removes it.")
+  void retireGroup(
+      @Mixin ChangeOptions options,
+      @Parameters(paramLabel = "GROUP", description = "The group's name.") String groupName)
+      throws IOException, InterruptedException {
+    options.createExecutor().executeChange(new RetireGroup(groupName));
+  }
+
+  @Command(name = "retire-site", description = "Retires every group of a site.")
+  void retireSite(
+      @Mixin ChangeOptions options,
+      @Parameters(paramLabel = "SITE", description = "The site's name.") String site)
+      throws IOException, InterruptedException {
+    changeGroupsOfSite(options, site, RetireGroup::new);
+  }
+
+  @Command(
+      name = "declare-range-lost",
+      description =
+          "Lets a group's watermark pass batches that a shard lacks and no site node stores.")
+  void declareRangeLost(
+      @Mixin ChangeOptions options,
+      @Parameters(paramLabel = "GROUP", description = "The group's name.") String groupName,
+      @Option(
+              names = "--range",
+              paramLabel = "STREAM:START-END",
+              description =
+                  "Only the offsets [START, END) of STREAM, even if a site node stores them.")
+          @Nullable List<String> ranges,
+      @Option(
+              names = "--reason",
+              required = true,
+              paramLabel = "TEXT",
+              description = REASON_DESCRIPTION)
+          String reason)
+      throws IOException, InterruptedException {
+    Coverage selected =
+        ranges == null
+            ? Coverage.EMPTY
+            : ranges.stream()
+                .map(range -> parseRange(groupName, range))
+                .reduce(Coverage.EMPTY, Coverage::union);
+    options.createExecutor().executeChange(new DeclareRangesLost(groupName, selected, reason));
+  }
+
+  @Command(
+      name = "declare-group-lost",
+      description = "Removes a destroyed group for good, giving up its unmirrored events.")
+  void declareGroupLost(
+      @Mixin ChangeOptions options,
+      @Parameters(paramLabel = "GROUP", description = "The group's name.") String groupName,
+      @Option(
+              names = "--reason",
+              required = true,
+              paramLabel = "TEXT",
+              description = REASON_DESCRIPTION)
+          String reason)
+      throws IOException, InterruptedException {
+    options.createExecutor().executeChange(new DeclareGroupLost(groupName, reason));
+  }
+
+  @Command(name = "declare-site-lost", description = "Declares every group of a site lost.")
+  void declareSiteLost(
+      @Mixin ChangeOptions options,
+      @Parameters(paramLabel = "SITE", description = "The site's name.") String site,
+      @Option(
+              names = "--reason",
+              required = true,
+              paramLabel = "TEXT",
+              description = REASON_DESCRIPTION)
+          String reason)
+      throws IOException, InterruptedException {
+    changeGroupsOfSite(options, site, groupName -> new DeclareGroupLost(groupName, reason));
+  }
+
+  @Command(name = "set", description = "Changes cluster settings on every node.")
+  void changeSettings(
+      @Mixin ChangeOptions options,
+      @Parameters(paramLabel = "KEY=VALUE", arity = "1..*", description = "A cluster setting.")
+          Map<String, String> changes)
+      throws IOException, InterruptedException {
+    new Settings(changes).validate(Features.getAllSettings());
+    options
+        .createExecutor()
+        .executeChange(new UpdateSettings(settings -> settings.withAll(changes)));
+  }
+
+  private static void executeAddition(
+      ChangeExecutor executor,
+      Topology topology,
+      String site,
+      String groupName,
+      @Nullable List<String> hosts)
+      throws IOException, InterruptedException {
+    SiteGroup group = topology.findGroup(groupName);
+    List<NodeSpec> nodes =
+        executor.createNodes(
+            topology,
+            site,
+            NodeRole.SITE,
+            Topology.REPLICATION_FACTOR,
+            group == null ? List.of() : group.nodes(),
+            Objects.requireNonNullElse(hosts, List.of()));
+    executor.executeChange(new AddGroup(site, groupName, nodes), nodes);
+  }
+
+  private static void changeGroupsOfSite(
+      ChangeOptions options, String site, Function<String, TopologyChange> changeByGroup)
+      throws IOException, InterruptedException {
+    ChangeExecutor executor = options.createExecutor();
+    for (String groupName : listGroupsOfSite(executor.observeCluster().topology(), site)) {
+      executor.executeChange(changeByGroup.apply(groupName));
+    }
+  }
+
+  /** Returns the current and retired groups of site, or throws if there are none. */
+  private static List<String> listGroupsOfSite(Topology topology, String site) {
+    List<String> groupNames =
+        Stream.concat(
+                topology.retiredGroups().stream()
+                    .filter(group -> group.site().equals(site))
+                    .map(RetiredGroup::name),
+                topology.groups().stream()
+                    .filter(group -> group.site().equals(site))
+                    .map(SiteGroup::name))
+            .toList();
+    if (groupNames.isEmpty()) {
+      throw new IllegalArgumentException(
+          "Unknown SITE=%s; the sites are %s".formatted(site, topology.getSites()));
+    }
+    return groupNames;
+  }
+
+  private static Coverage parseRange(String groupName, String text) {
+    Matcher matcher = RANGE.matcher(text);
+    Coverage range =
+        matcher.matches()
+            ? Coverage.of(
+                StreamId.parse(matcher.group(1)),
+                Long.parseLong(matcher.group(2)),
+                Long.parseLong(matcher.group(3)))
+            : Coverage.EMPTY;
+    if (range.filterByGroup(groupName).isEmpty()) {
+      throw new IllegalArgumentException(
+          "--range=%s is not a non-empty STREAM:START-END of group=%s".formatted(text, groupName));
+    }
+    return range;
+  }
+
+  private static void addRows(
+      ArrayNode rows,
+      ClusterObservation observation,
+      List<String> nodeNames,
+      String site,
+      String memberOf,
+      Enum<?> state) {
+    for (String name : nodeNames) {
+      NodeSpec node = observation.topology().getNode(name);
+      String health =
+          observation.isReady(name)
+              ? "ready"
+              : observation.isReachable(name) ? "catching up" : "no answer";
+      rows.addObject()
+          .put("node", name)
+          .put("site", site)
+          .put("member_of", memberOf)
+          .put("state", state.name().toLowerCase(Locale.ROOT))
+          .put("generation", node.generation())
+          .put("health", health)
+          .put("url", node.url());
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package com.caravel.adrollup.server.topology;
+
+import com.caravel.adrollup.control.TopologyService;
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.server.auth.Scope;
+import com.caravel.adrollup.server.http.Exchange;
+import com.caravel.adrollup.server.node.Feature;
+import com.caravel.adrollup.server.node.NodeContext;
+import com.caravel.adrollup.transport.Futures;
+import java.io.IOException;
+import java.util.Objects;
+
+/** Lets the operator's commands observe the cluster and publish topologies, on central nodes. */
+public final class TopologyFeature implements Feature {
+  public static final String TOPOLOGY_PATH = "/v1/topology";
+  public static final String OBSERVATION_PATH = "/v1/topology/observation";
+  public static final String SKIP_VOTE_PARAMETER = "skip_vote";
+
+  @Override
+  public void install(NodeContext node) {
+    if (node.getRole() != NodeRole.CENTRAL) {
+      return;
+    }
+    TopologyService service = new TopologyService(node.getEnvironment());
+    node.getEnvironment().loop().haltOnFailure(service.start());
+    node.addComponent(TopologyService.class, service);
+    node.getRouter()
+        .addRoute(
+            "GET",
+            OBSERVATION_PATH,
+            Scope.ADMIN,
+            exchange -> exchange.sendJson(200, exchange.awaitResult(service.observeCluster())));
+    node.getRouter()
+        .addRoute(
+            "PUT", TOPOLOGY_PATH, Scope.ADMIN, exchange -> publishTopology(exchange, service));
+  }
+
+  private static void publishTopology(Exchange exchange, TopologyService service)
+      throws IOException, InterruptedException {
+    exchange.checkQueryParameters(SKIP_VOTE_PARAMETER);
+    String skipVote =
+        Objects.requireNonNullElse(exchange.getQueryParameter(SKIP_VOTE_PARAMETER), "false");
+    if (!skipVote.equals("true") && !skipVote.equals("false")) {
+      throw ServiceException.invalidRequest(
+          "invalid_parameter",
+          "%s=%s is neither true nor false".formatted(SKIP_VOTE_PARAMETER, skipVote));
+    }
+    Topology candidate = exchange.readJson(Topology.class);
+    exchange.addAuditDetail("version", candidate.version());
+    exchange.addAuditDetail(SKIP_VOTE_PARAMETER, skipVote);
+    exchange.sendJson(
+        200, Futures.await(service.publishTopology(candidate, Boolean.parseBoolean(skipVote))));
+  }
+}

@@ -1,0 +1,59 @@
+paths:
+  /v1/topology:
+    put:
+      operationId: publishTopology
+      summary: Publishes the successor of the current version, on any central node.
+      description: >-
+        The body must carry the operator's signature, so use `adrollup topology`. 409 means that another
+        change took this version. After a 503 the outcome is open, and the request may be repeated.
+      security: [{token: [admin]}]
+      parameters:
+        - name: skip_vote
+          in: query
+          description: Publishes without the vote, for when two of the three voting nodes are lost.
+          schema: {type: boolean, default: false}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Topology"}
+      responses:
+        "200":
+          description: The topology is published.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Topology"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/topology/observation:
+    get:
+      operationId: observeCluster
+      summary: Asks every node which log batches it holds, on any central node.
+      security: [{token: [admin]}]
+      responses:
+        "200":
+          description: The topology, and the state of each node that answered within 3 s.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [topology, wall_time_ms, site_nodes, replicas]
+                properties:
+                  topology: {$ref: "#/components/schemas/Topology"}
+                  wall_time_ms: {type: integer}
+                  site_nodes: {type: object, description: "By node name: caught_up, stored and released."}
+                  replicas: {type: object, description: "By node name: ready, coverage, durable and watermarks_ms."}
+        default: {$ref: "#/components/responses/Problem"}
+components:
+  schemas:
+    Topology:
+      type: object
+      required: [cluster_id, version, nodes, groups, shards, settings, data_losses, retired_groups]
+      properties:
+        cluster_id: {type: string}
+        version: {type: integer}
+        nodes: {type: array, items: {type: object}}
+        groups: {type: array, items: {type: object}}
+        shards: {type: array, items: {type: object}}
+        settings: {type: object, additionalProperties: {type: string}}
+        data_losses: {type: array, items: {type: object}}
+        retired_groups: {type: array, items: {type: object}}
