@@ -21,6 +21,7 @@
     <module>control</module>
     <module>engine</module>
     <module>query</module>
+    <module>export</module>
     <module>metadata</module>
     <module>server</module>
     <module>client</module>

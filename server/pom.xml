@@ -28,7 +28,7 @@
     </dependency>
     <dependency>
       <groupId>com.caravel.adrollup</groupId>
-      <artifactId>adrollup-query</artifactId>
+      <artifactId>adrollup-export</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

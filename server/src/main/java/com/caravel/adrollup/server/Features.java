@@ -4,6 +4,7 @@ import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.settings.Setting;
 import com.caravel.adrollup.server.auth.AuthSettings;
 import com.caravel.adrollup.server.events.EventsFeature;
+import com.caravel.adrollup.server.export.ExportFeature;
 import com.caravel.adrollup.server.health.HealthFeature;
 import com.caravel.adrollup.server.metadata.MetadataFeature;
 import com.caravel.adrollup.server.node.Feature;
@@ -28,7 +29,8 @@ public final class Features {
           new ReplicaFeature(),
           new TopologyFeature(),
           new MetadataFeature(),
-          new QueryFeature());
+          new QueryFeature(),
+          new ExportFeature());
 
   private Features() {}
 

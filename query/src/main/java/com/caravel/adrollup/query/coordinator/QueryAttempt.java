@@ -3,6 +3,7 @@ package com.caravel.adrollup.query.coordinator;
 import com.caravel.adrollup.engine.result.ScanStats;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.TimeRange;
+import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.query.result.Completeness;
 import com.caravel.adrollup.query.result.ReportStats;
 import com.caravel.adrollup.query.session.ClusterSession;
@@ -14,6 +15,7 @@ public final class QueryAttempt {
   private final NodeEnvironment environment;
   private final ReportQuery query;
   private final ClusterSession session;
+  private final Topology initialTopology;
   private final long requestTimeMs;
   private final LongSupplier elapsedMs;
 
@@ -26,6 +28,7 @@ public final class QueryAttempt {
     this.query = query;
     this.session = session;
     this.elapsedMs = elapsedMs;
+    initialTopology = environment.topology();
     requestTimeMs = environment.clock().getWallTimeMs();
   }
 
@@ -43,7 +46,8 @@ public final class QueryAttempt {
     long toMs =
         comparisonRange == null ? query.toMs() : Math.max(query.toMs(), comparisonRange.toMs());
     Completeness completeness =
-        Completeness.compute(environment.topology(), session.getWatermarks(), requestTimeMs, toMs);
+        Completeness.compute(
+            initialTopology, environment.topology(), session.getWatermarks(), requestTimeMs, toMs);
     completeness.checkRequirement(query.options().requirement(), toMs);
     return completeness;
   }

@@ -85,17 +85,28 @@ public record Completeness(
   /**
    * Computes the completeness of an answer from the snapshots that it read.
    *
+   * @param initialTopology the topology before the first snapshot was pinned. A site group that has
+   *     been removed since still counts, because a snapshot may lack its last events.
+   * @param topology the newest topology, which has every group that a replica knew
    * @param requestTimeMs the coordinator's wall time before the first snapshot was pinned. A
    *     watermark's age is measured at this time or at its snapshot's, whichever is later, so
    *     neither one slow clock nor a long scan changes the status.
    * @param toMs the end of the query's range
    */
   public static Completeness compute(
-      Topology topology, List<SnapshotWatermarks> snapshots, long requestTimeMs, long toMs) {
+      Topology initialTopology,
+      Topology topology,
+      List<SnapshotWatermarks> snapshots,
+      long requestTimeMs,
+      long toMs) {
     long maxLagMs = topology.settings().getMillis(CommonSettings.MAX_LAG);
     Map<String, Long> watermarkMsBySite = new LinkedHashMap<>();
     Set<String> delayedSites = new HashSet<>();
-    for (SiteGroup group : topology.getReportedGroups()) {
+    List<SiteGroup> groups = new ArrayList<>(topology.getReportedGroups());
+    if (initialTopology.version() != topology.version()) {
+      groups.addAll(initialTopology.getReportedGroups());
+    }
+    for (SiteGroup group : groups) {
       for (SnapshotWatermarks snapshot : snapshots) {
         long watermarkMs = snapshot.getWatermarkMs(group);
         watermarkMsBySite.merge(group.site(), watermarkMs, Math::min);

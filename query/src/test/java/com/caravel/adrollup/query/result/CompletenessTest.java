@@ -50,7 +50,8 @@ class CompletenessTest {
     SnapshotWatermarks stale =
         new SnapshotWatermarks(NOW_MS, Map.of("east", NOW_MS, "west", NOW_MS - 60_000));
     assertThat(
-            Completeness.compute(TOPOLOGY, List.of(FRESH, stale), NOW_MS - 3_600_000, 1).status())
+            Completeness.compute(TOPOLOGY, TOPOLOGY, List.of(FRESH, stale), NOW_MS - 3_600_000, 1)
+                .status())
         .isEqualTo(Completeness.Status.PARTIAL);
   }
 
@@ -58,6 +59,7 @@ class CompletenessTest {
   void unreachedSiteHasNullWatermarks() throws IOException {
     Completeness completeness =
         Completeness.compute(
+            TOPOLOGY,
             TOPOLOGY,
             List.of(FRESH, new SnapshotWatermarks(NOW_MS, Map.of("east", NOW_MS))),
             NOW_MS,
@@ -83,9 +85,22 @@ class CompletenessTest {
         .hasMessageContaining("after closed_before");
   }
 
+  @Test
+  void siteThatIsAddedOrRemovedDuringTheQueryCounts() {
+    Topology eastOnly =
+        Simulation.createTopology(List.of("east"), 2, Settings.DEFAULTS)
+            .withSettings(Settings.DEFAULTS);
+    List<SnapshotWatermarks> snapshots =
+        List.of(FRESH, new SnapshotWatermarks(NOW_MS, Map.of("east", NOW_MS, "west", 0L)));
+    assertThat(Completeness.compute(TOPOLOGY, eastOnly, snapshots, NOW_MS, 1).status())
+        .isEqualTo(Completeness.Status.PARTIAL);
+    assertThat(Completeness.compute(eastOnly, TOPOLOGY, snapshots, NOW_MS, 1).status())
+        .isEqualTo(Completeness.Status.PARTIAL);
+  }
+
   private static Completeness computeWithWestLag(long lagMs, long toMs) {
     SnapshotWatermarks lagging =
         new SnapshotWatermarks(NOW_MS, Map.of("east", NOW_MS, "west", NOW_MS - lagMs));
-    return Completeness.compute(TOPOLOGY, List.of(FRESH, lagging), NOW_MS, toMs);
+    return Completeness.compute(TOPOLOGY, TOPOLOGY, List.of(FRESH, lagging), NOW_MS, toMs);
   }
 }

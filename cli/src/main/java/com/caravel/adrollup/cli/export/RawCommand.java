@@ -1,0 +1,111 @@
+package com.caravel.adrollup.cli.export;
+
+import com.caravel.adrollup.cli.ConnectionOptions;
+import com.caravel.adrollup.cli.query.ReportPrinter;
+import com.caravel.adrollup.cli.query.ReportRequestOptions;
+import com.caravel.adrollup.client.ApiClient;
+import com.caravel.adrollup.client.ApiRequest;
+import com.caravel.adrollup.model.Json;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** The {@code raw} command. */
+@Command(
+    name = "raw",
+    sortOptions = false,
+    description =
+        "Prints raw events, conflicts or repeated ids as NDJSON, and their completeness to standard error.",
+    footer = "%nThe options for grouping, metrics and order do not apply.")
+public final class RawCommand implements Callable<Integer> {
+  private static final int PAGE_SIZE = 5_000;
+  private static final List<String> KINDS = List.of("events", "conflicts", "repeated-ids");
+
+  @Spec private CommandSpec command;
+
+  @Parameters(paramLabel = "events|conflicts|repeated-ids", description = "What to list.")
+  private String kind;
+
+  @Option(names = "--event-id", paramLabel = "ID", description = "Only events with this id.")
+  private @Nullable String eventId;
+
+  @Option(names = "--type", paramLabel = "TYPE", description = "impression, click or conversion.")
+  private @Nullable String type;
+
+  @Option(names = "--include-void", description = "Also list voided events.")
+  private boolean includeVoid;
+
+  @Mixin private ReportRequestOptions selection;
+  @Mixin private ConnectionOptions connection;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (!KINDS.contains(kind)) {
+      throw new CommandLine.ParameterException(
+          command.commandLine(), "Unknown kind '%s': expected one of %s".formatted(kind, KINDS));
+    }
+    ObjectNode request = selection.createRequest();
+    if (eventId != null) {
+      request.put("event_id", eventId);
+    }
+    if (type != null) {
+      request.put("type", type);
+    }
+    if (includeVoid) {
+      request.put("include_void", true);
+    }
+    try (ApiClient client = connection.createCentralClient()) {
+      printPages(client, kind.replace('-', '_'), request);
+    }
+    return CommandLine.ExitCode.OK;
+  }
+
+  private void printPages(ApiClient client, String listName, ObjectNode request)
+      throws IOException, InterruptedException {
+    PrintWriter errorOutput = command.commandLine().getErr();
+    long remainingCount = request.path("limit").asLong(Long.MAX_VALUE);
+    String lastStatus = "";
+    do {
+      request.put("limit", Math.min(remainingCount, PAGE_SIZE));
+      JsonNode page =
+          client
+              .sendRequest(
+                  ApiRequest.of("POST", "/v1/raw/" + listName).withJsonBody(request).asIdempotent())
+              .parseJson();
+      if (!page.at("/completeness/status").asText().equals(lastStatus)) {
+        lastStatus = page.at("/completeness/status").asText();
+        ReportPrinter.printCompleteness(page.path("completeness"), errorOutput);
+      }
+      printItems(page.path(listName));
+      remainingCount -= page.path(listName).size();
+      request.set("cursor", page.get("next_cursor"));
+    } while (remainingCount > 0 && request.hasNonNull("cursor"));
+    if (request.hasNonNull("cursor")) {
+      errorOutput.println("The list is truncated by the limit.");
+    }
+  }
+
+  private static void printItems(JsonNode items) throws IOException {
+    ByteArrayOutputStream lines = new ByteArrayOutputStream();
+    for (JsonNode item : items) {
+      lines.writeBytes(Json.toBytes(item));
+      lines.write('\n');
+    }
+    lines.writeTo(System.out);
+    if (System.out.checkError()) {
+      throw new IOException("Cannot write the whole list to standard output");
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package com.caravel.adrollup.cli.export;
+
+import com.caravel.adrollup.cli.query.ReportPrinter;
+import com.caravel.adrollup.client.ApiClient;
+import com.caravel.adrollup.client.ApiRequest;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintWriter;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Locale;
+import java.util.UUID;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/**
+ * The options and steps for saving an asynchronous report. The file appears only when it is whole.
+ */
+final class ReportDownload {
+  private static final List<String> FORMATS = List.of("csv", "ndjson", "parquet");
+  private static final long POLL_INTERVAL_MS = 500;
+  private static final int MAX_ATTEMPTS = 3;
+
+  @Spec(Spec.Target.MIXEE)
+  private CommandSpec command;
+
+  @Option(
+      names = "--output",
+      required = true,
+      paramLabel = "FILE",
+      description = "A file whose name ends in .csv, .ndjson or .parquet.")
+  private Path outputFile;
+
+  @Option(names = "--overwrite", description = "Replace the file if it exists.")
+  private boolean overwrite;
+
+  static String getReportPath(String reportId) {
+    return "/v1/reports/" + URLEncoder.encode(reportId, StandardCharsets.UTF_8);
+  }
+
+  void checkOptions() {
+    if (!FORMATS.contains(getFormat())) {
+      throw createOutputError("does not end in .csv, .ndjson or .parquet");
+    }
+    if (!Files.isDirectory(outputFile.resolveSibling("."))) {
+      throw createOutputError("is not in an existing directory");
+    }
+    if (!overwrite && Files.exists(outputFile)) {
+      throw createOutputError("exists; add --overwrite to replace it");
+    }
+  }
+
+  /** Waits for the report and saves it. After a failed transfer it does both again. */
+  void downloadReport(ApiClient client, String reportId) throws IOException, InterruptedException {
+    for (int attempt = 1; ; attempt++) {
+      JsonNode status = waitUntilSucceeded(client, reportId);
+      try {
+        saveFile(
+            client,
+            "%s/download?format=%s&run_id=%s"
+                .formatted(getReportPath(reportId), getFormat(), status.path("run_id").asText()));
+        printSummary(status);
+        return;
+      } catch (IOException e) {
+        if (attempt == MAX_ATTEMPTS) {
+          throw e;
+        }
+        command
+            .commandLine()
+            .getErr()
+            .println("The download failed and starts again: " + e.getMessage());
+        Thread.sleep(attempt * 2L * POLL_INTERVAL_MS);
+      }
+    }
+  }
+
+  private JsonNode waitUntilSucceeded(ApiClient client, String reportId)
+      throws IOException, InterruptedException {
+    String lastLine = "";
+    while (true) {
+      JsonNode status = client.getJson(getReportPath(reportId));
+      String state = status.path("state").asText();
+      if (state.equals("succeeded")) {
+        return status;
+      }
+      if (state.equals("failed") || state.equals("cancelled")) {
+        throw new IOException(
+            "Report %s has no rows: %s"
+                .formatted(reportId, status.at("/error/detail").asText("it was cancelled")));
+      }
+      String line =
+          "report %s: %s, %d%%"
+              .formatted(reportId, state, 10 * (int) (status.path("progress").asDouble() * 10));
+      if (!line.equals(lastLine)) {
+        command.commandLine().getErr().println(line);
+        lastLine = line;
+      }
+      Thread.sleep(POLL_INTERVAL_MS);
+    }
+  }
+
+  private void saveFile(ApiClient client, String path) throws IOException, InterruptedException {
+    Path temporaryFile = outputFile.resolveSibling("." + UUID.randomUUID() + ".part");
+    try (InputStream body = client.openStream(ApiRequest.of("GET", path)).body()) {
+      Files.copy(body, temporaryFile);
+      if (overwrite) {
+        Files.move(temporaryFile, outputFile, StandardCopyOption.ATOMIC_MOVE);
+      } else {
+        Files.move(temporaryFile, outputFile);
+      }
+    } finally {
+      Files.deleteIfExists(temporaryFile);
+    }
+  }
+
+  private void printSummary(JsonNode status) {
+    PrintWriter output = command.commandLine().getOut();
+    output.printf(
+        "%s: %s rows%s%n",
+        outputFile,
+        status.path("row_count"),
+        status.path("truncated").asBoolean() ? " (truncated by the limit)" : "");
+    ReportPrinter.printCompleteness(status.path("completeness"), output);
+  }
+
+  private String getFormat() {
+    String name = outputFile.toString();
+    return name.substring(name.lastIndexOf('.') + 1).toLowerCase(Locale.ROOT);
+  }
+
+  private ParameterException createOutputError(String reason) {
+    return new ParameterException(
+        command.commandLine(), "--output %s %s".formatted(outputFile, reason));
+  }
+}

@@ -1,0 +1,109 @@
+package com.caravel.adrollup.export.format;
+
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.query.output.RowWriter;
+import com.caravel.adrollup.query.result.Completeness;
+import com.caravel.adrollup.query.result.ReportRow;
+import java.io.IOException;
+import java.io.OutputStream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.parquet.conf.PlainParquetConfiguration;
+import org.apache.parquet.hadoop.ParquetWriter;
+import org.apache.parquet.hadoop.api.WriteSupport;
+import org.apache.parquet.hadoop.metadata.CompressionCodecName;
+import org.apache.parquet.io.OutputFile;
+import org.apache.parquet.io.PositionOutputStream;
+
+/** Streams a Parquet file. It buffers one row group. */
+final class ParquetRowWriter implements RowWriter {
+  private static final long ROW_GROUP_BYTES = 16 << 20;
+
+  private final ParquetWriter<ReportRow> writer;
+
+  ParquetRowWriter(ReportQuery query, Completeness completeness, OutputStream output)
+      throws IOException {
+    writer =
+        new WriterBuilder(new StreamFile(output), new ParquetRowSchema(query, completeness))
+            .withConf(new PlainParquetConfiguration())
+            .withCompressionCodec(CompressionCodecName.SNAPPY)
+            .withRowGroupSize(ROW_GROUP_BYTES)
+            .build();
+  }
+
+  @Override
+  public void writeRow(ReportRow row) throws IOException {
+    writer.write(row);
+  }
+
+  @Override
+  public void finishOutput() throws IOException {
+    writer.close();
+  }
+
+  private static final class WriterBuilder extends ParquetWriter.Builder<ReportRow, WriterBuilder> {
+    private final WriteSupport<ReportRow> schema;
+
+    WriterBuilder(OutputFile file, WriteSupport<ReportRow> schema) {
+      super(file);
+      this.schema = schema;
+    }
+
+    @Override
+    protected WriterBuilder self() {
+      return this;
+    }
+
+    @Override
+    @SuppressWarnings("deprecation") // The method is abstract, and its replacement delegates to it.
+    protected WriteSupport<ReportRow> getWriteSupport(Configuration configuration) {
+      return schema;
+    }
+  }
+
+  /** Presents a stream as a new file. Closing it leaves the stream open. */
+  private static final class StreamFile extends PositionOutputStream implements OutputFile {
+    private final OutputStream output;
+    private long position;
+
+    StreamFile(OutputStream output) {
+      this.output = output;
+    }
+
+    @Override
+    public void write(int value) throws IOException {
+      output.write(value);
+      position++;
+    }
+
+    @Override
+    public void write(byte[] source, int offset, int length) throws IOException {
+      output.write(source, offset, length);
+      position += length;
+    }
+
+    @Override
+    public long getPos() {
+      return position;
+    }
+
+    @Override
+    public PositionOutputStream create(long blockSizeHint) {
+      return this;
+    }
+
+    @Override
+    public PositionOutputStream createOrOverwrite(long blockSizeHint) {
+      return this;
+    }
+
+    @Override
+    public boolean supportsBlockSize() {
+      return false;
+    }
+
+    @Override
+    public long defaultBlockSize() {
+      return 0;
+    }
+  }
+}

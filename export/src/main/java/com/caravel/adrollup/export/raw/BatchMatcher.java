@@ -1,0 +1,98 @@
+package com.caravel.adrollup.export.raw;
+
+import com.caravel.adrollup.model.batch.EventBatch;
+import com.caravel.adrollup.model.batch.TupleTable;
+import com.caravel.adrollup.model.event.EventIds;
+import com.caravel.adrollup.model.query.Filter;
+import com.caravel.adrollup.model.query.ReportQuery;
+import java.time.Instant;
+import java.time.ZonedDateTime;
+import java.util.Arrays;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the rows of a batch that a query and a selector match. Immutable. */
+final class BatchMatcher {
+  private final ReportQuery query;
+  private final EventSelector selector;
+  private final byte @Nullable [] encodedId;
+
+  BatchMatcher(ReportQuery query, EventSelector selector) {
+    this.query = query;
+    this.selector = selector;
+    encodedId = selector.eventId() == null ? null : EventIds.encode(selector.eventId());
+  }
+
+  /** Returns the indexes of the matching rows, ascending. */
+  int[] findRows(EventBatch batch) {
+    return evaluateFilter(query.filter(), batch).stream()
+        .filter(row -> matchesRow(batch, row))
+        .toArray();
+  }
+
+  private boolean matchesRow(EventBatch batch, int row) {
+    int[] idOffsets = batch.getIdOffsets();
+    return (encodedId == null
+            || Arrays.equals(
+                batch.getIdBytes(),
+                idOffsets[row],
+                idOffsets[row + 1],
+                encodedId,
+                0,
+                encodedId.length))
+        && (query.advertiser() == null || batch.getAdvertisers()[row] == query.advertiser())
+        && (selector.includeVoid() || !batch.getVoidFlags()[row])
+        && (selector.type() == null || batch.getTypeCodes()[row] == selector.type().getCode())
+        && matchesTime(batch.getEventTimesMs()[row]);
+  }
+
+  private boolean matchesTime(long timeMs) {
+    if (timeMs < query.fromMs() || timeMs >= query.toMs()) {
+      return false;
+    }
+    if (selector.hourOfDay() == null && selector.dayOfWeek() == null) {
+      return true;
+    }
+    ZonedDateTime time = Instant.ofEpochMilli(timeMs).atZone(query.timeZone());
+    return (selector.hourOfDay() == null || time.getHour() == selector.hourOfDay())
+        && (selector.dayOfWeek() == null || time.getDayOfWeek().getValue() == selector.dayOfWeek());
+  }
+
+  private static BitSet evaluateFilter(Filter filter, EventBatch batch) {
+    int rowCount = batch.getRowCount();
+    BitSet rows = new BitSet(rowCount);
+    switch (filter) {
+      case Filter.All all -> {
+        rows.set(0, rowCount);
+        all.operands().forEach(operand -> rows.and(evaluateFilter(operand, batch)));
+      }
+      case Filter.Any any ->
+          any.operands().forEach(operand -> rows.or(evaluateFilter(operand, batch)));
+      case Filter.Not not -> {
+        rows.set(0, rowCount);
+        rows.andNot(evaluateFilter(not.operand(), batch));
+      }
+      case Filter.Leaf leaf -> {
+        boolean[] matchesByTuple = evaluateLeaf(leaf, batch.getTuples(leaf.dimension().getGroup()));
+        int[] codes = batch.getCodes(leaf.dimension().getGroup());
+        for (int row = 0; row < rowCount; row++) {
+          rows.set(row, matchesByTuple[codes[row]]);
+        }
+      }
+    }
+    return rows;
+  }
+
+  private static boolean[] evaluateLeaf(Filter.Leaf leaf, TupleTable tuples) {
+    boolean[] matchesByTuple = new boolean[tuples.getTupleCount()];
+    for (int code = 0; code < matchesByTuple.length; code++) {
+      matchesByTuple[code] =
+          switch (leaf) {
+            case Filter.IdIn ids -> ids.matchesId(tuples.getLong(code, leaf.dimension()));
+            case Filter.TextLeaf texts ->
+                texts.matchesText(tuples.getString(code, leaf.dimension()));
+          };
+    }
+    return matchesByTuple;
+  }
+}

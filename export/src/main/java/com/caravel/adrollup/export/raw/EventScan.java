@@ -1,0 +1,27 @@
+package com.caravel.adrollup.export.raw;
+
+import com.caravel.adrollup.model.batch.EventBatch;
+import java.util.List;
+
+/**
+ * The JSON-mapped parameters of a scan of raw events that yields a bounded result of type {@code
+ * R}.
+ */
+interface EventScan<R> {
+  /** Accumulates one shard's result. One worker at a time calls it. */
+  interface Collector<R> {
+    /**
+     * Adds the matching {@code rows} of the next batch, and returns false if no later row matters.
+     */
+    boolean addRows(EventBatch batch, int[] rows);
+
+    R buildResult();
+  }
+
+  EventSelector selector();
+
+  Collector<R> createCollector();
+
+  /** Returns the result that one shard with the events of all {@code results} would have. */
+  R mergeResults(List<R> results);
+}

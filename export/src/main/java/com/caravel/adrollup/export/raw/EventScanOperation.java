@@ -1,0 +1,76 @@
+package com.caravel.adrollup.export.raw;
+
+import com.caravel.adrollup.engine.ShardEngine;
+import com.caravel.adrollup.engine.schedule.Cancellation;
+import com.caravel.adrollup.export.StepLoop;
+import com.caravel.adrollup.model.batch.EventBatch;
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.model.topology.HashRange;
+import com.caravel.adrollup.query.session.ClusterSession;
+import com.caravel.adrollup.query.session.Codec;
+import com.caravel.adrollup.query.session.ShardOperation;
+import com.caravel.adrollup.query.session.ShardRequest;
+import com.caravel.adrollup.query.session.ShardTask;
+import com.caravel.adrollup.store.ExportRequest;
+import com.caravel.adrollup.store.StoreSnapshot;
+import com.caravel.adrollup.transport.EventLoop;
+import com.caravel.adrollup.transport.WorkerPool;
+import java.util.concurrent.CompletableFuture;
+
+/** Runs one kind of {@link EventScan} on the raw rows of every shard, a batch per task. */
+final class EventScanOperation<S extends EventScan<R>, R> extends ShardOperation<S, R> {
+  private static final int BATCH_ROWS = 8_192;
+  private static final int ROWS_PER_MICROSECOND = 4;
+
+  private final EventLoop loop;
+  private final ShardEngine engine;
+
+  EventScanOperation(
+      String name, Class<S> scanType, Codec<R> resultCodec, EventLoop loop, ShardEngine engine) {
+    super(name, scanType, resultCodec);
+    this.loop = loop;
+    this.engine = engine;
+  }
+
+  @Override
+  public CompletableFuture<ShardTask<R>> planTask(ShardRequest<S> request, StoreSnapshot snapshot) {
+    return engine
+        .planQuery(request.query().toBuilder().rawOnly(true).build(), snapshot)
+        .thenApply(
+            plan ->
+                new ShardTask<>(
+                    plan.getStats().rawRowCount() / ROWS_PER_MICROSECOND,
+                    cancellation -> scanRows(request, snapshot, cancellation)));
+  }
+
+  @Override
+  public CompletableFuture<R> gatherResult(ShardRequest<S> request, ClusterSession session) {
+    return session
+        .callAllTargets(this, request)
+        .thenCompose(results -> engine.runTask(() -> request.parameters().mergeResults(results)));
+  }
+
+  private CompletableFuture<R> scanRows(
+      ShardRequest<S> request, StoreSnapshot snapshot, Cancellation cancellation) {
+    ReportQuery query = request.query();
+    BatchMatcher matcher = new BatchMatcher(query, request.parameters().selector());
+    EventScan.Collector<R> collector = request.parameters().createCollector();
+    return engine
+        .runTask(
+            () ->
+                snapshot.exportRows(
+                    new ExportRequest(
+                        query.fromMs(), query.toMs(), query.advertiser(), HashRange.FULL)))
+        .thenCompose(
+            rows ->
+                StepLoop.repeatStep(
+                    loop,
+                    WorkerPool.QUERY,
+                    cancellation,
+                    () -> {
+                      EventBatch batch = rows.readBatch(BATCH_ROWS);
+                      return batch != null && collector.addRows(batch, matcher.findRows(batch));
+                    }))
+        .thenCompose(_ -> loop.offload(WorkerPool.QUERY, collector::buildResult));
+  }
+}

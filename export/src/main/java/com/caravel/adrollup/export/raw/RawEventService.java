@@ -1,0 +1,179 @@
+package com.caravel.adrollup.export.raw;
+
+import com.caravel.adrollup.engine.ShardEngine;
+import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.event.EventIdentity;
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.query.QueryService;
+import com.caravel.adrollup.query.coordinator.QueryAttempt;
+import com.caravel.adrollup.query.coordinator.QueryKind;
+import com.caravel.adrollup.query.result.Completeness;
+import com.caravel.adrollup.query.session.Codec;
+import com.caravel.adrollup.query.session.ShardOperation;
+import com.caravel.adrollup.query.session.ShardRequest;
+import com.caravel.adrollup.store.Conflict;
+import com.caravel.adrollup.transport.EventLoop;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pages through the raw events behind reports. Each page reads a new snapshot; its cursor is a
+ * position in a fixed order, so paging returns no item twice and skips none that existed when it
+ * began. Thread-safe. Cancelling a result stops its scan on every node.
+ */
+public final class RawEventService {
+  private static final int DEFAULT_IDS_PER_PAGE = 1 << 21;
+
+  private final QueryService queries;
+  private final int idsPerPage;
+  private final EventScanOperation<EventPageScan, EventPageScan.Result> eventOperation;
+  private final EventScanOperation<IdHashScan, IdHashSet> hashOperation;
+  private final EventScanOperation<IdOccurrenceScan, IdOccurrenceScan.Result> occurrenceOperation;
+  private final ConflictOperation conflictOperation;
+
+  public RawEventService(EventLoop loop, QueryService queries) {
+    this(loop, queries, DEFAULT_IDS_PER_PAGE);
+  }
+
+  /** Creates a service that examines {@code idsPerPage} ids for one page of repeated ids. */
+  RawEventService(EventLoop loop, QueryService queries, int idsPerPage) {
+    this.queries = queries;
+    this.idsPerPage = idsPerPage;
+    ShardEngine engine = queries.getEngine();
+    eventOperation =
+        new EventScanOperation<>(
+            "events", EventPageScan.class, Codec.ofJson(EventPageScan.Result.class), loop, engine);
+    hashOperation =
+        new EventScanOperation<>("id_hashes", IdHashScan.class, IdHashSet.CODEC, loop, engine);
+    occurrenceOperation =
+        new EventScanOperation<>(
+            "id_occurrences",
+            IdOccurrenceScan.class,
+            Codec.ofJson(IdOccurrenceScan.Result.class),
+            loop,
+            engine);
+    conflictOperation = new ConflictOperation(engine);
+    queries.registerOperation(eventOperation);
+    queries.registerOperation(hashOperation);
+    queries.registerOperation(occurrenceOperation);
+    queries.registerOperation(conflictOperation);
+  }
+
+  /**
+   * Returns the winning bodies of the matching events, by UTC day, advertiser, time, type and id.
+   */
+  public CompletableFuture<RawPage<Event>> listEvents(RawRequest request) {
+    EventPageScan scan = createPageScan(request);
+    return fetchPage(
+        request,
+        eventOperation,
+        new ShardRequest<>(narrowRange(request.query(), scan.after()), scan),
+        (result, completeness) -> {
+          List<Event> events = result.events().stream().limit(request.limit()).toList();
+          return new RawPage<>(
+              events,
+              events.size() < result.events().size()
+                  ? RawRequest.encodeCursor(events.getLast().getIdentity())
+                  : null,
+              completeness);
+        });
+  }
+
+  /** Returns the recorded conflicts whose winners match, in the order of {@link #listEvents}. */
+  public CompletableFuture<RawPage<Conflict>> listConflicts(RawRequest request) {
+    return fetchPage(
+        request,
+        conflictOperation,
+        new ShardRequest<>(request.query(), createPageScan(request)),
+        (result, completeness) -> {
+          List<Conflict> conflicts =
+              ConflictOperation.selectLeading(result.conflicts().stream(), request.limit())
+                  .conflicts();
+          return new RawPage<>(
+              conflicts,
+              conflicts.size() < result.conflicts().size()
+                  ? RawRequest.encodeCursor(conflicts.getLast().winner().getIdentity())
+                  : null,
+              completeness);
+        });
+  }
+
+  /** Returns ids that matching events use at several times. A page before the last may be empty. */
+  public CompletableFuture<RawPage<RepeatedId>> listRepeatedIds(RawRequest request) {
+    long startHash =
+        Objects.requireNonNullElse(request.decodeCursor(Long.class, hash -> hash >= 0), 0L);
+    return queries.runQuery(
+        request.query(),
+        QueryKind.MULTIPLE_CALLS,
+        attempt -> {
+          IdHashScan scan =
+              new IdHashScan(
+                  request.selector(),
+                  startHash,
+                  idsPerPage / attempt.getSession().getTargetCount());
+          return hashOperation
+              .gatherResult(new ShardRequest<>(request.query(), scan), attempt.getSession())
+              .thenCompose(hashes -> resolveRepeatedHashes(request, hashes, attempt));
+        });
+  }
+
+  private CompletableFuture<RawPage<RepeatedId>> resolveRepeatedHashes(
+      RawRequest request, IdHashSet hashes, QueryAttempt attempt) {
+    List<Long> repeatedHashes = hashes.findRepeatedHashes(request.limit() + 1);
+    long endHash =
+        repeatedHashes.size() > request.limit() ? repeatedHashes.getLast() : hashes.getEndHash();
+    String nextCursor = endHash < IdHashScan.HASH_LIMIT ? RawRequest.encodeCursor(endHash) : null;
+    IdOccurrenceScan scan =
+        new IdOccurrenceScan(
+            request.selector(), repeatedHashes.stream().limit(request.limit()).toList());
+    // An id with one event only shares its hash with another id.
+    return occurrenceOperation
+        .gatherResult(new ShardRequest<>(request.query(), scan), attempt.getSession())
+        .thenApply(
+            result ->
+                new RawPage<>(
+                    result.ids().stream().filter(id -> id.eventCount() > 1).toList(),
+                    nextCursor,
+                    attempt.checkCompleteness()));
+  }
+
+  private <R, T> CompletableFuture<RawPage<T>> fetchPage(
+      RawRequest request,
+      ShardOperation<EventPageScan, R> operation,
+      ShardRequest<EventPageScan> shardRequest,
+      BiFunction<R, Completeness, RawPage<T>> pageFactory) {
+    return queries.runQuery(
+        request.query(),
+        QueryKind.SINGLE_CALL,
+        attempt ->
+            operation
+                .gatherResult(shardRequest, attempt.getSession())
+                .thenApply(result -> pageFactory.apply(result, attempt.checkCompleteness())));
+  }
+
+  /** Asks for one identity more than the limit, which shows whether another page follows. */
+  private static EventPageScan createPageScan(RawRequest request) {
+    EventIdentity after =
+        request.decodeCursor(
+            EventIdentity.class, identity -> identity.type() != null && identity.eventId() != null);
+    return new EventPageScan(request.selector(), after, request.limit() + 1);
+  }
+
+  /** Removes the part of the range whose events all precede {@code after}. */
+  private static ReportQuery narrowRange(ReportQuery query, @Nullable EventIdentity after) {
+    if (after == null) {
+      return query;
+    }
+    long startMs =
+        after.eventTimeMs()
+            - (query.advertiser() == null
+                ? Math.floorMod(after.eventTimeMs(), EventPageScan.DAY_MS)
+                : 0);
+    return query.toBuilder()
+        .range(Math.clamp(startMs, query.fromMs(), query.toMs() - 1), query.toMs())
+        .build();
+  }
+}

@@ -1,0 +1,12 @@
+package com.caravel.adrollup.export.raw;
+
+import com.caravel.adrollup.query.result.Completeness;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One page of a drill-down.
+ *
+ * @param nextCursor continues after this page; null if it is the last
+ */
+public record RawPage<T>(List<T> items, @Nullable String nextCursor, Completeness completeness) {}

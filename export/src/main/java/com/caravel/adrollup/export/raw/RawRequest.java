@@ -1,0 +1,90 @@
+package com.caravel.adrollup.export.raw;
+
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.event.EventIds;
+import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.query.FieldNames;
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.model.query.ReportQueryParser;
+import com.caravel.adrollup.model.query.RequestValue;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request for raw events, conflicts or repeated ids.
+ *
+ * @param query the advertiser, range, filters and options, without keys
+ * @param cursor the {@code next_cursor} of the previous page, which may be absent
+ */
+public record RawRequest(
+    ReportQuery query, EventSelector selector, int limit, RequestValue cursor) {
+  private static final int DEFAULT_LIMIT = 100;
+  private static final int MAX_LIMIT = 10_000;
+  private static final List<String> FIELDS =
+      List.of("type", "event_id", "hour_of_day", "day_of_week", "include_void", "limit", "cursor");
+  private static final Map<String, EventType> TYPES =
+      FieldNames.indexByName(List.of(EventType.values()), EventType::getApiName);
+
+  public static RawRequest parse(RequestValue request) {
+    ReportQuery query = ReportQueryParser.parseSelection(request, FIELDS);
+    RequestValue type = request.getField("type");
+    EventSelector selector =
+        new EventSelector(
+            type.isPresent() ? type.asChoice(TYPES) : null,
+            parseEventId(request.getField("event_id")),
+            parseOrdinal(request.getField("hour_of_day"), 0, 23),
+            parseOrdinal(request.getField("day_of_week"), 1, 7),
+            request.getField("include_void").asFlag());
+    return new RawRequest(
+        query,
+        selector,
+        request.getField("limit").asCount(DEFAULT_LIMIT, MAX_LIMIT),
+        request.getField("cursor"));
+  }
+
+  /** Returns the opaque text of a JSON-mapped {@code position}. */
+  static String encodeCursor(Object position) {
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(Json.toBytes(position));
+  }
+
+  /** Returns the position that {@link #encodeCursor} encoded, or null for the first page. */
+  <T> @Nullable T decodeCursor(Class<T> positionType, Predicate<T> isValid) {
+    if (!cursor.isPresent()) {
+      return null;
+    }
+    ServiceException error = cursor.createMismatchError("the next_cursor of the previous page");
+    try {
+      T position =
+          Json.fromBytes(
+              ByteBuffer.wrap(Base64.getUrlDecoder().decode(cursor.asText())), positionType);
+      if (!isValid.test(position)) {
+        throw error;
+      }
+      return position;
+    } catch (IOException | IllegalArgumentException e) {
+      throw error;
+    }
+  }
+
+  private static @Nullable String parseEventId(RequestValue eventId) {
+    if (!eventId.isPresent()) {
+      return null;
+    }
+    int byteCount = eventId.asText().getBytes(StandardCharsets.UTF_8).length;
+    if (byteCount < 1 || byteCount > EventIds.MAX_TEXT_BYTES) {
+      throw eventId.createMismatchError("1 to " + EventIds.MAX_TEXT_BYTES + " bytes");
+    }
+    return eventId.asText();
+  }
+
+  private static @Nullable Integer parseOrdinal(RequestValue value, int minimum, int maximum) {
+    return value.isPresent() ? value.asInteger(minimum, maximum) : null;
+  }
+}

@@ -1,0 +1,252 @@
+package com.caravel.adrollup.export.report;
+
+import com.caravel.adrollup.engine.result.PartialResultCodec;
+import com.caravel.adrollup.export.ExportSettings;
+import com.caravel.adrollup.export.report.ReportProtocol.BlockRequest;
+import com.caravel.adrollup.export.report.ReportProtocol.ReportReference;
+import com.caravel.adrollup.export.spill.ExternalSorter;
+import com.caravel.adrollup.export.spill.SpillDirectory;
+import com.caravel.adrollup.model.error.ErrorCategory;
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.query.Filter;
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.model.query.ReportQueryWriter;
+import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.query.QueryService;
+import com.caravel.adrollup.query.admission.AdmissionQueue;
+import com.caravel.adrollup.query.report.ReportComposer;
+import com.caravel.adrollup.query.report.ResultRow;
+import com.caravel.adrollup.query.result.ReportRow;
+import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.Lane;
+import com.caravel.adrollup.transport.Message;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.WorkerPool;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asynchronous reports, which any central node serves. A report's definition is durable on at least
+ * two replicas of the submitting node's shard. Its rows are on the one node that ran it. A lookup
+ * that finds the definition but no run starts a new run. Create it on the event loop; its methods
+ * are thread-safe.
+ */
+public final class AsyncReportService {
+  private static final Pattern ID_PATTERN = Pattern.compile("(\\d{1,9})-[0-9a-f]{32}");
+  private static final int CONCURRENT_RUNS = 2;
+  private static final long READ_TIMEOUT_MS = 20_000;
+
+  /** Leaves room for the copies that decoding, merging and sorting make, in each concurrent run. */
+  private static final int HEAP_BYTES_PER_ROUND_ROW = 1_024;
+
+  /**
+   * Of several runs, the one that is furthest along counts. ReportState is declared in that order.
+   */
+  private static final Comparator<ReportStatus> PRECEDENCE =
+      Comparator.comparing(ReportStatus::state).thenComparing(ReportStatus::nodeName);
+
+  private final NodeEnvironment environment;
+  private final SpillDirectory directory;
+
+  public AsyncReportService(NodeEnvironment environment, QueryService queries) throws IOException {
+    this(
+        environment,
+        queries,
+        Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_ROUND_ROW, 1 << 16, 1 << 23));
+  }
+
+  /**
+   * Creates a service whose runs hold at most {@code maxRoundRows} rows from the shards in memory.
+   */
+  AsyncReportService(NodeEnvironment environment, QueryService queries, int maxRoundRows)
+      throws IOException {
+    this.environment = environment;
+    directory = new SpillDirectory(environment);
+    AdmissionQueue queue =
+        new AdmissionQueue(environment.clock(), CONCURRENT_RUNS, 1, () -> Long.MAX_VALUE);
+    var _ =
+        new ReportHost(new ReportRun.Context(environment, queries, directory, queue, maxRoundRows));
+  }
+
+  /** Stores {@code query} durably on two nodes, and queues it on one of them. */
+  public CompletableFuture<ReportStatus> submitReport(ReportQuery query) {
+    if (ReportComposer.needsMultipleCalls(query)) {
+      throw ServiceException.invalidRequest(
+          "invalid_query",
+          "The fields 'totals' and 'compare' are not available in asynchronous reports; request them from /v1/query");
+    }
+    Shard shard = environment.topology().getShardOfNode(environment.nodeName());
+    byte[] randomBytes = new byte[16];
+    environment.random().nextBytes(randomBytes);
+    long nowMs = environment.clock().getWallTimeMs();
+    ReportDescriptor descriptor =
+        new ReportDescriptor(
+            shard.id() + "-" + HexFormat.of().formatHex(randomBytes),
+            query.advertiser(),
+            nowMs,
+            nowMs + environment.settings().getMillis(ExportSettings.REPORT_RETENTION),
+            ReportQueryWriter.writeQuery(query.toBuilder().filter(Filter.matchAll()).build()));
+    return storeDefinition(
+            new ReportDefinition(descriptor, ReportQueryWriter.writeQuery(query).toString()))
+        .thenCompose(this::startRun);
+  }
+
+  /**
+   * Returns a report's status, after starting it again if its run is lost.
+   *
+   * @param preferredRunId the run to return if it still exists
+   * @param mayReadAdvertiser a report whose advertiser it rejects is indistinguishable from none
+   */
+  public CompletableFuture<ReportStatus> findReport(
+      String reportId,
+      @Nullable String preferredRunId,
+      Predicate<@Nullable Long> mayReadAdvertiser) {
+    Predicate<ReportStatus> isPreferred =
+        status ->
+            status.state() == ReportState.CANCELLED
+                || (status.runId() != null
+                    && (preferredRunId == null || status.runId().equals(preferredRunId)));
+    return lookUpReport(reportId, isPreferred, mayReadAdvertiser)
+        .thenCompose(
+            statuses ->
+                statuses.stream()
+                    .filter(isPreferred)
+                    .max(PRECEDENCE)
+                    .or(
+                        () ->
+                            statuses.stream()
+                                .filter(status -> status.runId() != null)
+                                .max(PRECEDENCE))
+                    .map(CompletableFuture::completedFuture)
+                    .orElseGet(() -> startRun(statuses.getFirst())));
+  }
+
+  /** Stops a report and deletes its rows. */
+  public CompletableFuture<ReportStatus> cancelReport(
+      String reportId, Predicate<@Nullable Long> mayReadAdvertiser) {
+    return lookUpReport(reportId, _ -> true, mayReadAdvertiser)
+        .thenCompose(
+            statuses ->
+                storeDefinition(new ReportDefinition(statuses.getFirst().descriptor(), null)));
+  }
+
+  /** Returns the rows of a succeeded run from {@code startRow} to the end of that row's block. */
+  public CompletableFuture<List<ReportRow>> readRows(ReportStatus status, long startRow) {
+    BlockRequest request =
+        new BlockRequest(
+            status.descriptor().id(),
+            Objects.requireNonNull(status.runId()),
+            (int) (startRow / ExternalSorter.OUTPUT_BLOCK_ROWS));
+    return environment
+        .rpc()
+        .call(
+            status.nodeName(),
+            Lane.BACKLOG,
+            ReportProtocol.READ_BLOCK,
+            Message.of(request),
+            READ_TIMEOUT_MS)
+        .exceptionally(
+            failure -> {
+              throw Futures.unwrap(failure) instanceof ServiceException error
+                  ? error
+                  : ServiceException.unavailable(
+                      "report_unavailable",
+                      "node=%s, which has the report's rows, did not answer"
+                          .formatted(status.nodeName()),
+                      ReportProtocol.RETRY_AFTER_MS);
+            })
+        .thenCompose(
+            block ->
+                environment
+                    .loop()
+                    .offload(
+                        WorkerPool.QUERY,
+                        () -> ResultRow.listRows(PartialResultCodec.decodeResult(block.payload()))))
+        .thenApply(
+            rows -> rows.subList((int) (startRow % ExternalSorter.OUTPUT_BLOCK_ROWS), rows.size()));
+  }
+
+  /** Returns the disk space that this node's reports use. */
+  public long getStoredBytes() {
+    return directory.getUsedBytes();
+  }
+
+  private CompletableFuture<List<ReportStatus>> lookUpReport(
+      String reportId,
+      Predicate<ReportStatus> isSufficient,
+      Predicate<@Nullable Long> mayReadAdvertiser) {
+    return QuorumCall.callNodes(
+            environment,
+            findNodes(reportId),
+            ReportProtocol.GET_STATUS,
+            new ReportReference(reportId),
+            isSufficient)
+        .thenApply(
+            answers -> {
+              if (answers.statuses().isEmpty()
+                  || !mayReadAdvertiser.test(
+                      answers.statuses().getFirst().descriptor().advertiser())) {
+                answers.checkQuorum();
+                throw createNotFoundError();
+              }
+              return answers.statuses();
+            });
+  }
+
+  /** Returns the status on the node that stored {@code definition} first. */
+  private CompletableFuture<ReportStatus> storeDefinition(ReportDefinition definition) {
+    return QuorumCall.callNodes(
+            environment,
+            findNodes(definition.descriptor().id()),
+            ReportProtocol.STORE,
+            definition,
+            _ -> true)
+        .thenApply(
+            answers -> {
+              answers.checkQuorum();
+              return answers.statuses().stream()
+                  .findFirst()
+                  .orElseThrow(AsyncReportService::createNotFoundError);
+            });
+  }
+
+  /** If the request fails, the report stays queued, and the next lookup starts it. */
+  private CompletableFuture<ReportStatus> startRun(ReportStatus status) {
+    return environment
+        .rpc()
+        .call(
+            status.nodeName(),
+            Lane.QUERY,
+            ReportProtocol.START,
+            Message.of(new ReportReference(status.descriptor().id())),
+            ReportProtocol.TIMEOUT_MS)
+        .handle(
+            (response, failure) ->
+                failure != null
+                    ? status
+                    : Objects.requireNonNullElse(response.body().status(), status));
+  }
+
+  private List<String> findNodes(String reportId) {
+    Matcher matcher = ID_PATTERN.matcher(reportId);
+    int shardId = matcher.matches() ? Integer.parseInt(matcher.group(1)) : -1;
+    return environment.topology().shards().stream()
+        .filter(shard -> shard.id() == shardId)
+        .findFirst()
+        .orElseThrow(AsyncReportService::createNotFoundError)
+        .replicas();
+  }
+
+  private static ServiceException createNotFoundError() {
+    return new ServiceException(
+        ErrorCategory.NOT_FOUND, "report_not_found", "No report has this id. It may have expired.");
+  }
+}

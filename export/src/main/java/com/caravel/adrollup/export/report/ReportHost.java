@@ -1,0 +1,195 @@
+package com.caravel.adrollup.export.report;
+
+import com.caravel.adrollup.engine.result.PartialResultCodec;
+import com.caravel.adrollup.export.report.ReportProtocol.BlockRequest;
+import com.caravel.adrollup.export.report.ReportProtocol.Lookup;
+import com.caravel.adrollup.export.spill.BlockFile;
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.model.query.ReportQueryParser;
+import com.caravel.adrollup.model.query.RequestValue;
+import com.caravel.adrollup.transport.Empty;
+import com.caravel.adrollup.transport.Message;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.Rpc;
+import com.caravel.adrollup.transport.WorkerPool;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves {@link ReportProtocol}: stores, runs and expires this node's reports. Confined to the
+ * event loop.
+ */
+final class ReportHost {
+  private static final int MAX_REPORTS = 50_000;
+  private static final int MAX_REPORTS_PER_ADVERTISER = 1_000;
+  private static final long QUOTA_RETRY_AFTER_MS = 600_000;
+
+  private static final class HostedReport {
+    final ReportDescriptor descriptor;
+    CompletableFuture<?> lastWrite = CompletableFuture.completedFuture(null);
+    boolean cancelled;
+    @Nullable ReportRun run;
+
+    HostedReport(ReportDescriptor descriptor) {
+      this.descriptor = descriptor;
+    }
+
+    void discardRun() {
+      if (run != null) {
+        run.discard();
+        run = null;
+      }
+    }
+  }
+
+  private final ReportRun.Context context;
+  private final NodeEnvironment environment;
+  private final DefinitionFiles files;
+  private final Map<String, HostedReport> reportsById = new HashMap<>();
+
+  ReportHost(ReportRun.Context context) throws IOException {
+    this.context = context;
+    environment = context.environment();
+    files = new DefinitionFiles(environment);
+    files.loadDefinitions(
+        definition -> addReport(definition.descriptor()).cancelled = definition.query() == null);
+    Rpc rpc = environment.rpc();
+    rpc.register(
+        ReportProtocol.STORE,
+        (_, request) ->
+            storeDefinition(request.body())
+                .thenCompose(_ -> lookUpReport(request.body().descriptor().id())));
+    rpc.register(ReportProtocol.GET_STATUS, (_, request) -> lookUpReport(request.body().id()));
+    rpc.register(ReportProtocol.READ_BLOCK, (_, request) -> readBlock(request.body()));
+    rpc.register(
+        ReportProtocol.START,
+        (_, request) -> {
+          startRun(request.body().id());
+          return lookUpReport(request.body().id());
+        });
+  }
+
+  private CompletableFuture<?> storeDefinition(ReportDefinition definition) {
+    HostedReport report = reportsById.get(definition.descriptor().id());
+    boolean cancels = definition.query() == null;
+    boolean changed = report == null || (cancels && !report.cancelled);
+    if (report == null) {
+      if (!cancels) {
+        checkQuota(definition.descriptor().advertiser());
+      }
+      report = addReport(definition.descriptor());
+    }
+    if (cancels) {
+      report.cancelled = true;
+      report.discardRun();
+    }
+    if (changed || (report.lastWrite.isCompletedExceptionally() && cancels == report.cancelled)) {
+      report.lastWrite = files.writeDefinition(definition);
+    }
+    return report.lastWrite;
+  }
+
+  private void checkQuota(@Nullable Long advertiser) {
+    long ownCount =
+        reportsById.values().stream()
+            .filter(report -> Objects.equals(report.descriptor.advertiser(), advertiser))
+            .count();
+    if (ownCount >= MAX_REPORTS_PER_ADVERTISER || reportsById.size() >= MAX_REPORTS) {
+      throw ServiceException.overloaded(
+          "too_many_reports",
+          "Within report_retention, a node takes at most %d reports of one advertiser and %d in all"
+              .formatted(MAX_REPORTS_PER_ADVERTISER, MAX_REPORTS),
+          QUOTA_RETRY_AFTER_MS);
+    }
+  }
+
+  private HostedReport addReport(ReportDescriptor descriptor) {
+    HostedReport report = new HostedReport(descriptor);
+    reportsById.put(descriptor.id(), report);
+    environment
+        .loop()
+        .schedule(
+            Math.max(0, descriptor.expiresAtMs() - environment.clock().getWallTimeMs()),
+            () -> {
+              reportsById.remove(descriptor.id());
+              report.discardRun();
+              files.deleteDefinition(descriptor.id());
+            });
+    return report;
+  }
+
+  private void startRun(String reportId) {
+    HostedReport report = reportsById.get(reportId);
+    if (report != null && !report.cancelled && report.run == null) {
+      report.run = new ReportRun(context, report.descriptor);
+      report.run.start(
+          () ->
+              report.lastWrite.thenCompose(
+                  _ -> environment.loop().offload(WorkerPool.DISK, () -> readQuery(reportId))));
+    }
+  }
+
+  private ReportQuery readQuery(String reportId) throws IOException {
+    String json = files.readDefinition(reportId).query();
+    if (json == null) {
+      throw new CancellationException();
+    }
+    return ReportQueryParser.parseQuery(
+        RequestValue.parseTrustedBody(StandardCharsets.UTF_8.encode(json)));
+  }
+
+  private CompletableFuture<Message<Lookup>> lookUpReport(String reportId) {
+    HostedReport report = reportsById.get(reportId);
+    return CompletableFuture.completedFuture(
+        Message.of(new Lookup(report == null ? null : getStatus(report))));
+  }
+
+  private ReportStatus getStatus(HostedReport report) {
+    return report.run != null
+        ? report.run.getStatus()
+        : new ReportStatus(
+            report.descriptor,
+            report.cancelled ? ReportState.CANCELLED : ReportState.QUEUED,
+            environment.nodeName(),
+            null,
+            0,
+            null,
+            null);
+  }
+
+  private CompletableFuture<Message<Empty>> readBlock(BlockRequest request) {
+    HostedReport report = reportsById.get(request.id());
+    BlockFile rows =
+        report == null || report.run == null ? null : report.run.findRows(request.runId());
+    if (report == null || rows == null) {
+      throw ReportProtocol.createRestartedError(request.id());
+    }
+    Objects.checkIndex(request.blockIndex(), rows.getBlockCount());
+    return environment
+        .loop()
+        .offload(
+            WorkerPool.DISK,
+            () -> {
+              ByteBuffer block = rows.readBlock(request.blockIndex());
+              var _ = PartialResultCodec.decodeResult(block);
+              return new Message<>(new Empty(), block);
+            })
+        .exceptionally(
+            _ -> {
+              // The file is missing or corrupt. Without its run, the next lookup starts the report
+              // again.
+              if (report.run != null && report.run.findRows(request.runId()) != null) {
+                report.discardRun();
+              }
+              throw ReportProtocol.createRestartedError(request.id());
+            });
+  }
+}

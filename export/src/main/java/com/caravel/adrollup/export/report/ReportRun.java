@@ -1,0 +1,183 @@
+package com.caravel.adrollup.export.report;
+
+import com.caravel.adrollup.export.spill.BlockFile;
+import com.caravel.adrollup.export.spill.ExternalSorter;
+import com.caravel.adrollup.export.spill.SpillDirectory;
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.query.QueryService;
+import com.caravel.adrollup.query.admission.AdmissionController;
+import com.caravel.adrollup.query.admission.AdmissionQueue;
+import com.caravel.adrollup.query.coordinator.QueryAttempt;
+import com.caravel.adrollup.query.coordinator.QueryKind;
+import com.caravel.adrollup.query.session.SessionErrors;
+import com.caravel.adrollup.transport.EventLoop;
+import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.WorkerPool;
+import java.io.Closeable;
+import java.util.HexFormat;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node's run of a report, and then its result. Confined to the event loop. */
+final class ReportRun {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReportRun.class);
+  private static final int MAX_RETRIES = 24;
+  private static final long RETRY_DELAY_MS = 5_000;
+
+  /** What all runs of a node share. */
+  record Context(
+      NodeEnvironment environment,
+      QueryService queries,
+      SpillDirectory directory,
+      AdmissionQueue queue,
+      int maxRoundRows) {}
+
+  private record Result(ResultSummary summary, BlockFile rows) {}
+
+  private final Context context;
+  private final EventLoop loop;
+  private final ReportDescriptor descriptor;
+  private final String runId;
+  private Runnable cancelAction = () -> {};
+  private ReportState state = ReportState.QUEUED;
+  private @Nullable ReportComputation computation;
+  private @Nullable Result result;
+  private ReportStatus.@Nullable Failure error;
+
+  ReportRun(Context context, ReportDescriptor descriptor) {
+    this.context = context;
+    this.descriptor = descriptor;
+    loop = context.environment().loop();
+    runId = HexFormat.of().toHexDigits(context.environment().random().nextLong());
+  }
+
+  /** Queues the run. {@code queryReader} is called when its turn comes. */
+  void start(Supplier<CompletableFuture<ReportQuery>> queryReader) {
+    AdmissionQueue.Ticket ticket =
+        context.queue().enqueueTask(AdmissionController.getFlowKey(descriptor.advertiser()), 1);
+    cancelAction = ticket::cancelIfQueued;
+    var _ =
+        ticket
+            .runTask(
+                () -> queryReader.get().thenCompose(query -> runWithRetries(query, MAX_RETRIES)))
+            .whenCompleteAsync((_, failure) -> finishRun(failure), loop);
+  }
+
+  /** Stops the run and deletes its rows. */
+  void discard() {
+    state = ReportState.CANCELLED;
+    cancelAction.run();
+    deleteResult();
+  }
+
+  ReportStatus getStatus() {
+    ResultSummary summary =
+        state == ReportState.SUCCEEDED && result != null ? result.summary() : null;
+    double progress = summary != null ? 1 : computation == null ? 0 : computation.getProgress();
+    return new ReportStatus(
+        descriptor, state, context.environment().nodeName(), runId, progress, summary, error);
+  }
+
+  /** Returns the rows if this is the run {@code expectedRunId} and it has any. */
+  @Nullable BlockFile findRows(String expectedRunId) {
+    return result != null && runId.equals(expectedRunId) ? result.rows() : null;
+  }
+
+  private CompletableFuture<ResultSummary> runWithRetries(ReportQuery query, int remainingRetries) {
+    if (state == ReportState.CANCELLED) {
+      throw new CancellationException();
+    }
+    state = ReportState.RUNNING;
+    CompletableFuture<ResultSummary> summary =
+        context
+            .queries()
+            .runQuery(
+                query,
+                QueryKind.BACKGROUND,
+                attempt ->
+                    loop.offload(
+                            WorkerPool.DISK, () -> new ExternalSorter(query, context.directory()))
+                        .thenCompose(sorter -> runAttempt(query, attempt, sorter)));
+    cancelAction = () -> summary.cancel(false);
+    return summary.exceptionallyCompose(
+        failure -> {
+          if (remainingRetries == 0 || !SessionErrors.isTransient(failure)) {
+            return CompletableFuture.failedFuture(failure);
+          }
+          CompletableFuture<ReportQuery> delayedQuery = new CompletableFuture<>();
+          loop.schedule(RETRY_DELAY_MS, () -> delayedQuery.complete(query));
+          return delayedQuery.thenCompose(_ -> runWithRetries(query, remainingRetries - 1));
+        });
+  }
+
+  private CompletableFuture<ResultSummary> runAttempt(
+      ReportQuery query, QueryAttempt attempt, ExternalSorter sorter) {
+    computation =
+        new ReportComputation(
+            context.environment(), context.queries().getGroupOperation(), attempt, query, sorter);
+    return computation
+        .computeReport(context.maxRoundRows())
+        .whenComplete(
+            (summary, failure) -> {
+              computation = null;
+              deleteFiles(sorter::deleteRuns);
+              if (failure == null && state == ReportState.RUNNING) {
+                result = new Result(summary, sorter.getOutput());
+              } else {
+                deleteFiles(sorter.getOutput()::deleteFile);
+              }
+            });
+  }
+
+  private void finishRun(@Nullable Throwable failure) {
+    if (state == ReportState.CANCELLED) {
+      return;
+    }
+    state = failure == null ? ReportState.SUCCEEDED : ReportState.FAILED;
+    if (failure != null) {
+      error = describeFailure(Futures.unwrap(failure));
+      deleteResult();
+    }
+  }
+
+  private ReportStatus.Failure describeFailure(Throwable failure) {
+    if (failure instanceof ServiceException serviceError) {
+      return new ReportStatus.Failure(serviceError.getCode(), serviceError.getDetail());
+    }
+    LOGGER.error("Report id={} failed", descriptor.id(), failure);
+    return new ReportStatus.Failure(
+        "internal_error",
+        "The log of node=%s has the cause".formatted(context.environment().nodeName()));
+  }
+
+  private void deleteResult() {
+    if (result != null) {
+      deleteFiles(result.rows()::deleteFile);
+      result = null;
+    }
+  }
+
+  private void deleteFiles(Closeable deletion) {
+    var _ =
+        loop.offload(
+                WorkerPool.DISK,
+                () -> {
+                  deletion.close();
+                  return true;
+                })
+            .exceptionally(
+                failure -> {
+                  LOGGER.warn(
+                      "Cannot delete the rows of report id={}; the next start deletes them",
+                      descriptor.id(),
+                      failure);
+                  return false;
+                });
+  }
+}

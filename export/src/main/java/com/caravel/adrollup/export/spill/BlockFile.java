@@ -1,0 +1,62 @@
+package com.caravel.adrollup.export.spill;
+
+import com.caravel.adrollup.engine.result.PartialResult;
+import com.caravel.adrollup.engine.result.PartialResultCodec;
+import com.caravel.adrollup.transport.Disk;
+import com.caravel.adrollup.transport.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A sequence of blocks of rows, each in the checksummed format of {@link PartialResultCodec}. The
+ * block offsets are in memory. Methods block. Any thread may read once appending has ended.
+ */
+public final class BlockFile {
+  private final SpillDirectory directory;
+  private final Disk disk;
+  private final String path;
+  private final List<Long> offsets = new ArrayList<>(List.of(0L));
+  private long rowCount;
+
+  BlockFile(SpillDirectory directory, Disk disk, String path) throws IOException {
+    this.directory = directory;
+    this.disk = disk;
+    this.path = path;
+    disk.create(path).close();
+  }
+
+  public int getBlockCount() {
+    return offsets.size() - 1;
+  }
+
+  public long getRowCount() {
+    return rowCount;
+  }
+
+  public ByteBuffer readBlock(int blockIndex) throws IOException {
+    ByteBuffer block =
+        ByteBuffer.allocate(Math.toIntExact(offsets.get(blockIndex + 1) - offsets.get(blockIndex)));
+    try (DiskFile file = disk.open(path)) {
+      file.read(offsets.get(blockIndex), block);
+    }
+    return block.flip();
+  }
+
+  /** Deletes the file. Call it once. */
+  public void deleteFile() throws IOException {
+    directory.releaseBytes(offsets.getLast());
+    disk.delete(path);
+  }
+
+  void appendBlock(PartialResult rows) throws IOException {
+    ByteBuffer block = PartialResultCodec.encodeResult(rows);
+    directory.reserveBytes(block.remaining());
+    offsets.add(offsets.getLast() + block.remaining());
+    rowCount += rows.getRowCount();
+    try (DiskFile file = disk.open(path)) {
+      file.append(block);
+    }
+  }
+}

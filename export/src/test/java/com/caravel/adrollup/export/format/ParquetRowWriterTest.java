@@ -1,0 +1,99 @@
+package com.caravel.adrollup.export.format;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.caravel.adrollup.engine.result.KeyColumn;
+import com.caravel.adrollup.engine.result.LongColumn;
+import com.caravel.adrollup.engine.result.PartialResult;
+import com.caravel.adrollup.engine.result.SumColumn;
+import com.caravel.adrollup.engine.result.TextColumn;
+import com.caravel.adrollup.export.StoreCluster;
+import com.caravel.adrollup.model.query.Metric;
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.query.output.RowWriter;
+import com.caravel.adrollup.query.report.ResultRow;
+import com.caravel.adrollup.query.result.Completeness;
+import com.caravel.adrollup.query.result.ReportRow;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ParquetRowWriterTest {
+  private static final ReportQuery QUERY =
+      StoreCluster.createQuery(
+          "'group_by': ['hour', 'campaign', 'os'], 'metrics': ['clicks', 'cost_micros', 'cpc_micros']");
+
+  @Test
+  void duckDbReadsExactValuesAndTheCompleteness(@TempDir Path directory)
+      throws IOException, SQLException {
+    SumColumn costs = new SumColumn(new long[] {-7, 3});
+    costs.addShifted(1, -8, 62);
+    KeyColumn systems =
+        TextColumn.fromCodes(
+            new int[] {0, 1}, code -> "=é".repeat(code).getBytes(StandardCharsets.UTF_8));
+    PartialResult rows =
+        new PartialResult(
+            2,
+            List.of(
+                new LongColumn(new long[] {0, 3_600_000}),
+                new LongColumn(new long[] {1, Long.MAX_VALUE}),
+                systems),
+            Map.of(Metric.CLICKS, new SumColumn(new long[] {2, 0}), Metric.COST_MICROS, costs));
+    Path file = writeFile(directory, ResultRow.listRows(rows));
+    assertThat(
+            queryFile(
+                "SELECT concat_ws('|', epoch_ms(hour), campaign, os, clicks, cost_micros, coalesce(cpc_micros::TEXT, 'null')) FROM read_parquet(?)",
+                file))
+        .containsExactly(
+            "0|1||2|-7|-3.5", "3600000|9223372036854775807|=é|0|-36893488147419103229|null");
+    assertThat(queryFile("SELECT decode(value) FROM parquet_kv_metadata(?)", file))
+        .anyMatch(value -> value.contains("\"status\":\"partial\""));
+  }
+
+  @Test
+  void duckDbReadsAnEmptyReport(@TempDir Path directory) throws IOException, SQLException {
+    assertThat(queryFile("SELECT count(os) FROM read_parquet(?)", writeFile(directory, List.of())))
+        .containsExactly("0");
+  }
+
+  private static Path writeFile(Path directory, List<ReportRow> rows) throws IOException {
+    Path file = directory.resolve("report.parquet");
+    try (OutputStream output = Files.newOutputStream(file)) {
+      RowWriter writer =
+          ExportFormat.PARQUET.createWriter(
+              QUERY,
+              new Completeness(Completeness.Status.PARTIAL, null, null, List.of(), List.of()),
+              output);
+      writer.writeRows(rows);
+      writer.finishOutput();
+    }
+    return file;
+  }
+
+  private static List<String> queryFile(String sql, Path file) throws SQLException {
+    try (Connection connection =
+            DriverManager.getConnection("jdbc:duckdb:;autoinstall_known_extensions=false");
+        PreparedStatement statement = connection.prepareStatement(sql)) {
+      statement.setString(1, file.toString());
+      List<String> values = new ArrayList<>();
+      try (ResultSet results = statement.executeQuery()) {
+        while (results.next()) {
+          values.add(results.getString(1));
+        }
+      }
+      return values;
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package com.caravel.adrollup.export.raw;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.caravel.adrollup.export.StoreCluster;
+import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.store.Conflict;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RawEventServiceTest {
+  private static final List<Event> EVENTS = StoreCluster.generateEvents(1_500);
+
+  private final StoreCluster cluster =
+      new StoreCluster(3, Settings.DEFAULTS.with("max_fan_out", "2"), EVENTS);
+  private final RawEventService service =
+      cluster.getNodes().stream()
+          .map(node -> new RawEventService(node.environment().loop(), node.queries(), 200))
+          .toList()
+          .getFirst();
+
+  @Test
+  void pagesReturnEachMatchingEventOnceInTimeOrder() {
+    assertThat(
+            readAllPages(
+                service::listEvents,
+                "'advertiser': 1, 'type': 'click', 'limit': 9, 'filters': [{'any': [{'dimension': 'campaign', 'op': 'not_in', 'values': [1, 2]},"
+                    + " {'dimension': 'device', 'op': 'starts_with', 'value': 'ph'}]}]"))
+        .isSortedAccordingTo(Comparator.comparingLong(Event::eventTimeMs))
+        .containsExactlyInAnyOrderElementsOf(
+            EVENTS.stream()
+                .filter(event -> event.advertiser() == 1 && event.type() == EventType.CLICK)
+                .filter(
+                    event ->
+                        (event.campaign() != 1 && event.campaign() != 2)
+                            || event.device().equals("phone"))
+                .toList());
+    assertThat(readAllPages(service::listEvents, "'limit': 200"))
+        .hasSameSizeAs(EVENTS)
+        .doesNotHaveDuplicates();
+    assertThat(readAllPages(service::listEvents, "'hour_of_day': 5, 'day_of_week': 7"))
+        .isNotEmpty()
+        .containsExactlyInAnyOrderElementsOf(
+            EVENTS.stream()
+                .filter(
+                    event ->
+                        (event.eventTimeMs() - StoreCluster.START_MS) / StoreCluster.HOUR_MS % 168
+                            == 5)
+                .toList());
+  }
+
+  @Test
+  void lookupFindsAVoidEventOnlyOnRequest() {
+    Event voided = EVENTS.get(5).toBuilder().setRevision(1).setVoid(true).build();
+    assertThat(readAllPages(service::listEvents, "'event_id': 'e5'"))
+        .containsExactly(EVENTS.get(5));
+    cluster.simulation.await(cluster.foldEvents(List.of(voided)));
+    assertThat(readAllPages(service::listEvents, "'event_id': 'e5'")).isEmpty();
+    assertThat(readAllPages(service::listEvents, "'event_id': 'e5', 'include_void': true"))
+        .containsExactly(voided);
+  }
+
+  @Test
+  void conflictsListBothBodiesOfOneAdvertiser() {
+    List<Conflict> conflicts =
+        EVENTS.stream()
+            .limit(20)
+            .map(event -> new Conflict(event, event.toBuilder().setCostMicros(5_000).build()))
+            .toList();
+    cluster.simulation.await(cluster.foldEvents(conflicts.stream().map(Conflict::loser).toList()));
+    assertThat(readAllPages(service::listConflicts, "'advertiser': 2, 'limit': 3"))
+        .containsExactlyInAnyOrderElementsOf(
+            conflicts.stream().filter(conflict -> conflict.winner().advertiser() == 2).toList());
+  }
+
+  @Test
+  void repeatedIdsAreFoundAcrossShards() {
+    List<Event> repeats = new ArrayList<>();
+    Map<String, Long> expectedCounts = new TreeMap<>();
+    for (int index = 0; index < 25; index++) {
+      Event event = EVENTS.get(index);
+      for (int offsetMs = 1; offsetMs <= index + 1; offsetMs++) {
+        repeats.add(
+            Event.builder(
+                    event.eventId(),
+                    event.eventTimeMs() + offsetMs,
+                    event.type(),
+                    event.advertiser())
+                .build());
+      }
+      expectedCounts.put(event.eventId(), index + 2L);
+    }
+    repeats.add(Event.builder("e99", StoreCluster.START_MS + 1, EVENTS.get(99).type(), 3).build());
+    cluster.simulation.await(cluster.foldEvents(repeats));
+    assertThat(
+            readAllPages(service::listRepeatedIds, "'limit': 3").stream()
+                .collect(Collectors.toMap(RepeatedId::eventId, RepeatedId::eventCount)))
+        .isEqualTo(expectedCounts);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"!", "e30", "bnVsbA"})
+  void invalidCursorIsRejected(String cursor) {
+    assertThatThrownBy(
+            () ->
+                service.listEvents(
+                    RawRequest.parse(StoreCluster.createRequest("'cursor': '" + cursor + "'"))))
+        .hasMessageContaining("next_cursor of the previous page");
+  }
+
+  private <T> List<T> readAllPages(
+      Function<RawRequest, CompletableFuture<RawPage<T>>> pageReader, String fields) {
+    List<T> items = new ArrayList<>();
+    String cursorField = "";
+    while (true) {
+      RawPage<T> page =
+          cluster.simulation.await(
+              pageReader.apply(RawRequest.parse(StoreCluster.createRequest(fields + cursorField))));
+      items.addAll(page.items());
+      if (page.nextCursor() == null) {
+        return items;
+      }
+      cursorField = ", 'cursor': '" + page.nextCursor() + "'";
+    }
+  }
+}

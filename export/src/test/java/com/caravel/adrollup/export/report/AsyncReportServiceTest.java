@@ -1,0 +1,157 @@
+package com.caravel.adrollup.export.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.caravel.adrollup.export.StoreCluster;
+import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.query.result.Report;
+import com.caravel.adrollup.query.result.ReportRow;
+import com.caravel.adrollup.simulation.Simulation;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class AsyncReportServiceTest {
+  private static final List<Event> EVENTS = StoreCluster.generateEvents(5_000);
+  private static final ReportQuery QUERY =
+      StoreCluster.createQuery("'advertiser': 1, 'group_by': ['creative']");
+
+  /** A node that stores no report of the tests, which are submitted on the first shard. */
+  private static final String READER = "central-4";
+
+  private final StoreCluster cluster =
+      new StoreCluster(2, Settings.DEFAULTS.with("report_retention", "10m"), EVENTS);
+  private final Simulation simulation = cluster.simulation;
+  private final Map<String, AsyncReportService> services = new TreeMap<>();
+
+  AsyncReportServiceTest() throws IOException {
+    for (StoreCluster.Node node : cluster.getNodes()) {
+      startService(node);
+    }
+  }
+
+  @Test
+  void spilledReportsEqualInteractiveOnes() throws IOException {
+    for (String fields :
+        List.of(
+            "'advertiser': 9",
+            "'advertiser': 9, 'group_by': ['day']",
+            "'group_by': ['publisher', 'hour', 'creative']",
+            "'group_by': ['publisher'], 'order_by': [{'field': 'revenue_micros', 'direction': 'desc'}], 'limit': 900",
+            "'group_by': ['publisher'], 'order_by': [{'field': 'cpc_micros', 'direction': 'desc'}, {'field': 'ctr'}],"
+                + " 'having': [{'metric': 'cost_micros', 'op': 'gt', 'value': 100}]")) {
+      ReportQuery query = StoreCluster.createQuery(fields);
+      assertMatchesQuery(waitUntilFinished(submitReport(query)), query);
+    }
+  }
+
+  @Test
+  void reportRunsAgainAfterTheLossOfItsNode() throws IOException {
+    ReportStatus firstRun = waitUntilFinished(submitReport(QUERY));
+    simulation.getMachine(firstRun.nodeName()).kill();
+    ReportStatus secondRun = waitUntilFinished(firstRun);
+    assertThatThrownBy(() -> secondRun.requireResult(firstRun.runId()))
+        .hasMessageContaining("no longer exists");
+    startService(cluster.startNode(firstRun.nodeName()));
+    assertMatchesQuery(secondRun, QUERY);
+  }
+
+  @Test
+  void acceptedReportSurvivesAPowerLossOfAllItsNodes() throws IOException {
+    ReportStatus submitted = submitReport(QUERY);
+    restartNodes("central-1", "central-2", "central-3");
+    assertMatchesQuery(waitUntilFinished(submitted), QUERY);
+  }
+
+  @Test
+  void runContinuesAfterAnotherShardRestarts() throws IOException {
+    ReportStatus submitted = submitReport(QUERY);
+    simulation.runUntil(() -> getStoredBytes() > 0, 10_000);
+    restartNodes("central-4", "central-5", "central-6");
+    ReportStatus finished = waitUntilFinished(submitted);
+    assertThat(finished.runId()).isEqualTo(submitted.runId());
+    assertMatchesQuery(finished, QUERY);
+  }
+
+  @Test
+  void cancellationAndExpiryDeleteTheRows() throws IOException {
+    ReportStatus submitted = submitReport(QUERY);
+    simulation.runUntil(() -> getStoredBytes() > 0, 10_000);
+    simulation.await(getService(READER).cancelReport(submitted.descriptor().id(), _ -> true));
+    simulation.runFor(5_000);
+    assertThat(getStoredBytes()).isZero();
+    restartNodes("central-1", "central-2", "central-3");
+    assertThat(waitUntilFinished(submitted).state()).isEqualTo(ReportState.CANCELLED);
+
+    ReportStatus finished = waitUntilFinished(submitReport(QUERY));
+    assertThat(getStoredBytes()).isPositive();
+    simulation.runFor(601_000);
+    assertThat(getStoredBytes()).isZero();
+    assertThatThrownBy(() -> waitUntilFinished(finished))
+        .hasMessageContaining("No report has this id");
+  }
+
+  @Test
+  void unmetRequirementFailsTheReport() {
+    ReportStatus status =
+        waitUntilFinished(submitReport(StoreCluster.createQuery("'require_closed': true")));
+    assertThat(Objects.requireNonNull(status.error()).code()).isEqualTo("not_closed");
+  }
+
+  private void assertMatchesQuery(ReportStatus status, ReportQuery query) throws IOException {
+    assertThat(status.error()).isNull();
+    List<ReportRow> rows = new ArrayList<>();
+    while (rows.size() < status.requireResult(null).rowCount()) {
+      rows.addAll(simulation.await(getService(READER).readRows(status, rows.size())));
+    }
+    Report expected = cluster.executeQuery(query);
+    assertThat(StoreCluster.formatRows(status.descriptor().parseLayout(), rows))
+        .isEqualTo(StoreCluster.formatRows(query, expected.rows()));
+    assertThat(status.requireResult(null).truncated()).isEqualTo(expected.truncated());
+  }
+
+  private ReportStatus submitReport(ReportQuery query) {
+    return simulation.await(getService("central-1").submitReport(query));
+  }
+
+  private ReportStatus waitUntilFinished(ReportStatus submitted) {
+    while (true) {
+      ReportStatus status =
+          simulation.await(
+              getService(READER).findReport(submitted.descriptor().id(), null, _ -> true));
+      if (status.state() != ReportState.QUEUED && status.state() != ReportState.RUNNING) {
+        return status;
+      }
+      simulation.runFor(1_000);
+    }
+  }
+
+  private void restartNodes(String... nodeNames) throws IOException {
+    Arrays.stream(nodeNames).forEach(name -> simulation.getMachine(name).cutPower());
+    for (String nodeName : nodeNames) {
+      startService(cluster.startNode(nodeName));
+    }
+  }
+
+  private void startService(StoreCluster.Node node) throws IOException {
+    services.put(
+        node.environment().nodeName(),
+        new AsyncReportService(node.environment(), node.queries(), 600));
+  }
+
+  private AsyncReportService getService(String nodeName) {
+    return Objects.requireNonNull(services.get(nodeName));
+  }
+
+  private long getStoredBytes() {
+    return services.values().stream().mapToLong(AsyncReportService::getStoredBytes).sum();
+  }
+}

@@ -1,0 +1,41 @@
+package com.caravel.adrollup.server.export;
+
+import com.caravel.adrollup.export.ExportSettings;
+import com.caravel.adrollup.export.raw.RawEventService;
+import com.caravel.adrollup.export.report.AsyncReportService;
+import com.caravel.adrollup.model.settings.Setting;
+import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.query.QueryService;
+import com.caravel.adrollup.server.node.Feature;
+import com.caravel.adrollup.server.node.NodeContext;
+import com.caravel.adrollup.server.query.ResponseMemory;
+import java.io.IOException;
+import java.util.List;
+
+/** Raw event drill-down and asynchronous reports on central nodes. */
+public final class ExportFeature implements Feature {
+  @Override
+  public List<Setting<?>> getSettings() {
+    return ExportSettings.ALL;
+  }
+
+  @Override
+  public void install(NodeContext node) throws IOException {
+    if (node.getRole() != NodeRole.CENTRAL) {
+      return;
+    }
+    QueryService queries = node.getComponent(QueryService.class);
+    RawEventService rawEvents = new RawEventService(node.getEnvironment().loop(), queries);
+    AsyncReportService reports = new AsyncReportService(node.getEnvironment(), queries);
+    node.addComponent(RawEventService.class, rawEvents);
+    RawRoutes.addRoutes(node.getRouter(), rawEvents);
+    new ReportRoutes(reports, node.getComponent(ResponseMemory.class)).addRoutes(node.getRouter());
+    node.getMetrics()
+        .addSource(
+            sink ->
+                sink.addGauge(
+                    "adrollup_report_storage_bytes",
+                    "Disk space that asynchronous reports use.",
+                    reports.getStoredBytes()));
+  }
+}

@@ -1,0 +1,198 @@
+package com.caravel.adrollup.server.export;
+
+import com.caravel.adrollup.export.format.ExportFormat;
+import com.caravel.adrollup.export.report.AsyncReportService;
+import com.caravel.adrollup.export.report.ReportDescriptor;
+import com.caravel.adrollup.export.report.ReportStatus;
+import com.caravel.adrollup.export.report.ResultSummary;
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.query.FieldNames;
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.model.query.ReportQueryParser;
+import com.caravel.adrollup.model.query.RequestValue;
+import com.caravel.adrollup.query.output.JsonReportWriter;
+import com.caravel.adrollup.query.output.ReportHeaders;
+import com.caravel.adrollup.query.output.RowWriter;
+import com.caravel.adrollup.query.result.Report;
+import com.caravel.adrollup.query.result.ReportRow;
+import com.caravel.adrollup.query.result.Timestamp;
+import com.caravel.adrollup.server.auth.Scope;
+import com.caravel.adrollup.server.http.Exchange;
+import com.caravel.adrollup.server.http.Router;
+import com.caravel.adrollup.server.query.QueryRoutes;
+import com.caravel.adrollup.server.query.ResponseMemory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The routes under {@code /v1/reports}. */
+final class ReportRoutes {
+  private static final int DEFAULT_PAGE_ROWS = 1_000;
+  private static final int MAX_PAGE_ROWS = 50_000;
+  private static final int PAGE_BYTES_PER_ROW = 200;
+  private static final long TEXT_DOWNLOAD_BYTES = 1 << 20;
+  private static final long PARQUET_DOWNLOAD_BYTES = 32 << 20;
+  private static final Pattern CURSOR_PATTERN = Pattern.compile("([0-9a-f]{16})-(\\d{1,18})");
+  private static final Map<String, ExportFormat> FORMATS_BY_NAME =
+      FieldNames.indexByName(List.of(ExportFormat.values()), ExportFormat::getExtension);
+  private static final Map<String, ExportFormat> FORMATS_BY_MEDIA_TYPE =
+      FieldNames.indexByName(List.of(ExportFormat.values()), ExportFormat::getMediaType);
+
+  private final AsyncReportService service;
+  private final ResponseMemory responseMemory;
+
+  /** A position in the rows of the run {@code runId}, or of any run if that is null. */
+  private record Cursor(@Nullable String runId, long rowIndex) {}
+
+  ReportRoutes(AsyncReportService service, ResponseMemory responseMemory) {
+    this.service = service;
+    this.responseMemory = responseMemory;
+  }
+
+  void addRoutes(Router router) {
+    router.addRoute("POST", "/v1/reports", Scope.REPORT, this::submitReport);
+    router.addRoute(
+        "GET",
+        "/v1/reports/{id}",
+        Scope.REPORT,
+        exchange -> exchange.sendJson(200, createDocument(findReport(exchange, null))));
+    router.addRoute("DELETE", "/v1/reports/{id}", Scope.REPORT, this::cancelReport);
+    router.addRoute("GET", "/v1/reports/{id}/rows", Scope.REPORT, this::sendPage);
+    router.addRoute("GET", "/v1/reports/{id}/download", Scope.REPORT, this::sendFile);
+  }
+
+  private void submitReport(Exchange exchange) throws IOException, InterruptedException {
+    ReportQuery query = ReportQueryParser.parseQuery(QueryRoutes.readRequest(exchange));
+    exchange.getPrincipal().checkAdvertiser(query.advertiser());
+    ReportStatus status = exchange.awaitResult(service.submitReport(query));
+    exchange.setHeader("Location", "/v1/reports/" + status.descriptor().id());
+    exchange.sendJson(202, createDocument(status));
+  }
+
+  private void cancelReport(Exchange exchange) throws IOException, InterruptedException {
+    ReportStatus status =
+        exchange.awaitResult(
+            service.cancelReport(
+                exchange.getPathParameter("id"), exchange.getPrincipal()::canReadAdvertiser));
+    exchange.sendJson(200, createDocument(status));
+  }
+
+  private void sendPage(Exchange exchange) throws IOException, InterruptedException {
+    exchange.checkQueryParameters("cursor", "limit");
+    int limit = getParameter(exchange, "limit").asCount(DEFAULT_PAGE_ROWS, MAX_PAGE_ROWS);
+    Cursor cursor = parseCursor(getParameter(exchange, "cursor"));
+    ReportStatus status = findReport(exchange, cursor.runId());
+    long rowCount = status.requireResult(cursor.runId()).rowCount();
+    long endRow = Math.min(rowCount, cursor.rowIndex() + limit);
+    List<ReportRow> rows = new ArrayList<>();
+    for (long rowIndex = cursor.rowIndex();
+        rowIndex < endRow;
+        rowIndex = cursor.rowIndex() + rows.size()) {
+      exchange.awaitResult(service.readRows(status, rowIndex)).stream()
+          .limit(endRow - rowIndex)
+          .forEach(rows::add);
+    }
+    Map<String, @Nullable String> extraFields = new HashMap<>();
+    extraFields.put("next_cursor", endRow < rowCount ? status.runId() + "-" + endRow : null);
+    responseMemory.sendResponse(
+        exchange,
+        (long) PAGE_BYTES_PER_ROW * rows.size(),
+        "application/json",
+        output -> JsonReportWriter.writeReport(createReport(status, rows), extraFields, output));
+  }
+
+  private void sendFile(Exchange exchange) throws IOException, InterruptedException {
+    exchange.checkQueryParameters("format", "run_id");
+    ExportFormat format = selectFormat(exchange);
+    String runId = exchange.getQueryParameter("run_id");
+    ReportStatus status = findReport(exchange, runId);
+    long rowCount = status.requireResult(runId).rowCount();
+    Report report = createReport(status, List.of());
+    ReportHeaders.createHeaders(report).forEach(exchange::setHeader);
+    exchange.setHeader("Adrollup-Row-Count", Long.toString(rowCount));
+    exchange.setHeader(
+        "Content-Disposition",
+        "attachment; filename=\"report-%s.%s\""
+            .formatted(status.descriptor().id(), format.getExtension()));
+    responseMemory.sendResponse(
+        exchange,
+        format == ExportFormat.PARQUET ? PARQUET_DOWNLOAD_BYTES : TEXT_DOWNLOAD_BYTES,
+        format.getContentType(),
+        output -> {
+          RowWriter writer = format.createWriter(report.query(), report.completeness(), output);
+          long rowIndex = 0;
+          while (rowIndex < rowCount) {
+            List<ReportRow> rows = exchange.awaitResult(service.readRows(status, rowIndex));
+            writer.writeRows(rows);
+            rowIndex += rows.size();
+          }
+          writer.finishOutput();
+        });
+  }
+
+  private ReportStatus findReport(Exchange exchange, @Nullable String runId)
+      throws IOException, InterruptedException {
+    return exchange.awaitResult(
+        service.findReport(
+            exchange.getPathParameter("id"), runId, exchange.getPrincipal()::canReadAdvertiser));
+  }
+
+  private static ExportFormat selectFormat(Exchange exchange) {
+    RequestValue format = getParameter(exchange, "format");
+    return format.isPresent()
+        ? format.asChoice(FORMATS_BY_NAME)
+        : Objects.requireNonNull(
+            FORMATS_BY_MEDIA_TYPE.get(
+                exchange.selectMediaType(FORMATS_BY_MEDIA_TYPE.keySet().toArray(String[]::new))));
+  }
+
+  private static Cursor parseCursor(RequestValue cursor) {
+    if (!cursor.isPresent()) {
+      return new Cursor(null, 0);
+    }
+    Matcher matcher = CURSOR_PATTERN.matcher(cursor.asText());
+    if (!matcher.matches()) {
+      throw cursor.createMismatchError("the next_cursor of the previous page");
+    }
+    return new Cursor(matcher.group(1), Long.parseLong(matcher.group(2)));
+  }
+
+  private static RequestValue getParameter(Exchange exchange, String name) {
+    return new RequestValue(name, Json.MAPPER.valueToTree(exchange.getQueryParameter(name)));
+  }
+
+  private static Report createReport(ReportStatus status, List<ReportRow> rows) {
+    ResultSummary result = status.requireResult(null);
+    return new Report(
+        status.descriptor().parseLayout(),
+        rows,
+        result.truncated(),
+        null,
+        result.completeness(),
+        result.stats());
+  }
+
+  private static ObjectNode createDocument(ReportStatus status) {
+    ReportDescriptor descriptor = status.descriptor();
+    ObjectNode document =
+        Json.MAPPER
+            .createObjectNode()
+            .put("id", descriptor.id())
+            .putPOJO("state", status.state())
+            .put("progress", status.progress())
+            .put("run_id", status.runId())
+            .putPOJO("submitted_at", new Timestamp(descriptor.submittedAtMs()))
+            .putPOJO("expires_at", new Timestamp(descriptor.expiresAtMs()));
+    if (status.result() != null) {
+      document.setAll(Json.MAPPER.<ObjectNode>valueToTree(status.result()));
+    }
+    return status.error() == null ? document : document.putPOJO("error", status.error());
+  }
+}

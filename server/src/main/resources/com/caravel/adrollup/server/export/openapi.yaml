@@ -1,0 +1,178 @@
+paths:
+  /v1/raw/events:
+    post:
+      operationId: listRawEvents
+      summary: Pages through the events behind a figure, or looks up an event_id.
+      security: [{token: [report]}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RawRequest"}}}
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                allOf: [{$ref: "#/components/schemas/RawPage"}]
+                required: [events]
+                properties:
+                  events: {type: array, items: {$ref: "#/components/schemas/RawEvent"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/raw/conflicts:
+    post:
+      operationId: listConflicts
+      summary: Lists recent differing bodies of one identity and revision.
+      security: [{token: [report]}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RawRequest"}}}
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                allOf: [{$ref: "#/components/schemas/RawPage"}]
+                required: [conflicts]
+                properties:
+                  conflicts: {type: array, items: {$ref: "#/components/schemas/EventConflict"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/raw/repeated_ids:
+    post:
+      operationId: listRepeatedIds
+      summary: Lists event ids that were used at several times.
+      security: [{token: [report]}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RawRequest"}}}
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                allOf: [{$ref: "#/components/schemas/RawPage"}]
+                required: [repeated_ids]
+                properties:
+                  repeated_ids: {type: array, items: {$ref: "#/components/schemas/RepeatedId"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/reports:
+    post:
+      operationId: submitReport
+      summary: Starts an asynchronous report. The fields totals and compare are not available.
+      security: [{token: [report]}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ReportQuery"}}}
+      responses:
+        "202": {$ref: "#/components/responses/AsyncReportStatus"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/reports/{id}:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    get:
+      operationId: getReport
+      summary: Returns a report's status, and starts it again if its run was lost.
+      security: [{token: [report]}]
+      responses:
+        "200": {$ref: "#/components/responses/AsyncReportStatus"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: cancelReport
+      summary: Stops a report and deletes its rows.
+      security: [{token: [report]}]
+      responses:
+        "200": {$ref: "#/components/responses/AsyncReportStatus"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/reports/{id}/rows:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    get:
+      operationId: getReportRows
+      summary: Returns one page of a succeeded report.
+      security: [{token: [report]}]
+      parameters:
+        - {name: cursor, in: query, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 50000, default: 1000}}
+      responses:
+        "200":
+          description: The page.
+          content:
+            application/json:
+              schema:
+                allOf: [{$ref: "#/components/schemas/Report"}]
+                required: [next_cursor]
+                properties:
+                  next_cursor: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/reports/{id}/download:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    get:
+      operationId: downloadReport
+      summary: Returns all rows of a succeeded report.
+      security: [{token: [report]}]
+      parameters:
+        - {name: format, in: query, schema: {enum: [csv, ndjson, parquet]}}
+        - {name: run_id, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: The file. The Adrollup-* headers carry its completeness.
+          content:
+            text/csv: {}
+            application/x-ndjson: {}
+            application/vnd.apache.parquet: {}
+        default: {$ref: "#/components/responses/Problem"}
+components:
+  responses:
+    AsyncReportStatus:
+      description: The report's status.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [id, state, progress, run_id, submitted_at, expires_at]
+            properties:
+              id: {type: string}
+              state: {enum: [queued, running, succeeded, failed, cancelled]}
+              progress: {type: number, minimum: 0, maximum: 1}
+              run_id: {type: [string, "null"]}
+              submitted_at: {type: string, format: date-time}
+              expires_at: {type: string, format: date-time}
+              row_count: {type: integer}
+              truncated: {type: boolean}
+              completeness: {$ref: "#/components/schemas/Completeness"}
+              stats: {$ref: "#/components/schemas/ReportStats"}
+              error: {type: object, required: [code, detail]}
+  schemas:
+    RawRequest:
+      allOf: [{$ref: "#/components/schemas/EventSelection"}]
+      properties:
+        type: {enum: [impression, click, conversion]}
+        event_id: {type: string}
+        hour_of_day: {type: integer, minimum: 0, maximum: 23}
+        day_of_week: {type: integer, minimum: 1, maximum: 7}
+        include_void: {type: boolean}
+        limit: {type: integer, minimum: 1, maximum: 10000, default: 100}
+        cursor: {type: [string, "null"]}
+    RawPage:
+      type: object
+      required: [next_cursor, completeness]
+      properties:
+        next_cursor: {type: [string, "null"]}
+        completeness: {$ref: "#/components/schemas/Completeness"}
+    RawEvent:
+      type: object
+      description: An event with every field of the ingest API.
+      required: [event_id, event_time, type, advertiser, campaign, ad_group, creative, publisher,
+                 placement, country, region, device, os, browser, ad_format, cost_micros,
+                 revenue_micros, revision, void]
+      properties:
+        event_time: {type: string, format: date-time}
+    EventConflict:
+      type: object
+      required: [winner, loser]
+      additionalProperties: {$ref: "#/components/schemas/RawEvent"}
+    RepeatedId:
+      type: object
+      required: [advertiser, type, event_id, event_count, event_times]
+      properties:
+        event_count: {type: integer, minimum: 2}
+        event_times: {type: array, maxItems: 20, items: {type: string, format: date-time}}
