@@ -59,9 +59,38 @@ build_if_stale() {
 launch_class() {
   find_jdk
   build_if_stale "$1" "$2"
+  exec_java "$2" --add-modules=jdk.incubator.vector "${@:3}"
+}
+
+# Usage: exec_java SUBDIRECTORY [JVM_OPTION]... MAIN_CLASS [ARGUMENT]...
+exec_java() {
   local options_file=$project_directory/cli/src/main/resources/jvm.options
   [[ -f $options_file ]] || options_file=$project_directory/lib/jvm.options
   # shellcheck disable=SC2086 # ADROLLUP_JAVA_OPTS holds several options.
   exec "$JAVA_HOME/bin/java" "@$options_file" ${ADROLLUP_JAVA_OPTS:-} \
-    -cp "$distribution_directory/$2/*" "${@:3}"
+    -cp "$distribution_directory/$1/*" "${@:2}"
+}
+
+# Prints the path of the JVM's ahead-of-time cache for the current jars and JDK.
+get_aot_cache_file() {
+  local checksum
+  # shellcheck disable=SC2012 # The listing is only hashed.
+  checksum=$(TIME_STYLE=+%s LC_ALL=C ls -lLn "$JAVA_HOME/release" \
+    "$distribution_directory"/lib/*.jar | cksum)
+  echo "$distribution_directory/lib/adrollup-${checksum%% *}.aot"
+}
+
+# Records cache file $1, once. The cache only shortens start-up, so a failure is ignored.
+create_aot_cache() {
+  local training_directory
+  [[ ! -e $1.log && -w $(dirname "$1") ]] || return 0
+  (set -o noclobber && : >"$1.log") 2>/dev/null || return 0
+  echo "Recording the start-up cache..." >&2
+  training_directory=$(mktemp -d)
+  if (exec_java lib "-XX:AOTCacheOutput=$1.tmp" -XX:TieredStopAtLevel=1 -Xmx1g \
+    -XX:+UnlockDiagnosticVMOptions -XX:-AOTRecordTraining \
+    com.caravel.adrollup.cli.local.AotTraining "$training_directory") </dev/null >"$1.log" 2>&1; then
+    mv "$1.tmp" "$1" 2>>"$1.log" || true
+  fi
+  rm -rf "$training_directory"
 }

@@ -44,7 +44,13 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine(new Main()).execute(arguments));
+    // Reading the annotations of every command takes a fifth of a node's start.
+    boolean runsNode =
+        arguments.length == 3 && arguments[0].equals("node") && arguments[1].equals("--config");
+    System.exit(
+        runsNode
+            ? createCommandLine(new NodeCommand()).execute(arguments[1], arguments[2])
+            : createCommandLine(new Main()).execute(arguments));
   }
 
   /** Returns a parser for command that prints expected failures as one line. */

@@ -34,8 +34,7 @@ public final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    // Netty would otherwise initialize Flight Recorder, which slows the start.
-    System.getProperties().putIfAbsent("io.netty.jfr.enabled", "false");
+
     NodeConfig config = NodeConfig.read(configFile);
     Logging.configureNode(config.name(), logLevel);
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));

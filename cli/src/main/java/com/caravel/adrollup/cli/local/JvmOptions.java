@@ -19,6 +19,15 @@ final class JvmOptions {
   private static final long MIN_HEAP_MIB = 512;
   private static final long MAX_HEAP_MIB = 30 << 10;
 
+  private static final String VECTOR_MODULE_OPTION = "--add-modules=jdk.incubator.vector";
+
+  // Ten times the defaults, so that C2 skips start-up code (journal/node-startup.md).
+  private static final List<String> DELAYED_C2_OPTIONS =
+      List.of(
+          "-XX:Tier4InvocationThreshold=50000",
+          "-XX:Tier4CompileThreshold=150000",
+          "-XX:Tier4BackEdgeThreshold=400000");
+
   private JvmOptions() {}
 
   /** Returns the defaults, then ADROLLUP_SITE_JAVA_OPTS or ADROLLUP_CENTRAL_JAVA_OPTS. */
@@ -38,13 +47,24 @@ final class JvmOptions {
       options.add(central ? "-Xms192m" : "-Xms48m");
       // Selects the serial collector, unless the overrides name another one.
       options.addAll(List.of("-XX:+NeverActAsServerClassMachine", "-XX:+TieredCompilation"));
+      options.addAll(DELAYED_C2_OPTIONS);
+      options.addAll(central ? List.of(VECTOR_MODULE_OPTION) : getAotCacheOptions());
     } else {
-      options.addAll(List.of("-Xms" + heapMib / 2 + "m", "-XX:+UseTransparentHugePages"));
+      options.addAll(
+          List.of(
+              "-Xms" + heapMib / 2 + "m", "-XX:+UseTransparentHugePages", VECTOR_MODULE_OPTION));
     }
     Pattern.compile("\\s+")
         .splitAsStream(overrides)
         .filter(option -> !option.isEmpty())
         .forEach(options::add);
     return options;
+  }
+
+  /** Returns this JVM's start-up cache, which cannot be combined with the Vector API's module. */
+  private static List<String> getAotCacheOptions() {
+    return ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+        .filter(option -> option.startsWith("-XX:AOTCache="))
+        .toList();
   }
 }

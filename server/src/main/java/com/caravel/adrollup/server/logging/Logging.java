@@ -40,5 +40,6 @@ public final class Logging extends ContextAwareBase implements Configurator {
     root.addAppender(appender);
     root.setLevel(Level.WARN);
     loggerContext.getLogger("com.caravel.adrollup").setLevel(productLevel);
+    loggerContext.getLogger("adrollup").setLevel(productLevel);
   }
 }

@@ -114,7 +114,7 @@ public final class Node implements AutoCloseable {
       throw ConfigFiles.createError(
           "topology_file",
           config.topologyFile(),
-          e.getDetail() + "; change settings with 'adrollup settings set'");
+          e.getDetail() + "; change settings with 'adrollup topology set'");
     }
     Disk disk =
         ConfigFiles.parseValue("data_dir", config.dataDir(), path -> new LocalDisk(Path.of(path)));

@@ -13,7 +13,9 @@ final class BitPacking {
 
   /** Without the optimizing compiler, the Vector API is far slower than scalar code. */
   private static final boolean USES_VECTORS =
-      hasOptimizingCompiler() && VectorUnpacker.isSupported();
+      ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent()
+          && hasOptimizingCompiler()
+          && VectorUnpacker.isSupported();
 
   /** The widest value that one 64-bit load contains at any bit offset. */
   private static final int MAX_SINGLE_LOAD_WIDTH = 57;

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
@@ -55,9 +56,12 @@ abstract sealed class Connection extends SimpleChannelInboundHandler<ByteBuf>
   final void attachChannel(Channel newChannel, SSLContext sslContext) {
     SSLEngine engine = sslContext.createSSLEngine();
     engine.setUseClientMode(this instanceof OutboundConnection);
-    engine.setNeedClientAuth(true);
-    engine.setEnabledProtocols(new String[] {"TLSv1.3"});
-    engine.setEnabledCipherSuites(new String[] {"TLS_AES_128_GCM_SHA256"});
+    SSLParameters parameters =
+        new SSLParameters(new String[] {"TLS_AES_128_GCM_SHA256"}, new String[] {"TLSv1.3"});
+    parameters.setNeedClientAuth(true);
+    // Offering one group halves the key generation of each handshake.
+    parameters.setNamedGroups(new String[] {"secp256r1"});
+    engine.setSSLParameters(parameters);
     SslHandler tls = new SslHandler(engine);
     tls.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MS);
     channel = newChannel;
