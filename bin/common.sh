@@ -82,14 +82,16 @@ get_aot_cache_file() {
 
 # Records cache file $1, once. The cache only shortens start-up, so a failure is ignored.
 create_aot_cache() {
-  local training_directory
+  local training_directory training_class=com.caravel.adrollup.cli.local.AotTraining
   [[ ! -e $1.log && -w $(dirname "$1") ]] || return 0
   (set -o noclobber && : >"$1.log") 2>/dev/null || return 0
   echo "Recording the start-up cache..." >&2
   training_directory=$(mktemp -d)
-  if (exec_java lib "-XX:AOTCacheOutput=$1.tmp" -XX:TieredStopAtLevel=1 -Xmx1g \
-    -XX:+UnlockDiagnosticVMOptions -XX:-AOTRecordTraining \
-    com.caravel.adrollup.cli.local.AotTraining "$training_directory") </dev/null >"$1.log" 2>&1; then
+  if (
+    (exec_java lib -XX:TieredStopAtLevel=1 "$training_class" "$training_directory") &&
+      exec_java lib -XX:TieredStopAtLevel=1 -Xmx1g "-XX:AOTCacheOutput=$1.tmp" \
+        -XX:+UnlockDiagnosticVMOptions -XX:-AOTRecordTraining "$training_class" "$training_directory"
+  ) </dev/null >"$1.log" 2>&1; then
     mv "$1.tmp" "$1" 2>>"$1.log" || true
   fi
   rm -rf "$training_directory"

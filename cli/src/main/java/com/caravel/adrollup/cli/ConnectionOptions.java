@@ -1,9 +1,11 @@
 package com.caravel.adrollup.cli;
 
+import com.caravel.adrollup.cli.admin.OperatorConnections;
 import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.client.ApiClient;
 import com.caravel.adrollup.client.ConnectionConfig;
 import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.server.setup.ClusterDirectory;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -54,7 +56,8 @@ public final class ConnectionOptions {
   @Option(
       names = "--data-dir",
       paramLabel = "DIR",
-      description = "A local cluster's directory, which supplies URLs, token and certificates.")
+      description =
+          "The directory of 'local up' or 'init', which supplies URLs, token and certificates.")
   private @Nullable Path dataDirectory;
 
   /** Returns a client of the central nodes. With --data-dir it has the admin token. */
@@ -73,6 +76,23 @@ public final class ConnectionOptions {
           Arrays.stream(urlList.split(",", -1)),
           System.getenv("ADROLLUP_TOKEN"),
           System.getenv("ADROLLUP_CA_FILE"));
+    }
+    if (!Files.exists(dataDirectory.resolve(ClusterFile.FILE_NAME))) {
+      ClusterDirectory directory = new ClusterDirectory(dataDirectory);
+      ConnectionConfig operator =
+          OperatorConnections.createConfig(
+              directory,
+              directory.readTopology().nodes().stream()
+                  .filter(node -> node.role() == role)
+                  .toList());
+      ConnectionConfig merged =
+          mergeDefaults(
+              operator.urls().stream().map(URI::toString),
+              operator.tokenSupplier().get(),
+              directory.getCaFile().toString());
+      return token != null || tokenFile != null
+          ? merged
+          : new ConnectionConfig(merged.urls(), operator.tokenSupplier(), merged.trustFile());
     }
     ClusterFile cluster = ClusterFile.read(dataDirectory);
     return mergeDefaults(

@@ -24,7 +24,10 @@ public final class AotTraining {
 
   private AotTraining() {}
 
-  /** Takes an empty directory, which the caller deletes afterwards. */
+  /**
+   * Takes a scratch directory, and runs twice: first to initialize it, then with recording. If the
+   * cache held the code that issues certificates, every start would verify its signed jars.
+   */
   public static void main(String[] arguments) {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
     try {
@@ -37,17 +40,14 @@ public final class AotTraining {
 
   private static void runCluster(Path root) throws IOException, InterruptedException {
     LocalCluster cluster = new LocalCluster(root);
-    cluster.openConfiguration().initializeCluster(List.of("training"), 1, Map.of(), false);
-    cluster.openConfiguration().writeClusterFile();
     ClusterDirectory directory = cluster.getDirectory();
+    if (!directory.isInitialized()) {
+      initializeCluster(cluster, root);
+      return;
+    }
     List<Node> nodes = new ArrayList<>();
     for (NodeSpec node : directory.readTopology().nodes()) {
-      // Without peer addresses, the nodes need no link proxy.
-      new ClusterInitializer(directory)
-          .writeNodeConfig(
-              node,
-              new NodeOptions(
-                  root.resolve(node.name()), root.resolve(node.name() + ".log"), Map.of()));
+
       nodes.add(
           Node.start(
               NodeConfig.read(directory.getNodeConfigFile(node.name())),
@@ -64,6 +64,19 @@ public final class AotTraining {
     Main.createCommandLine(Main.class)
         .execute("query", "--from", "now-1d", "--data-dir", root.toString());
     nodes.forEach(Node::close);
+  }
+
+  private static void initializeCluster(LocalCluster cluster, Path root) throws IOException {
+    cluster.openConfiguration().initializeCluster(List.of("training"), 1, Map.of(), false);
+    cluster.openConfiguration().writeClusterFile();
+    for (NodeSpec node : cluster.getDirectory().readTopology().nodes()) {
+      // Without peer addresses, the nodes need no link proxy.
+      new ClusterInitializer(cluster.getDirectory())
+          .writeNodeConfig(
+              node,
+              new NodeOptions(
+                  root.resolve(node.name()), root.resolve(node.name() + ".log"), Map.of()));
+    }
   }
 
   private static void haltProcess(Throwable failure) {

@@ -1,16 +1,15 @@
 package com.caravel.adrollup.cli.topology;
 
+import com.caravel.adrollup.cli.admin.OperatorConnections;
 import com.caravel.adrollup.client.ApiClient;
 import com.caravel.adrollup.client.ApiRequest;
-import com.caravel.adrollup.client.ConnectionConfig;
 import com.caravel.adrollup.control.ClusterObservation;
 import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Topology;
-import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.setup.ClusterDirectory;
 import com.caravel.adrollup.server.topology.TopologyFeature;
 import java.io.IOException;
-import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 
@@ -18,7 +17,6 @@ import java.util.List;
 record ControlClient(ClusterDirectory directory) {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration TOKEN_LIFETIME = Duration.ofMinutes(30);
 
   /** Observes the cluster, and keeps the directory's topology current. */
   ClusterObservation observeCluster() throws IOException, InterruptedException {
@@ -55,24 +53,15 @@ record ControlClient(ClusterDirectory directory) {
   // The nodes change from version to version, so each request has its own client.
   private String sendRequest(ApiRequest request) throws IOException, InterruptedException {
     Topology topology = directory.readTopology();
-    List<URI> urls =
+    List<NodeSpec> nodes =
         topology.getActiveShards().stream()
             .flatMap(shard -> shard.replicas().stream())
-            .map(name -> URI.create(topology.getNode(name).url()))
+            .map(topology::getNode)
             .toList();
-    String token =
-        directory
-            .createTokenIssuer()
-            .createToken(
-                "topology:" + System.getProperty("user.name"),
-                List.of(Scope.ADMIN),
-                List.of(),
-                TOKEN_LIFETIME);
+
     try (ApiClient client =
         new ApiClient(
-            new ConnectionConfig(urls, () -> token, directory.getCaFile()),
-            REQUEST_TIMEOUT,
-            RETRY_TIMEOUT)) {
+            OperatorConnections.createConfig(directory, nodes), REQUEST_TIMEOUT, RETRY_TIMEOUT)) {
       return client.sendRequest(request).getText();
     }
   }

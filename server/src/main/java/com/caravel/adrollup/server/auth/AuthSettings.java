@@ -2,12 +2,15 @@ package com.caravel.adrollup.server.auth;
 
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.settings.Setting;
+import com.caravel.adrollup.model.settings.Settings;
 import com.nimbusds.jose.jwk.JWKSet;
 import java.math.BigInteger;
 import java.text.ParseException;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -72,6 +75,15 @@ public final class AuthSettings {
           TOPOLOGY_SIGNATURE);
 
   private AuthSettings() {}
+
+  /** Returns settings in which the comma-separated listSetting also has elements. */
+  public static Settings addElements(
+      Settings settings, Setting<?> listSetting, Collection<String> elements) {
+    Set<String> merged =
+        new TreeSet<>(parseList(settings.asMap().getOrDefault(listSetting.key(), "")));
+    merged.addAll(elements);
+    return settings.with(listSetting.key(), String.join(",", merged));
+  }
 
   private static JWKSet parsePublicKeys(String text) {
     try {

@@ -7,10 +7,12 @@ import com.nimbusds.jose.crypto.ECDSASigner;
 import com.nimbusds.jose.jwk.ECKey;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
+import java.text.ParseException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Date;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Collectors;
 
@@ -32,6 +34,19 @@ public final class TokenIssuer {
   public TokenIssuer(String clusterId, ECKey signingKey) {
     this.clusterId = clusterId;
     this.signingKey = signingKey;
+  }
+
+  /** Returns the id of token without verifying it, or throws IllegalArgumentException. */
+  public static String readTokenId(String token) {
+    try {
+      return Optional.ofNullable(SignedJWT.parse(token).getJWTClaimsSet().getJWTID())
+          .orElseThrow(
+              () ->
+                  new IllegalArgumentException(
+                      "The token has no jti claim, so only removing its key revokes it"));
+    } catch (ParseException e) {
+      throw new IllegalArgumentException("The token is not a signed JWT: " + e.getMessage(), e);
+    }
   }
 
   /** Returns a token that is valid from now for lifetime. The audit log shows its subject. */

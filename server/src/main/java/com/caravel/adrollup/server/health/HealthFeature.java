@@ -1,13 +1,13 @@
 package com.caravel.adrollup.server.health;
 
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.http.Exchange;
 import com.caravel.adrollup.server.http.Router;
 import com.caravel.adrollup.server.metrics.MetricRegistry;
 import com.caravel.adrollup.server.node.Feature;
 import com.caravel.adrollup.server.node.NodeContext;
-import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +19,16 @@ public final class HealthFeature implements Feature {
   @Override
   public void install(NodeContext node) {
     Router router = node.getRouter();
+    StatusCollector collector = new StatusCollector(node);
+    collector.registerEndpoint();
+    if (node.getRole() == NodeRole.CENTRAL) {
+      router.addRoute(
+          "GET",
+          "/v1/cluster/status",
+          Scope.MONITOR,
+          exchange ->
+              exchange.sendJson(200, exchange.awaitResult(collector.collectClusterStatus())));
+    }
     router.addPublicRoute("/healthz", exchange -> exchange.sendJson(200, Map.of("status", "ok")));
     router.addPublicRoute("/readyz", exchange -> sendReadiness(node, exchange));
     router.addRoute(
@@ -28,7 +38,10 @@ public final class HealthFeature implements Feature {
         exchange ->
             exchange.sendStream(200, MetricRegistry.CONTENT_TYPE, node.getMetrics()::writeText));
     router.addRoute(
-        "GET", "/v1/status", Scope.MONITOR, exchange -> exchange.sendJson(200, getStatus(node)));
+        "GET",
+        "/v1/status",
+        Scope.MONITOR,
+        exchange -> exchange.sendJson(200, collector.readLocalStatus()));
     router.addRoute(
         "GET",
         "/v1/topology",
@@ -44,22 +57,5 @@ public final class HealthFeature implements Feature {
       throw ServiceException.unavailable("not_ready", String.join("; ", reasons), RETRY_AFTER_MS);
     }
     exchange.sendJson(200, Map.of("status", "ready"));
-  }
-
-  private static NodeStatus getStatus(NodeContext node) throws IOException {
-    NodeEnvironment environment = node.getEnvironment();
-    List<String> reasons = node.collectNotReadyReasons();
-    return new NodeStatus(
-        environment.nodeName(),
-        node.getRole(),
-        node.getConfig().generation(),
-        environment.topology().version(),
-        environment.clock().getWallTimeMs(),
-        environment.clock().getMonotonicMs(),
-        reasons.isEmpty(),
-        reasons,
-        environment.disk().getUsableBytes(),
-        environment.disk().getTotalBytes(),
-        node.collectStatusSections());
   }
 }

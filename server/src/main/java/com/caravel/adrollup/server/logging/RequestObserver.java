@@ -9,21 +9,26 @@ import io.prometheus.metrics.core.metrics.Histogram;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
- * Records each completed request in the metrics, the debug log and, if it is an operation, the
- * audit log.
+ * Records each completed request in the metrics, the log and, if it is an operation, the audit log.
  */
 public final class RequestObserver implements Consumer<CompletedRequest> {
   private static final Logger LOGGER = LoggerFactory.getLogger(RequestObserver.class);
 
+  private static final long SLOW_REQUEST_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long LOG_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private record ErrorKey(String route, int status, String code) {}
 
   private final AuditLog auditLog;
+  private final AtomicLong lastLoggedIntervalIndex = new AtomicLong();
   private final Histogram durations;
   private final Map<ErrorKey, LongAdder> errorCounts = new ConcurrentHashMap<>();
 
@@ -72,13 +77,25 @@ public final class RequestObserver implements Consumer<CompletedRequest> {
       auditLog.recordRequest(request, route, principal);
     }
     LOGGER
-        .atDebug()
+        .atLevel(isNotable(request) ? Level.INFO : Level.DEBUG)
+        .addKeyValue("subject", principal == null ? "" : principal.subject())
         .addKeyValue("request_id", request.requestId())
         .addKeyValue("status", request.status())
         .addKeyValue("code", request.errorCode())
         .addKeyValue("client_address", request.clientAddress())
         .addKeyValue("elapsed_ms", TimeUnit.NANOSECONDS.toMillis(request.elapsedNanos()))
         .log(routeLabel);
+  }
+
+  /**
+   * Selects slow and failed requests, at most ten a second, so that overload does not flood the
+   * log.
+   */
+  private boolean isNotable(CompletedRequest request) {
+    long intervalIndex = System.nanoTime() / LOG_INTERVAL_NANOS;
+    return request.principal() != null
+        && (request.status() >= 400 || request.elapsedNanos() >= SLOW_REQUEST_NANOS)
+        && lastLoggedIntervalIndex.getAndSet(intervalIndex) != intervalIndex;
   }
 
   /** Refused tokens are only counted: they must not be able to fill the disk with audit entries. */

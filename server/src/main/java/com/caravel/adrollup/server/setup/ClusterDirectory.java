@@ -5,6 +5,7 @@ import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.server.auth.TokenIssuer;
 import com.caravel.adrollup.server.auth.TopologySignatures;
 import com.caravel.adrollup.server.config.ConfigFiles;
+import com.caravel.adrollup.server.config.TlsContexts;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.ECKey;
@@ -13,7 +14,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.List;
 
 /**
  * The operator's files for one cluster.
@@ -77,6 +80,37 @@ public record ClusterDirectory(Path root) {
 
   public TokenIssuer createTokenIssuer() {
     return new TokenIssuer(readTopology().clusterId(), readKey(getTokenKeyFile()));
+  }
+
+  /** Returns the hexadecimal serial numbers of the certificates that nodeName no longer uses. */
+  public List<String> listSupersededSerialNumbers(String nodeName) throws IOException {
+    List<String> serialNumbers = readSerialNumbers(nodeName);
+    boolean usesLastCertificate =
+        !serialNumbers.isEmpty() && readTopology().findNode(nodeName) != null;
+    return usesLastCertificate
+        ? serialNumbers.stream().filter(serial -> !serial.equals(serialNumbers.getLast())).toList()
+        : serialNumbers;
+  }
+
+  /** Records that certificateFile is now the certificate of nodeName. */
+  void recordCertificate(String nodeName, Path certificateFile) throws IOException {
+    List<String> serialNumbers = new ArrayList<>(readSerialNumbers(nodeName));
+    serialNumbers.add(
+        ConfigFiles.parseValue(
+                "certificate", certificateFile.toString(), TlsContexts::readCertificates)[0]
+            .getSerialNumber()
+            .toString(16));
+    ConfigFiles.writeText(getSerialNumberFile(nodeName), String.join("\n", serialNumbers));
+  }
+
+  private List<String> readSerialNumbers(String nodeName) throws IOException {
+    return Files.exists(getSerialNumberFile(nodeName))
+        ? Files.readAllLines(getSerialNumberFile(nodeName))
+        : List.of();
+  }
+
+  private Path getSerialNumberFile(String nodeName) {
+    return root.resolve("keys", "serial-numbers", nodeName);
   }
 
   Path getCaKeyFile() {

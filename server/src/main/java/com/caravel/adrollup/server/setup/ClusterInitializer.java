@@ -101,13 +101,14 @@ public final class ClusterInitializer {
     if (certificateDirectory != null) {
       copyFile(certificateDirectory.resolve(node.name() + ".crt"), certificateFile);
       copyFile(certificateDirectory.resolve(node.name() + ".key"), keyFile);
-      return;
+    } else {
+      try {
+        authority.issueCertificate(node, certificateFile, keyFile);
+      } catch (GeneralSecurityException e) {
+        throw new IOException("Cannot issue a certificate for node=" + node.name(), e);
+      }
     }
-    try {
-      authority.issueCertificate(node, certificateFile, keyFile);
-    } catch (GeneralSecurityException e) {
-      throw new IOException("Cannot issue a certificate for node=" + node.name(), e);
-    }
+    directory.recordCertificate(node.name(), certificateFile);
   }
 
   /**

@@ -6,6 +6,7 @@ import com.caravel.adrollup.log.SiteLogStatus;
 import com.caravel.adrollup.model.settings.Setting;
 import com.caravel.adrollup.model.settings.Units;
 import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.config.JsonErrors;
 import com.caravel.adrollup.server.http.Exchange;
@@ -13,12 +14,14 @@ import com.caravel.adrollup.server.node.Feature;
 import com.caravel.adrollup.server.node.NodeContext;
 import com.caravel.adrollup.transport.Clock;
 import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** Runs the replicated log on site nodes, and publishes its status. */
 public final class SiteLogFeature implements Feature {
@@ -62,6 +65,12 @@ public final class SiteLogFeature implements Feature {
             "/v1/outage-extension",
             Scope.ADMIN,
             exchange -> extendOutage(exchange, log, clock));
+    node.getRouter()
+        .addRoute(
+            "POST",
+            "/v1/topology/installation",
+            Scope.ADMIN,
+            exchange -> installTopology(exchange, node.getEnvironment()));
   }
 
   private static Optional<String> findNotReadyReason(SiteLogStatus status) {
@@ -77,6 +86,17 @@ public final class SiteLogFeature implements Feature {
         awaitedPeers.isEmpty()
             ? "the log is recovering its files"
             : "the log is catching up from " + String.join(" and ", awaitedPeers));
+  }
+
+  private static void installTopology(Exchange exchange, NodeEnvironment environment)
+      throws IOException, InterruptedException {
+    Topology published = exchange.readJson(Topology.class);
+    exchange.addAuditDetail("version", published.version());
+    Topology installed =
+        Futures.await(
+            CompletableFuture.completedFuture(published)
+                .thenComposeAsync(environment.topologyStore()::install, environment.loop()));
+    exchange.sendJson(200, Map.of("topology_version", installed.version()));
   }
 
   private static void extendOutage(Exchange exchange, SiteLog log, Clock clock)

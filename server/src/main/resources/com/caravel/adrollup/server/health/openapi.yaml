@@ -34,23 +34,34 @@ paths:
           description: The status.
           content:
             application/json:
+              schema: {$ref: "#/components/schemas/NodeStatus"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster/status:
+    get:
+      operationId: getClusterStatus
+      summary: Returns the state of every node that this central node reaches within 3 s.
+      security: [{token: [monitor]}]
+      responses:
+        "200":
+          description: Each node has a status or an error.
+          content:
+            application/json:
               schema:
                 type: object
-                required: [name, role, ready, sections]
+                required: [nodes]
                 properties:
-                  name: {type: string}
-                  role: {enum: [site, central]}
-                  generation: {type: integer}
-                  topology_version: {type: integer}
-                  time_ms: {type: integer}
-                  uptime_ms: {type: integer}
-                  ready: {type: boolean}
-                  not_ready_reasons: {type: array, items: {type: string}}
-                  disk_usable_bytes: {type: integer}
-                  disk_total_bytes: {type: integer}
-                  sections:
-                    type: object
-                    description: Details by component, which may change between releases.
+                  nodes:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, role, site, shard, status, error]
+                      properties:
+                        name: {type: string}
+                        role: {enum: [site, central]}
+                        site: {type: [string, "null"]}
+                        shard: {type: [integer, "null"]}
+                        status: {oneOf: [{$ref: "#/components/schemas/NodeStatus"}, {type: "null"}]}
+                        error: {type: [string, "null"]}
         default: {$ref: "#/components/responses/Problem"}
   /v1/topology:
     get:
@@ -73,3 +84,21 @@ components:
             required: [status]
             properties:
               status: {enum: [ok, ready]}
+  schemas:
+    NodeStatus:
+      type: object
+      required: [name, role, ready, sections]
+      properties:
+        name: {type: string}
+        role: {enum: [site, central]}
+        generation: {type: integer}
+        topology_version: {type: integer}
+        time_ms: {type: integer}
+        uptime_ms: {type: integer}
+        ready: {type: boolean}
+        not_ready_reasons: {type: array, items: {type: string}}
+        disk_usable_bytes: {type: integer}
+        disk_total_bytes: {type: integer}
+        sections:
+          type: object
+          description: Details by component, which may change between releases.

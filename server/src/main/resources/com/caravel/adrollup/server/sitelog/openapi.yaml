@@ -25,3 +25,22 @@ paths:
                 properties:
                   extended_until: {type: string, format: date-time}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/topology/installation:
+    post:
+      operationId: installTopology
+      summary: Gives a cut-off site node a topology that the central nodes have already published.
+      security: [{token: [admin]}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object}}}
+      responses:
+        "200":
+          description: The node has stored this version or a newer one.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [topology_version]
+                properties:
+                  topology_version: {type: integer}
+        default: {$ref: "#/components/responses/Problem"}

@@ -1,0 +1,106 @@
+package com.caravel.adrollup.cli.status;
+
+import com.caravel.adrollup.cli.ConnectionOptions;
+import com.caravel.adrollup.cli.local.ClusterFile;
+import com.caravel.adrollup.client.ApiClient;
+import com.caravel.adrollup.client.ApiRequest;
+import com.caravel.adrollup.client.ConnectionConfig;
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.model.topology.NodeSpec;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.server.health.ClusterStatus;
+import com.caravel.adrollup.server.health.NodeStatus;
+import com.caravel.adrollup.server.setup.ClusterDirectory;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/** Discovers a cluster's nodes from any of them, and calls them one by one. */
+record ClusterReader(ConnectionConfig connection) {
+  static final int MAX_CONCURRENT_CALLS = 32;
+
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(8);
+
+  /** Connects to the central nodes and, should none answer, to the site nodes. */
+  static ClusterReader create(ConnectionOptions options) throws IOException {
+    ConnectionConfig connection = options.createConfig(NodeRole.CENTRAL, ClusterFile.Tokens::admin);
+    Path dataDirectory = options.getDataDirectory();
+    List<NodeSpec> knownNodes =
+        dataDirectory == null
+            ? List.of()
+            : new ClusterDirectory(dataDirectory).readTopology().nodes();
+    return new ClusterReader(
+        connection.withUrls(
+            Stream.concat(
+                    connection.urls().stream(),
+                    knownNodes.stream().map(node -> URI.create(node.url())))
+                .distinct()
+                .toList()));
+  }
+
+  Topology fetchTopology() throws IOException, InterruptedException {
+    try (ApiClient client = createClient(connection)) {
+      return fetchTopology(client);
+    }
+  }
+
+  private static Topology fetchTopology(ApiClient client) throws IOException, InterruptedException {
+    return Json.MAPPER.treeToValue(client.getJson("/v1/topology"), Topology.class);
+  }
+
+  /** Takes a central node's view of all nodes, and directly asks those that it did not reach. */
+  ClusterView fetchView() throws IOException, InterruptedException {
+    try (ApiClient client = createClient(connection)) {
+      Topology topology = fetchTopology(client);
+      ClusterStatus cluster;
+      try {
+        cluster =
+            Json.MAPPER.treeToValue(client.getJson("/v1/cluster/status"), ClusterStatus.class);
+      } catch (IOException e) {
+        cluster = ClusterStatus.listMembers(topology);
+      }
+      return new ClusterView(
+          topology,
+          cluster.nodes().stream()
+              .gather(
+                  Gatherers.mapConcurrent(
+                      MAX_CONCURRENT_CALLS, member -> completeMember(member, topology)))
+              .toList());
+    }
+  }
+
+  JsonNode callNode(NodeSpec node, String method, String path) throws IOException {
+    try (ApiClient client = createClient(connection.withUrls(List.of(URI.create(node.url()))))) {
+      return client.sendRequest(ApiRequest.of(method, path)).parseJson();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("Interrupted while calling node=" + node.name());
+    }
+  }
+
+  private NodeView completeMember(ClusterStatus.Member member, Topology topology) {
+    NodeSpec node = topology.findNode(member.name());
+    if (member.status() != null || node == null) {
+      return new NodeView(member.name(), member.status(), member.error());
+    }
+    try {
+      return new NodeView(
+          member.name(),
+          Json.MAPPER.treeToValue(callNode(node, "GET", "/v1/status"), NodeStatus.class),
+          member.error());
+    } catch (IOException e) {
+      return new NodeView(member.name(), null, e.getMessage());
+    }
+  }
+
+  private static ApiClient createClient(ConnectionConfig config) throws IOException {
+    return new ApiClient(config, REQUEST_TIMEOUT, Duration.ZERO);
+  }
+}
