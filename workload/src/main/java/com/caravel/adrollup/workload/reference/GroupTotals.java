@@ -1,0 +1,69 @@
+package com.caravel.adrollup.workload.reference;
+
+import com.caravel.adrollup.model.event.Event;
+import java.math.BigInteger;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The exact sums of one group, and the metrics derived from them. */
+final class GroupTotals {
+  static final List<String> SUM_NAMES =
+      List.of("impressions", "clicks", "conversions", "cost_micros", "revenue_micros");
+
+  private long impressions;
+  private long clicks;
+  private long conversions;
+  // An amount is the sum of its two fields. The BigInteger takes the terms that would overflow.
+  private long cost;
+  private BigInteger costOverflow = BigInteger.ZERO;
+  private long revenue;
+  private BigInteger revenueOverflow = BigInteger.ZERO;
+
+  void addEvent(Event event) {
+    switch (event.type()) {
+      case IMPRESSION -> impressions++;
+      case CLICK -> clicks++;
+      case CONVERSION -> conversions++;
+    }
+    try {
+      cost = Math.addExact(cost, event.costMicros());
+    } catch (ArithmeticException _) {
+      costOverflow = costOverflow.add(BigInteger.valueOf(event.costMicros()));
+    }
+    try {
+      revenue = Math.addExact(revenue, event.revenueMicros());
+    } catch (ArithmeticException _) {
+      revenueOverflow = revenueOverflow.add(BigInteger.valueOf(event.revenueMicros()));
+    }
+  }
+
+  BigInteger getSum(String name) {
+    return switch (name) {
+      case "impressions" -> BigInteger.valueOf(impressions);
+      case "clicks" -> BigInteger.valueOf(clicks);
+      case "conversions" -> BigInteger.valueOf(conversions);
+      case "cost_micros" -> costOverflow.add(BigInteger.valueOf(cost));
+      case "revenue_micros" -> revenueOverflow.add(BigInteger.valueOf(revenue));
+      default -> throw new IllegalArgumentException("Unknown sum name=" + name);
+    };
+  }
+
+  /** Returns the named ratio, or null if its divisor is zero. */
+  @Nullable Double getRatio(String name) {
+    return switch (name) {
+      case "ctr" -> divideSums("clicks", 1, "impressions");
+      case "cpc_micros" -> divideSums("cost_micros", 1, "clicks");
+      case "cpm_micros" -> divideSums("cost_micros", 1_000, "impressions");
+      case "cpa_micros" -> divideSums("cost_micros", 1, "conversions");
+      case "conversion_rate" -> divideSums("conversions", 1, "clicks");
+      case "roas" -> divideSums("revenue_micros", 1, "cost_micros");
+      default -> throw new IllegalArgumentException("Unknown ratio name=" + name);
+    };
+  }
+
+  private @Nullable Double divideSums(String dividendName, int scale, String divisorName) {
+    double divisor = getSum(divisorName).doubleValue();
+    // Adding 0.0 turns -0.0 into 0.0, which must compare as equal.
+    return divisor == 0 ? null : getSum(dividendName).doubleValue() * scale / divisor + 0.0;
+  }
+}

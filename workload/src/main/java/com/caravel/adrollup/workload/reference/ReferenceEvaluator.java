@@ -1,0 +1,92 @@
+package com.caravel.adrollup.workload.reference;
+
+import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.workload.EventGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+
+/**
+ * Computes expected reports from request JSON and events. This package is a test oracle: of the
+ * product's code it uses only the fields of {@link Event}.
+ */
+public final class ReferenceEvaluator {
+  private static final long CHUNK_EVENTS = 16_384;
+  private static final long CHUNKS_PER_STEP = 4L * Runtime.getRuntime().availableProcessors();
+
+  /** Orders the copies of one identity so that the winner is first. */
+  private static final Comparator<Event> CONFLICT_ORDER = createConflictOrder();
+
+  private ReferenceEvaluator() {}
+
+  /** Returns the winning copy of each identity, void ones included, in order of first arrival. */
+  public static List<Event> deduplicateEvents(Iterable<Event> events) {
+    Map<List<Object>, Event> winners = new LinkedHashMap<>();
+    for (Event event : events) {
+      List<Object> identity =
+          List.of(event.advertiser(), event.type().name(), event.eventTimeMs(), event.eventId());
+      winners.merge(identity, event, BinaryOperator.minBy(CONFLICT_ORDER));
+    }
+    return List.copyOf(winners.values());
+  }
+
+  /** Evaluates request over events, which may contain retries, conflicts and corrections. */
+  public static ReferenceReport evaluateQuery(JsonNode request, Iterable<Event> events) {
+    ReferenceReport report = new ReferenceReport(request);
+    deduplicateEvents(events).forEach(report::addEvent);
+    return report;
+  }
+
+  /**
+   * Adds all events of generator to each report, in one pass on the common pool. Generated events
+   * have distinct identities, so only the reports' groups and a few chunks are in memory.
+   */
+  public static void addGeneratedEvents(
+      EventGenerator generator, Collection<ReferenceReport> reports) {
+    long chunkCount = Math.ceilDiv(generator.getEventCount(), CHUNK_EVENTS);
+    for (long firstChunk = 0; firstChunk < chunkCount; firstChunk += CHUNKS_PER_STEP) {
+      List<Map<Long, List<Event>>> chunks =
+          LongStream.range(firstChunk, Math.min(chunkCount, firstChunk + CHUNKS_PER_STEP))
+              .parallel()
+              .mapToObj(chunkIndex -> generateChunk(generator, chunkIndex * CHUNK_EVENTS))
+              .toList();
+      reports.parallelStream().forEach(report -> chunks.forEach(chunk -> addChunk(chunk, report)));
+    }
+  }
+
+  private static Map<Long, List<Event>> generateChunk(EventGenerator generator, long startIndex) {
+    long endIndex = Math.min(generator.getEventCount(), startIndex + CHUNK_EVENTS);
+    return generator.getEvents(startIndex, endIndex).stream()
+        .collect(Collectors.groupingBy(Event::advertiser));
+  }
+
+  private static void addChunk(Map<Long, List<Event>> eventsByAdvertiser, ReferenceReport report) {
+    OptionalLong advertiser = report.getAdvertiser();
+    if (advertiser.isPresent()) {
+      eventsByAdvertiser.getOrDefault(advertiser.getAsLong(), List.of()).forEach(report::addEvent);
+    } else {
+      eventsByAdvertiser.values().forEach(events -> events.forEach(report::addEvent));
+    }
+  }
+
+  private static Comparator<Event> createConflictOrder() {
+    Comparator<Event> order =
+        Comparator.comparingInt(Event::revision)
+            .thenComparing(Event::isVoid)
+            .reversed()
+            .thenComparingLong(Event::costMicros);
+    for (String dimension :
+        "campaign ad_group creative publisher placement country region device os browser ad_format"
+            .split(" ", -1)) {
+      order = order.thenComparing(EventFields.getAccessor(dimension), EventFields::compareValues);
+    }
+    return order.thenComparingLong(Event::revenueMicros);
+  }
+}
