@@ -7,6 +7,7 @@ import com.caravel.adrollup.cli.load.KafkaSourceCommand;
 import com.caravel.adrollup.cli.load.LoadCommand;
 import com.caravel.adrollup.cli.local.LocalCommand;
 import com.caravel.adrollup.cli.query.QueryCommand;
+import com.caravel.adrollup.cli.topology.TopologyCommand;
 import com.caravel.adrollup.model.settings.Units;
 import com.caravel.adrollup.transport.Futures;
 import java.io.IOException;
@@ -36,6 +37,7 @@ import picocli.CommandLine.Command;
       InitCommand.class,
       NodeCommand.class,
       TokenCommand.class,
+      TopologyCommand.class,
       LoadCommand.class,
       KafkaSourceCommand.class,
       CommandLine.HelpCommand.class,

@@ -8,7 +8,7 @@ final class BacklogPacer {
   /** The backlog's guaranteed share: this many bytes per round trip. */
   static final long MIN_WINDOW_BYTES = 32 << 10;
 
-  private static final long INITIAL_WINDOW_BYTES = 256 << 10;
+  private static final long INITIAL_WINDOW_BYTES = 64 << 10;
   private static final long MAX_WINDOW_BYTES = 64 << 20;
 
   private long windowBytes = INITIAL_WINDOW_BYTES;

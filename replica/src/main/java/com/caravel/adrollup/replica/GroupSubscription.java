@@ -136,6 +136,7 @@ final class GroupSubscription {
     String mirror = selector.getMirror();
     // A reader without room keeps polling, for checkpoints and to notice a failed mirror.
     int maxBytes = antiEntropy.allowsFolding() ? foldQueue.getRequestBytes(Lane.FRESH) : 0;
+    long startMs = context.getNowMs();
     var request = new FreshRequest(group.name(), context.shardId(), cursor, base.id(), maxBytes);
     context.sendRequest(
         mirror,
@@ -146,7 +147,7 @@ final class GroupSubscription {
         response -> {
           if (response == null) {
             problem = "mirror %s does not answer".formatted(mirror);
-            selector.recordFailure(mirror);
+            selector.recordFailure(mirror, context.getNowMs() - startMs >= FRESH_TIMEOUT_MARGIN_MS);
             groupIdle = false;
             context.getLoop().schedule(context.scaleTimeoutMs(RETRY_DELAY_MS), this::readFresh);
           } else if (!closed) {

@@ -19,8 +19,9 @@ import java.util.concurrent.CompletableFuture;
  * only.
  */
 final class MirrorSelector {
-  private static final long PROBE_INTERVAL_MS = 1_000;
+  private static final long PROBE_INTERVAL_MS = 500;
   private static final long PROBE_TIMEOUT_MS = 1_000;
+  private static final long FAILURE_MEMORY_MS = 5_000;
 
   /**
    * How long a candidate must be preferable, since mirrors notice a link change at different times.
@@ -35,6 +36,7 @@ final class MirrorSelector {
   private String proposedMirror = "";
   private int confirmationCount;
   private long nextProbeMs;
+  private long failureExpiryMs;
 
   MirrorSelector(ReplicaContext context, String group) {
     this.context = context;
@@ -46,9 +48,13 @@ final class MirrorSelector {
     return mirror;
   }
 
-  /** Moves on at once from a mirror that did not answer. */
-  void recordFailure(String nodeName) {
-    if (nodeName.equals(mirror)) {
+  /**
+   * Leaves a mirror that timed out or failed twice. One quick failure may be a closed connection.
+   */
+  void recordFailure(String nodeName, boolean timedOut) {
+    boolean repeated = context.getNowMs() < failureExpiryMs;
+    failureExpiryMs = context.getNowMs() + context.scaleTimeoutMs(FAILURE_MEMORY_MS);
+    if (nodeName.equals(mirror) && (timedOut || repeated)) {
       selectMirror(candidates.get((candidates.indexOf(mirror) + 1) % candidates.size()));
     }
   }

@@ -24,11 +24,29 @@ public final class SimulatedNetwork {
 
   private record Link(String source, String target) {}
 
+  /** An unbounded first-in, first-out queue that drains at a fixed rate. */
+  private static final class Bottleneck {
+    private final double bytesPerMs;
+    private double busyUntilMs;
+
+    Bottleneck(long bytesPerSecond) {
+      bytesPerMs = bytesPerSecond / 1_000.0;
+    }
+
+    /** Returns the time until the message has left the queue. */
+    long enqueueMessage(long nowMs, int sizeBytes) {
+      busyUntilMs = Math.max(busyUntilMs, (double) nowMs) + sizeBytes / bytesPerMs;
+      return (long) busyUntilMs - nowMs;
+    }
+  }
+
   private final Scheduler scheduler;
   private final SplittableRandom random;
   private final Map<String, Attachment> attachments = new HashMap<>();
   private final Set<Link> blockedLinks = new HashSet<>();
   private final Map<Link, Long> latenciesMs = new HashMap<>();
+  private final Map<Link, Bottleneck> bottlenecks = new HashMap<>();
+  private final Map<String, Long> sentBytesByNode = new HashMap<>();
   private double faultProbability;
   private long messageCount;
   private long byteCount;
@@ -73,6 +91,18 @@ public final class SimulatedNetwork {
     latenciesMs.merge(new Link(source, target), delayMs, Long::sum);
   }
 
+  /** Makes all messages from sources to targets share one queue that drains at bytesPerSecond. */
+  public void setBandwidth(
+      Collection<String> sources, Collection<String> targets, long bytesPerSecond) {
+    Bottleneck bottleneck = new Bottleneck(bytesPerSecond);
+    sources.forEach(
+        source -> targets.forEach(target -> bottlenecks.put(new Link(source, target), bottleneck)));
+  }
+
+  public long getSentBytes(String nodeName) {
+    return sentBytesByNode.getOrDefault(nodeName, 0L);
+  }
+
   /** Sets the probability with which a message is dropped, and likewise delayed or repeated. */
   public void setFaultProbability(double faultProbability) {
     this.faultProbability = faultProbability;
@@ -102,10 +132,16 @@ public final class SimulatedNetwork {
     buffers.forEach(buffer -> message.put(buffer.duplicate()));
     messageCount++;
     byteCount += message.flip().remaining();
+    sentBytesByNode.merge(link.source(), (long) message.remaining(), Long::sum);
     if (blockedLinks.contains(link) || drawFault()) {
       return;
     }
-    long delayMs = latenciesMs.getOrDefault(link, 0L) + random.nextInt(1, JITTER_MS);
+    Bottleneck bottleneck = bottlenecks.get(link);
+    long queueDelayMs =
+        bottleneck == null
+            ? 0
+            : bottleneck.enqueueMessage(scheduler.getTimeMs(), message.remaining());
+    long delayMs = queueDelayMs + latenciesMs.getOrDefault(link, 0L) + random.nextInt(1, JITTER_MS);
     Runnable delivery = () -> recipient.accept(message.duplicate());
     scheduler.schedule(delayMs + (drawFault() ? random.nextInt(MAX_FAULT_DELAY_MS) : 0), delivery);
     if (drawFault()) {

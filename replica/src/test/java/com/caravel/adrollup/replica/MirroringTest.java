@@ -1,0 +1,142 @@
+package com.caravel.adrollup.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.caravel.adrollup.log.LogSettings;
+import com.caravel.adrollup.mirror.MirrorSettings;
+import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.store.StoreSettings;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MirroringTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void fetchesEachByteOnceForAnyShardCount(int shardCount) {
+    var fixture = new ReplicationFixture(1, shardCount, Settings.DEFAULTS);
+    assertThat(fixture.writeFor(10_000)).isLessThan(1_000);
+    fixture.awaitConvergence(2_000);
+    fixture.simulation.runFor(1_000);
+    assertThat(fixture.getLinkAmplification()).isEqualTo(1.0);
+  }
+
+  @Test
+  void showsFirstWriteAfterIdlePeriodWithinTwoSeconds() {
+    var fixture = new ReplicationFixture(2, 1, Settings.DEFAULTS);
+    for (int idleMs = 20_000; idleMs < 21_500; idleMs += 100) {
+      fixture.simulation.runFor(idleMs);
+      assertThat(fixture.getGroupStatus("central-1").mirror()).isEqualTo(fixture.getCandidate(0));
+      assertThat(fixture.writeFor(2_500)).isLessThan(2_000);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"mirror,true", "mirror,false", "site,true", "site,false"})
+  void staysFreshWhileOneNodeIsPausedOrKilled(String role, boolean pause) {
+    var fixture = new ReplicationFixture(3, 2, Settings.DEFAULTS);
+    String nodeName = role.equals("mirror") ? fixture.getCandidate(0) : "east-2";
+    fixture.writeFor(3_000);
+    if (pause) {
+      fixture.setPaused(nodeName, true);
+    } else {
+      fixture.simulation.getMachine(nodeName).kill();
+    }
+    assertThat(fixture.writeFor(8_000)).isLessThan(3_000);
+    fixture.awaitConvergence(2_000);
+    if (pause) {
+      fixture.setPaused(nodeName, false);
+    } else {
+      fixture.startNode(nodeName);
+    }
+    assertThat(fixture.writeFor(8_000)).isLessThan(3_000);
+    fixture.awaitConvergence(2_000);
+    assertThat(fixture.centralNodes)
+        .allMatch(name -> fixture.getGroupStatus(name).mirror().equals(fixture.getCandidate(0)));
+  }
+
+  @Test
+  void leavesMirrorThatCannotReachTheSite() {
+    var fixture = new ReplicationFixture(4, 1, Settings.DEFAULTS);
+    fixture
+        .simulation
+        .getNetwork()
+        .setPartitioned(fixture.siteNodes, List.of(fixture.getCandidate(0)), true);
+    assertThat(fixture.writeFor(15_000)).isLessThan(8_000);
+    fixture.awaitConvergence(2_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2,64MiB", "4,64MiB", "4,4MiB"})
+  void drainsBacklogOnLimitedLinkWithoutDelayingFreshBatches(
+      int bandwidthFactor, String cacheSize) {
+    int cutMs = 100_000;
+    var fixture =
+        new ReplicationFixture(
+            5, 1, Settings.DEFAULTS.with(MirrorSettings.CACHE_SIZE.key(), cacheSize));
+    fixture.setLinkCut(true);
+    fixture.writeFor(cutMs);
+    assertThat(fixture.getGroupStatus("central-1").holdReason()).contains("east-1 does not answer");
+    fixture
+        .simulation
+        .getNetwork()
+        .setBandwidth(
+            fixture.siteNodes,
+            fixture.centralNodes,
+            bandwidthFactor * fixture.getSavedBytes() * 1_000 / cutMs);
+    fixture.setLinkCut(false);
+    long idealDrainMs = cutMs / (bandwidthFactor - 1);
+
+    assertThat(fixture.writeFor(idealDrainMs / 2)).isLessThan(3_000);
+    ReplicaStatus.Group status = fixture.getGroupStatus("central-1");
+    assertThat(status.holdReason()).contains("backlog");
+    assertThat(status.catchUpEtaMs()).isBetween(idealDrainMs / 3, idealDrainMs);
+    assertThat(fixture.writeFor(idealDrainMs * 7 / 10)).isLessThan(3_000);
+    fixture.awaitConvergence(2_000);
+    assertThat(fixture.getLinkAmplification()).isLessThan(1.02);
+  }
+
+  @Test
+  void releasesWithinShortMaxOutageWithOneReplicaDown() {
+    var fixture =
+        new ReplicationFixture(
+            6,
+            2,
+            Settings.DEFAULTS
+                .with(LogSettings.MAX_OUTAGE.key(), "10s")
+                .with(StoreSettings.FLUSH_INTERVAL.key(), "1m"));
+    fixture.setPaused(fixture.getCandidate(1), true);
+    fixture.writeFor(30_000);
+    assertThat(fixture.getRefusalCount()).isZero();
+  }
+
+  @Test
+  void releasesNothingThatOneShardHasOnOneDiskOnly() {
+    var fixture = new ReplicationFixture(7, 2, Settings.DEFAULTS);
+    fixture.simulation.getMachine("central-4").kill();
+    fixture.simulation.getMachine("central-5").kill();
+    fixture.writeFor(1_000);
+    fixture.simulation.runFor(30_000);
+    assertThat(fixture.getLog("east-1").getStatus().unreleasedBatchCount()).isEqualTo(20);
+    fixture.startNode("central-4");
+    fixture.simulation.runUntil(
+        () -> fixture.getLog("east-1").getStatus().unreleasedBatchCount() == 0, 30_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void holdsWatermarkAtUndecodableBatchAndFoldsTheRest(int shardCount) {
+    var fixture = new ReplicationFixture(8, shardCount, Settings.DEFAULTS);
+    fixture.writeFor(1_000);
+    fixture.simulation.await(fixture.getLog("east-1").append(ByteBuffer.allocate(50), 1));
+    long savedMs = fixture.simulation.getTimeMs();
+    fixture.writeFor(5_000);
+    fixture.simulation.runFor(5_000);
+    assertThat(fixture.getWatermarkMs("central-1")).isLessThanOrEqualTo(savedMs);
+    assertThat(fixture.getGroupStatus("central-1").backlogBatchCount()).isEqualTo(1);
+    assertThat(fixture.getGroupStatus("central-1").holdReason()).contains("cannot be decoded");
+  }
+}

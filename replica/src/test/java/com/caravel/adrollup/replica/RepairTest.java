@@ -1,0 +1,115 @@
+package com.caravel.adrollup.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.caravel.adrollup.log.LogSettings;
+import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.simulation.SimulatedDisk;
+import com.caravel.adrollup.simulation.SimulatedMachine;
+import com.caravel.adrollup.simulation.Simulation;
+import java.io.IOException;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class RepairTest {
+  /** Sites delete what is released, so that only a peer can supply it. */
+  private final ReplicationFixture fixture =
+      new ReplicationFixture(
+          1,
+          1,
+          Settings.DEFAULTS
+              .with(LogSettings.RETENTION.key(), "0s")
+              .with(LogSettings.SEGMENT_SIZE.key(), "1B"));
+
+  private final Simulation simulation = fixture.simulation;
+  private final String nodeName = fixture.getCandidate(2);
+  private final SimulatedMachine machine = simulation.getMachine(nodeName);
+
+  @Test
+  void rebuildsEmptyReplicaFromPeerFilesUnderLoad() {
+    fixture.writeFor(20_000);
+    machine.replaceDisk(new SimulatedDisk(1));
+    fixture.startNode(nodeName);
+    assertThatThrownBy(fixture.getReplica(nodeName)::pinSnapshot)
+        .hasMessageContaining("cannot answer yet");
+    fixture.writeFor(3_000);
+    fixture.awaitConvergence(2_000);
+    assertThat(fixture.getReplica(nodeName).getStatus().completedRepairCount()).isEqualTo(1);
+    assertThat(fixture.getReplica(nodeName).getStore().getStatus().foldTotals().addedCount())
+        .isLessThan(fixture.getSavedEventCount() / 4);
+    assertThat(fixture.getLinkAmplification()).isLessThanOrEqualTo(1.0);
+  }
+
+  @Test
+  void answersAfterRestartOnOldDiskWhileTheSiteIsCutOff() {
+    fixture.writeFor(15_000);
+    simulation.runFor(15_000);
+    SimulatedDisk oldDisk = machine.getDisk().copy();
+    fixture.writeFor(2_000);
+    fixture.awaitConvergence(2_000);
+    fixture.setLinkCut(true);
+    simulation.runFor(90_000);
+
+    machine.replaceDisk(oldDisk);
+    fixture.startNode(nodeName);
+    simulation.runUntil(() -> fixture.getReplica(nodeName).getStatus().ready(), 10_000);
+    simulation.runFor(3_000);
+    assertThat(fixture.getReplica(nodeName).getStatus().getStoredEventCount())
+        .isEqualTo(fixture.getSavedEventCount());
+    assertThat(fixture.getWatermarkMs(nodeName))
+        .isEqualTo(fixture.getWatermarkMs(fixture.getCandidate(0)));
+  }
+
+  @Test
+  void repairsCorruptReplicaAndRefusesQueriesMeanwhile() throws IOException {
+    fixture.writeFor(5_000);
+    simulation.runFor(30_000);
+    machine.kill();
+    var largestFile =
+        machine.getDisk().getFileSizes().entrySet().stream()
+            .max(Map.Entry.comparingByValue())
+            .orElseThrow();
+    machine.getDisk().delete(largestFile.getKey());
+    fixture.startNode(nodeName);
+    assertThatThrownBy(fixture.getReplica(nodeName)::pinSnapshot)
+        .hasMessageContaining("awaits repair");
+    fixture.writeFor(2_000);
+    fixture.awaitConvergence(5_000);
+  }
+
+  @Test
+  void refusesQueriesUntilItHasReachedOnePeer() {
+    fixture.writeFor(2_000);
+    fixture.centralNodes.forEach(name -> simulation.getMachine(name).cutPower());
+    fixture.startNode(nodeName);
+    simulation.runFor(20_000);
+    assertThatThrownBy(fixture.getReplica(nodeName)::pinSnapshot)
+        .hasMessageContaining("waiting for an answer from");
+    fixture.startNode(fixture.getCandidate(1));
+    fixture.awaitConvergence(10_000);
+  }
+
+  @Test
+  void holdsWatermarkWhenReleasedBatchesExistNowhere() {
+    fixture.writeFor(2_000);
+    simulation.runFor(30_000);
+    fixture.centralNodes.forEach(
+        name -> simulation.getMachine(name).replaceDisk(new SimulatedDisk(1)));
+    fixture.centralNodes.forEach(fixture::startNode);
+    simulation.runFor(30_000);
+    assertThat(fixture.getGroupStatus(nodeName).watermarkMs()).isNull();
+    assertThat(fixture.getGroupStatus(nodeName).holdReason()).contains("none of the site nodes");
+  }
+
+  @Test
+  void refusesDataDirectoryOfAnotherShard() {
+    var twoShards = new ReplicationFixture(2, 2, Settings.DEFAULTS);
+    twoShards
+        .simulation
+        .getMachine("central-1")
+        .replaceDisk(twoShards.simulation.getMachine("central-4").getDisk().copy());
+    assertThatThrownBy(() -> twoShards.startNode("central-1"))
+        .hasMessageContaining("empty data_dir");
+  }
+}
