@@ -3,6 +3,8 @@ package com.caravel.adrollup.cli;
 import com.caravel.adrollup.cli.admin.InitCommand;
 import com.caravel.adrollup.cli.admin.NodeCommand;
 import com.caravel.adrollup.cli.admin.TokenCommand;
+import com.caravel.adrollup.cli.export.RawCommand;
+import com.caravel.adrollup.cli.export.ReportCommand;
 import com.caravel.adrollup.cli.load.KafkaSourceCommand;
 import com.caravel.adrollup.cli.load.LoadCommand;
 import com.caravel.adrollup.cli.local.LocalCommand;
@@ -34,6 +36,8 @@ import picocli.CommandLine.Command;
     subcommands = {
       LocalCommand.class,
       QueryCommand.class,
+      ReportCommand.class,
+      RawCommand.class,
       InitCommand.class,
       NodeCommand.class,
       TokenCommand.class,

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -104,6 +105,19 @@ class OverloadTest {
     assertThat(goodputShare).isGreaterThan(0.8);
     assertThat(Collections.max(load.refusalTimesMs)).isLessThan(50);
     assertThat(load.otherFailures).isEmpty();
+  }
+
+  @Test
+  void refusalDoesNotWaitForAPausedReplica() {
+    TimedCluster cluster = new TimedCluster(1);
+    cluster.simulation.getMachine("central-3").setPaused(true);
+    for (int advertiser = 0; advertiser < 40; advertiser++) {
+      var _ = cluster.runQuery("central-1", advertiser, 20_000);
+    }
+    cluster.simulation.runFor(1_000);
+    long startTimeMs = cluster.simulation.getTimeMs();
+    cluster.assertFailsWith(cluster.runQuery("central-1", 99, 20_000), "query_overloaded");
+    assertThat(cluster.simulation.getTimeMs() - startTimeMs).isLessThan(50);
   }
 
   @ParameterizedTest

@@ -16,18 +16,26 @@ import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 
 /** Runs one kind of {@link EventScan} on the raw rows of every shard, a batch per task. */
 final class EventScanOperation<S extends EventScan<R>, R> extends ShardOperation<S, R> {
   private static final int BATCH_ROWS = 8_192;
   private static final int ROWS_PER_MICROSECOND = 4;
 
+  private final ToLongFunction<R> sizeEstimator;
   private final EventLoop loop;
   private final ShardEngine engine;
 
   EventScanOperation(
-      String name, Class<S> scanType, Codec<R> resultCodec, EventLoop loop, ShardEngine engine) {
+      String name,
+      Class<S> scanType,
+      Codec<R> resultCodec,
+      ToLongFunction<R> sizeEstimator,
+      EventLoop loop,
+      ShardEngine engine) {
     super(name, scanType, resultCodec);
+    this.sizeEstimator = sizeEstimator;
     this.loop = loop;
     this.engine = engine;
   }
@@ -48,6 +56,11 @@ final class EventScanOperation<S extends EventScan<R>, R> extends ShardOperation
     return session
         .callAllTargets(this, request)
         .thenCompose(results -> engine.runTask(() -> request.parameters().mergeResults(results)));
+  }
+
+  @Override
+  public long estimateResultBytes(R result) {
+    return sizeEstimator.applyAsLong(result);
   }
 
   private CompletableFuture<R> scanRows(

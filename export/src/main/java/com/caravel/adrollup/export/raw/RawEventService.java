@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class RawEventService {
   private static final int DEFAULT_IDS_PER_PAGE = 1 << 21;
 
+  /** The approximate heap size of one listed item. */
+  private static final long ITEM_BYTES = 600;
+
   private final QueryService queries;
   private final int idsPerPage;
   private final EventScanOperation<EventPageScan, EventPageScan.Result> eventOperation;
@@ -45,14 +48,26 @@ public final class RawEventService {
     ShardEngine engine = queries.getEngine();
     eventOperation =
         new EventScanOperation<>(
-            "events", EventPageScan.class, Codec.ofJson(EventPageScan.Result.class), loop, engine);
+            "events",
+            EventPageScan.class,
+            Codec.ofJson(EventPageScan.Result.class),
+            result -> ITEM_BYTES * result.events().size(),
+            loop,
+            engine);
     hashOperation =
-        new EventScanOperation<>("id_hashes", IdHashScan.class, IdHashSet.CODEC, loop, engine);
+        new EventScanOperation<>(
+            "id_hashes",
+            IdHashScan.class,
+            IdHashSet.CODEC,
+            hashes -> Long.BYTES * hashes.streamHashes().count(),
+            loop,
+            engine);
     occurrenceOperation =
         new EventScanOperation<>(
             "id_occurrences",
             IdOccurrenceScan.class,
             Codec.ofJson(IdOccurrenceScan.Result.class),
+            result -> ITEM_BYTES * result.ids().size(),
             loop,
             engine);
     conflictOperation = new ConflictOperation(engine);

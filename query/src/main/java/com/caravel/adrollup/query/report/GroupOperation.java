@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Aggregates a query's events into groups, on one shard or across a session. */
 public final class GroupOperation extends ShardOperation<GroupSelection, PartialResult> {
-  private static final int TYPICAL_ROW_BYTES = 64;
+  private static final int TYPICAL_ROW_BYTES = 96;
 
   private final NodeEnvironment environment;
   private final ShardEngine engine;

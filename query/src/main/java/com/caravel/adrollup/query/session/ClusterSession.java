@@ -20,10 +20,14 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterSession {
   private final List<SessionTarget> targets = new ArrayList<>();
   private final Cancellation cancellation = new Cancellation();
+  private final ResultMemory resultMemory;
+  private final boolean background;
   private @Nullable Throwable closeCause;
   private int pendingCallCount;
 
   ClusterSession(SessionManager manager, List<Shard> shards, SessionOptions options) {
+    resultMemory = manager.getResultMemory();
+    background = options.background();
     int maxFanOut = Math.max(2, manager.getEnvironment().settings().get(QuerySettings.MAX_FAN_OUT));
     int shardCount = shards.size();
     int targetCount =
@@ -55,6 +59,14 @@ public final class ClusterSession {
     return targets
         .get(targetIndex)
         .callOperation(operation, request)
+        .thenApply(
+            result -> {
+              // Background work sizes its own rounds.
+              if (!background && closeCause == null) {
+                resultMemory.reserveBytes(this, operation.estimateResultBytes(result));
+              }
+              return result;
+            })
         .whenComplete(
             (_, failure) -> {
               pendingCallCount--;
@@ -96,6 +108,7 @@ public final class ClusterSession {
   void closeTargets(Throwable cause) {
     if (closeCause == null) {
       closeCause = cause;
+      resultMemory.releaseBytes(this);
       cancellation.cancel();
       targets.forEach(target -> target.close(cause));
     }

@@ -3,10 +3,11 @@ package com.caravel.adrollup.query.session;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.transport.Timer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -26,7 +27,7 @@ final class HedgedCall<R> {
   record Winner<R>(ReplicaSession session, R result) {}
 
   private final SessionManager manager;
-  private final Iterator<NodeMonitor> candidates;
+  private final Queue<NodeMonitor> candidates;
   private final Function<NodeMonitor, ReplicaSession> sessionFactory;
   private final Function<ReplicaSession, CompletableFuture<R>> call;
   private final CompletableFuture<Winner<R>> winner;
@@ -45,7 +46,7 @@ final class HedgedCall<R> {
       CompletableFuture<Winner<R>> winner) {
     this.manager = manager;
     this.shards = shards;
-    this.candidates = candidates.iterator();
+    this.candidates = new ArrayDeque<>(candidates);
     this.sessionFactory = node -> manager.createReplicaSession(node, shards, options);
     this.call = call;
     this.winner = winner;
@@ -60,7 +61,7 @@ final class HedgedCall<R> {
   }
 
   private void startAttempt() {
-    ReplicaSession session = sessionFactory.apply(candidates.next());
+    ReplicaSession session = sessionFactory.apply(candidates.remove());
     attempts.add(session);
     var _ =
         call.apply(session)
@@ -84,14 +85,17 @@ final class HedgedCall<R> {
       winner.completeExceptionally(failure);
       return;
     }
-    if (!SessionErrors.hasCategory(failure, ErrorCategory.OVERLOADED)) {
+    if (SessionErrors.hasCategory(failure, ErrorCategory.OVERLOADED)) {
+      // A refusal must not wait for the timeout of a paused node.
+      candidates.removeIf(candidate -> !candidate.isHealthy());
+    } else {
       session.getNode().recordFailure();
     }
     failuresByNode.put(session.getNode().getName(), failure);
     if (!attempts.isEmpty()) {
       return;
     }
-    if (candidates.hasNext()) {
+    if (!candidates.isEmpty()) {
       manager.countFailover();
       startAttempt();
     } else {
@@ -105,7 +109,7 @@ final class HedgedCall<R> {
   }
 
   private void checkHedge() {
-    if (winner.isDone() || !candidates.hasNext()) {
+    if (winner.isDone() || candidates.isEmpty()) {
       return;
     }
     scheduleHedgeCheck();

@@ -16,6 +16,7 @@ public final class SessionManager {
   private final NodeEnvironment environment;
   private final ShardServer server;
   private final ReplicaSelector selector;
+  private final ResultMemory resultMemory = new ResultMemory(Runtime.getRuntime().maxMemory() / 5);
   private long hedgeCount;
   private long failoverCount;
 
@@ -53,6 +54,10 @@ public final class SessionManager {
 
   NodeEnvironment getEnvironment() {
     return environment;
+  }
+
+  ResultMemory getResultMemory() {
+    return resultMemory;
   }
 
   ReplicaSelector getSelector() {

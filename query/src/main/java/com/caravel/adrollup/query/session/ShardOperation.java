@@ -38,11 +38,11 @@ public abstract class ShardOperation<P, R> {
   }
 
   /**
-   * Estimates the encoded size of {@code result} in constant time. A small one skips a thread
-   * handoff.
+   * Estimates the size of {@code result} in constant time. A small result is encoded on the event
+   * loop, and a large one counts against the coordinator's memory. The default is neither.
    */
   public long estimateResultBytes(R result) {
-    return Long.MAX_VALUE;
+    return ShardProtocol.MAX_INLINE_BYTES + 1;
   }
 
   final String getName() {
