@@ -39,6 +39,7 @@ public final class NodeCommand implements Callable<Integer> {
     Logging.configureNode(config.name(), logLevel);
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
     Node node = Node.start(config, Features.ALL, NodeCommand::haltProcess);
+    node.enablePeerAddressReload(configFile);
     Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
     Thread.currentThread().join();
     return 0;

@@ -27,6 +27,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
@@ -89,6 +90,24 @@ public final class Node implements AutoCloseable {
     return context;
   }
 
+  /** Reads peer_addresses again with each new topology version, which may have added nodes. */
+  public void enablePeerAddressReload(Path configFile) {
+    context
+        .getEnvironment()
+        .topologyStore()
+        .addListener(
+            _ -> {
+              try {
+                context
+                    .getComponent(TopologyPeerDirectory.class)
+                    .addressOverrides()
+                    .putAll(NodeConfig.read(configFile).peerAddresses());
+              } catch (ServiceException e) {
+                LOGGER.warn("Keeping the previous peer_addresses: {}", e.getDetail());
+              }
+            });
+  }
+
   /** Finishes running requests, then stops the components and releases the data directory. */
   @Override
   public void close() {
@@ -126,10 +145,10 @@ public final class Node implements AutoCloseable {
     topologyStore.setVerifier(topologyVerifier);
     NodeRemovedException.checkMembership(config, topologyStore.getTopology());
     topologyStore.addListener(topology -> NodeRemovedException.checkMembership(config, topology));
+    TopologyPeerDirectory peerDirectory =
+        new TopologyPeerDirectory(new ConcurrentHashMap<>(config.peerAddresses()), topologyStore);
     NettyNetwork network =
-        resources.add(
-            new NettyNetwork(
-                nodeTls, new TopologyPeerDirectory(config, topologyStore), NetworkLimits.DEFAULTS));
+        resources.add(new NettyNetwork(nodeTls, peerDirectory, NetworkLimits.DEFAULTS));
     Rpc rpc = new Rpc(config.name(), config.generation(), loop, network, topologyStore);
     NodeContext context =
         new NodeContext(
@@ -138,6 +157,7 @@ public final class Node implements AutoCloseable {
                 config.name(), loop, Clock.SYSTEM, disk, rpc, topologyStore, new SecureRandom()),
             resources);
     context.addComponent(NettyNetwork.class, network);
+    context.addComponent(TopologyPeerDirectory.class, peerDirectory);
     return context;
   }
 

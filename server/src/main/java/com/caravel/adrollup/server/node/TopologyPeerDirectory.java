@@ -2,19 +2,19 @@ package com.caravel.adrollup.server.node;
 
 import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.server.auth.AuthSettings;
-import com.caravel.adrollup.server.config.NodeConfig;
 import com.caravel.adrollup.transport.TopologyStore;
 import com.caravel.adrollup.transport.netty.PeerDirectory;
 import java.security.cert.X509Certificate;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Finds peers in the current topology, unless the node's configuration overrides their address. */
-record TopologyPeerDirectory(NodeConfig config, TopologyStore topologyStore)
+record TopologyPeerDirectory(Map<String, String> addressOverrides, TopologyStore topologyStore)
     implements PeerDirectory {
   @Override
   public @Nullable String findAddress(String nodeName) {
     NodeSpec node = topologyStore.getTopology().findNode(nodeName);
-    String override = config.peerAddresses().get(nodeName);
+    String override = addressOverrides.get(nodeName);
     return override != null || node == null ? override : node.rpcAddress();
   }
 

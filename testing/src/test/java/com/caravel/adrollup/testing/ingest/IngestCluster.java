@@ -23,26 +23,26 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** A local cluster of one site, driven through the command line and the Java client. */
-final class IngestCluster implements AutoCloseable {
+public final class IngestCluster implements AutoCloseable {
   private final Path directory;
 
-  record CommandResult(int exitCode, String output) {}
+  public record CommandResult(int exitCode, String output) {}
 
-  IngestCluster(Path directory) {
+  public IngestCluster(Path directory) {
     this.directory = directory;
   }
 
   /** Starts every node that is not running, and waits until all are ready. */
-  void startNodes() throws IOException {
+  public void startNodes() throws IOException {
     CommandResult result = runCommand("local", "up", "--sites", "us-east", "--tls", "--detach");
     assertThat(result.exitCode()).as(result.output()).isZero();
   }
 
-  void stopNodes(String... names) throws IOException, InterruptedException {
+  public void stopNodes(String... names) throws IOException, InterruptedException {
     new LocalCluster(directory).stopProcesses(List.of(names));
   }
 
-  CommandResult runCommand(String... arguments) throws IOException {
+  public CommandResult runCommand(String... arguments) throws IOException {
     Path logFile = directory.resolveSibling("command.log");
     int exitCode = startCommandProcess(logFile, arguments).onExit().join().exitValue();
     return new CommandResult(exitCode, Files.readString(logFile));
@@ -69,13 +69,13 @@ final class IngestCluster implements AutoCloseable {
   }
 
   /** Returns a query of all events of advertiser 7 that have been acknowledged so far. */
-  static ReportRequest createRequest() {
+  public static ReportRequest createRequest() {
     return new ReportRequest(Instant.parse("2020-01-01T00:00:00Z"), Instant.now().plusSeconds(60))
         .setAdvertiser(7)
         .setMinWatermark(Instant.now());
   }
 
-  ReportResult runQuery(ReportRequest request) throws IOException, InterruptedException {
+  public ReportResult runQuery(ReportRequest request) throws IOException, InterruptedException {
     ClusterFile cluster = ClusterFile.read(directory);
     ConnectionConfig config =
         ConnectionConfig.of(
@@ -89,7 +89,7 @@ final class IngestCluster implements AutoCloseable {
     }
   }
 
-  void assertTotals(long expectedClicks, long expectedCostMicros)
+  public void assertTotals(long expectedClicks, long expectedCostMicros)
       throws IOException, InterruptedException {
     ReportRow totals = runQuery(createRequest()).rows().getFirst();
     assertThat(totals.getLong(Metric.CLICKS)).isEqualTo(expectedClicks);
