@@ -1,7 +1,10 @@
 package com.caravel.adrollup.cli;
 
+import com.caravel.adrollup.cli.admin.CertificateCommand;
 import com.caravel.adrollup.cli.admin.InitCommand;
 import com.caravel.adrollup.cli.admin.NodeCommand;
+import com.caravel.adrollup.cli.admin.SettingsCommand;
+import com.caravel.adrollup.cli.admin.SiteCommand;
 import com.caravel.adrollup.cli.admin.TokenCommand;
 import com.caravel.adrollup.cli.export.RawCommand;
 import com.caravel.adrollup.cli.export.ReportCommand;
@@ -9,6 +12,8 @@ import com.caravel.adrollup.cli.load.KafkaSourceCommand;
 import com.caravel.adrollup.cli.load.LoadCommand;
 import com.caravel.adrollup.cli.local.LocalCommand;
 import com.caravel.adrollup.cli.query.QueryCommand;
+import com.caravel.adrollup.cli.status.QueriesCommand;
+import com.caravel.adrollup.cli.status.StatusCommand;
 import com.caravel.adrollup.cli.topology.TopologyCommand;
 import com.caravel.adrollup.model.settings.Units;
 import com.caravel.adrollup.transport.Futures;
@@ -41,6 +46,11 @@ import picocli.CommandLine.Command;
       InitCommand.class,
       NodeCommand.class,
       TokenCommand.class,
+      CertificateCommand.class,
+      StatusCommand.class,
+      QueriesCommand.class,
+      SiteCommand.class,
+      SettingsCommand.class,
       TopologyCommand.class,
       LoadCommand.class,
       KafkaSourceCommand.class,
