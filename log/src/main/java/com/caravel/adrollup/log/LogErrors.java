@@ -59,6 +59,14 @@ final class LogErrors {
         LONG_RETRY_MS);
   }
 
+  static ServiceException createGroupInactive(String groupName) {
+    return ServiceException.unavailable(
+        "group_inactive",
+        "group=%s is joining, draining or removed, and accepts no writes; use another group"
+            .formatted(groupName),
+        LONG_RETRY_MS);
+  }
+
   static ServiceException createNoQuorum(String nodeName, List<String> peerFailures) {
     return ServiceException.unavailable(
         "no_quorum",

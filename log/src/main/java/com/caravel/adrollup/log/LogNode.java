@@ -159,7 +159,7 @@ final class LogNode {
     if (deadlineMs != null && environment.clock().getWallTimeMs() >= deadlineMs) {
       return LogErrors.createOutageExceeded(environment, deadlineMs);
     }
-    return writer.checkQuorum();
+    return writer.findRefusal();
   }
 
   private CompletableFuture<Message<InventoryResponse>> serveInventory(InventoryRequest request) {
@@ -183,6 +183,10 @@ final class LogNode {
 
   private CompletableFuture<Void> runMaintenance() {
     EventLoop loop = environment.loop();
+    // After a failed write, the next run tries again.
+    var _ =
+        releases.addLostBatches(
+            environment.topology().getLostCoverage().filterByGroup(stream.group()));
     return retention
         .applyRetention()
         .thenCompose(_ -> outageMonitor.refreshAppendTimes())

@@ -17,6 +17,7 @@ final class PeerSynchronizer {
   private static final long INVENTORY_TIMEOUT_MS = 5_000;
   private static final long BUSY_RETRY_DELAY_MS = 50;
   private static final int CATCH_UP_ATTEMPTS_PER_INTERVAL = 4;
+  private static final int MAX_IDLE_INTERVALS = 5;
 
   /** The parts of the log that both synchronizers of a node share. */
   record Context(
@@ -33,6 +34,7 @@ final class PeerSynchronizer {
   private final Runnable caughtUpListener;
   private boolean caughtUp;
   private boolean reachable;
+  private int idleIntervalCount;
   // A round that started under an earlier value cannot complete the catch-up.
   private long catchUpNumber;
   private Coverage peerStored = Coverage.EMPTY;
@@ -128,6 +130,20 @@ final class PeerSynchronizer {
   private void scheduleRound() {
     long intervalMs = context.environment().settings().getMillis(LogSettings.SYNC_INTERVAL);
     loop.schedule(
-        caughtUp ? intervalMs : intervalMs / CATCH_UP_ATTEMPTS_PER_INTERVAL, this::startRound);
+        caughtUp ? intervalMs : intervalMs / CATCH_UP_ATTEMPTS_PER_INTERVAL,
+        this::startRoundUnlessIdle);
+  }
+
+  /** Polls less often while this node stores exactly what the peer last reported. */
+  private void startRoundUnlessIdle() {
+    if (caughtUp
+        && reachable
+        && context.store().getStored().equals(peerStored)
+        && ++idleIntervalCount < MAX_IDLE_INTERVALS) {
+      scheduleRound();
+    } else {
+      idleIntervalCount = 0;
+      startRound();
+    }
   }
 }

@@ -87,6 +87,13 @@ final class ReleaseStore {
         new OutageTimes(lastReleaseMs, Math.max(own.extendedUntilMs(), peer.extendedUntilMs())));
   }
 
+  /**
+   * Treats the batches that an operator has declared lost as released, so that none waits for them.
+   */
+  CompletableFuture<Void> addLostBatches(Coverage lost) {
+    return updateState(lost, latestState.outageTimes());
+  }
+
   CompletableFuture<Void> extendOutage(long untilWallTimeMs) {
     OutageTimes times = latestState.outageTimes();
     return updateState(

@@ -96,7 +96,7 @@ public final class SiteLog {
 
   /**
    * Suspends {@code max_outage} until a wall time; an earlier time than a previous one has no
-   * effect. Completes when the extension is on disk. Peers adopt it within {@code
+   * effect. Completes when the extension is on disk. Peers adopt it within five times {@code
    * log_sync_interval}. Thread-safe.
    */
   public CompletableFuture<Void> extendOutage(long untilWallTimeMs) {

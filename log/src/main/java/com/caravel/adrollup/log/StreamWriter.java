@@ -2,6 +2,7 @@ package com.caravel.adrollup.log;
 
 import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.nio.ByteBuffer;
 import java.util.Collection;
@@ -81,8 +82,13 @@ final class StreamWriter {
     Objects.requireNonNull(replicatorsByPeer.get(peerName)).incrementEpoch();
   }
 
-  /** Returns an error if no peer is available, so that clients' retries do not fill the disk. */
-  @Nullable ServiceException checkQuorum() {
+  /**
+   * Returns why a batch would not be acknowledged, so that clients' retries do not fill the disk.
+   */
+  @Nullable ServiceException findRefusal() {
+    if (!isGroupActive()) {
+      return LogErrors.createGroupInactive(stream.group());
+    }
     Collection<PeerReplicator> replicators = replicatorsByPeer.values();
     return replicators.stream().allMatch(PeerReplicator::isUnavailable)
         ? LogErrors.createNoQuorum(
@@ -102,7 +108,13 @@ final class StreamWriter {
   private void acknowledgeIfDurable(LogRecord record) {
     long offset = record.getOffset();
     PendingAppend append = pendingAppends.get(offset);
-    if (append != null && isDurable(offset)) {
+    if (append == null || !isDurable(offset)) {
+      return;
+    }
+    // A draining group may be removed on the basis of an inventory that did not list this batch.
+    if (!isGroupActive()) {
+      failAppend(append, LogErrors.createGroupInactive(stream.group()));
+    } else {
       acknowledgedBatchCount++;
       acknowledgedEventCount += record.getEventCount();
       finishAppend(offset);
@@ -115,6 +127,11 @@ final class StreamWriter {
    */
   private boolean isDurable(long offset) {
     return store.getStored().contains(stream, offset) && countConfirmations(offset) > 0;
+  }
+
+  private boolean isGroupActive() {
+    SiteGroup group = environment.topology().findGroup(stream.group());
+    return group != null && group.acceptsWrites();
   }
 
   private int countConfirmations(long offset) {

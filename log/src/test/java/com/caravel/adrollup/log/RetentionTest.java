@@ -121,8 +121,8 @@ class RetentionTest {
   }
 
   private void skipTime(Duration duration) {
-    simulation.runFor(5_000);
+    simulation.runFor(7_000);
     simulation.skipTime(duration.toMillis());
-    simulation.runFor(5_000);
+    simulation.runFor(7_000);
   }
 }

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** An in-memory disk that keeps no more than {@link Disk} promises. Thread-safe. */
 public final class SimulatedDisk implements Disk {
+  public static final long DEFAULT_TOTAL_BYTES = 1L << 40;
+
   /** A change of directory entries that a power cut may undo. */
   private record EntryChange(String directory, Consumer<Map<String, SimulatedFile>> action) {}
 
@@ -36,7 +38,7 @@ public final class SimulatedDisk implements Disk {
   private final Map<String, SimulatedFile> durableFiles = new TreeMap<>();
   private final Set<String> directories = new TreeSet<>(List.of(""));
   private final List<EntryChange> unsyncedChanges = new ArrayList<>();
-  private long totalBytes = 1L << 40;
+  private long totalBytes = DEFAULT_TOTAL_BYTES;
   private boolean failNextSync;
   private @Nullable Runnable crashAction;
   private int operationsBeforeCrash;
@@ -100,6 +102,13 @@ public final class SimulatedDisk implements Disk {
 
   public synchronized void flipBit(String path, long bitIndex) throws IOException {
     getFile(path).flipBit(bitIndex);
+  }
+
+  /** Removes a file permanently, as an operator's mistake or a file system repair would. */
+  public synchronized void loseFile(String path) throws IOException {
+    durableFiles.values().remove(getFile(path));
+    files.remove(path);
+    unsyncedChanges.add(new EntryChange(Disk.getParent(path), entries -> entries.remove(path)));
   }
 
   /** Returns the paths of the files that still contain a bit that {@link #flipBit} changed. */
@@ -217,7 +226,7 @@ public final class SimulatedDisk implements Disk {
       action.run();
     }
     if (crashed) {
-      throw new IOException("The process has crashed");
+      throw new InjectedDiskException("The process has crashed");
     }
   }
 
@@ -250,7 +259,7 @@ public final class SimulatedDisk implements Disk {
         file.append(source, (int) Math.min(source.remaining(), getUsableBytes()));
       }
       if (source.hasRemaining()) {
-        throw new IOException("No space left on device");
+        throw new InjectedDiskException("No space left on device");
       }
     }
 
@@ -275,7 +284,7 @@ public final class SimulatedDisk implements Disk {
         if (failNextSync) {
           failNextSync = false;
           file.dropUnsyncedBytes();
-          throw new IOException("Input/output error");
+          throw new InjectedDiskException("Input/output error");
         }
         file.sync();
       }

@@ -21,6 +21,7 @@ public final class SimulatedMachine implements Clock {
   private SimulatedDisk disk;
   private @Nullable SimulatedProcess process;
   private long clockOffsetMs;
+  private Runnable taskListener = () -> {};
   private Consumer<Throwable> haltListener;
 
   SimulatedMachine(
@@ -46,7 +47,11 @@ public final class SimulatedMachine implements Clock {
     kill();
     disk.resetAfterCrash();
     SimulatedProcess started =
-        new SimulatedProcess(scheduler, random.split(), cause -> haltListener.accept(cause));
+        new SimulatedProcess(
+            scheduler,
+            random.split(),
+            cause -> haltListener.accept(cause),
+            () -> taskListener.run());
     try {
       TopologyStore topologyStore = TopologyStore.open(started, disk, configuredTopology);
       int generation = configuredTopology.getNode(nodeName).generation();
@@ -117,6 +122,11 @@ public final class SimulatedMachine implements Clock {
   /** Replaces the default reaction to a halted process, which fails the simulation. */
   public void setHaltListener(Consumer<Throwable> haltListener) {
     this.haltListener = haltListener;
+  }
+
+  /** Sets a function that runs after each task of this machine's processes, to check invariants. */
+  public void setTaskListener(Runnable taskListener) {
+    this.taskListener = taskListener;
   }
 
   @Override

@@ -24,12 +24,18 @@ final class SimulatedProcess implements EventLoop {
   private final SplittableRandom random;
   private final Consumer<Throwable> haltListener;
   private final Queue<Runnable> readyTasks = new ArrayDeque<>();
+  private final Runnable taskListener;
   private boolean alive = true;
   private boolean paused;
   private final List<Runnable> stalledDiskTasks = new ArrayList<>();
   private boolean diskStalled;
 
-  SimulatedProcess(Scheduler scheduler, SplittableRandom random, Consumer<Throwable> haltListener) {
+  SimulatedProcess(
+      Scheduler scheduler,
+      SplittableRandom random,
+      Consumer<Throwable> haltListener,
+      Runnable taskListener) {
+    this.taskListener = taskListener;
     this.scheduler = scheduler;
     this.random = random;
     this.haltListener = haltListener;
@@ -131,6 +137,9 @@ final class SimulatedProcess implements EventLoop {
       }
     } catch (RuntimeException e) {
       halt(e);
+    }
+    if (alive) {
+      taskListener.run();
     }
   }
 }

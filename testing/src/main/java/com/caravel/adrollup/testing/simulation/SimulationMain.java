@@ -1,0 +1,87 @@
+package com.caravel.adrollup.testing.simulation;
+
+import com.caravel.adrollup.testing.simulation.SimulationRun.Result;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Runs a range of seeds on several threads. */
+@Command(
+    name = "simulate",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    description = "Runs the deterministic simulation of the whole system.")
+public final class SimulationMain implements Callable<Integer> {
+  private static final int PROGRESS_INTERVAL = 5_000;
+
+  @Option(names = "--first-seed", description = "First seed.")
+  long firstSeed = 1;
+
+  @Option(
+      names = "--seeds",
+      description = "Number of seeds. With 1, a failure prints its faults and stack trace.")
+  long seedCount = 1;
+
+  @Option(names = "--threads", description = "Number of seeds that run at the same time.")
+  int threadCount = Runtime.getRuntime().availableProcessors();
+
+  @Option(names = "--max-failures", description = "Number of failed seeds at which the run stops.")
+  long maxFailureCount = 20;
+
+  private final AtomicLong startedCount = new AtomicLong();
+  private final AtomicLong failureCount = new AtomicLong();
+  private long passedCount;
+  private Result total = Result.ZERO;
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new SimulationMain()).execute(arguments));
+  }
+
+  @Override
+  public Integer call() {
+    long startNanos = System.nanoTime();
+    try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
+      for (int index = 0; index < threadCount; index++) {
+        executor.execute(this::runSeeds);
+      }
+    }
+    System.out.printf(
+        "passed=%d failed=%d elapsed_s=%d cpu_s=%d %s%n",
+        passedCount,
+        failureCount.get(),
+        Duration.ofNanos(System.nanoTime() - startNanos).toSeconds(),
+        ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toSeconds(),
+        total);
+    return passedCount == seedCount ? 0 : 1;
+  }
+
+  private void runSeeds() {
+    for (long index = startedCount.getAndIncrement();
+        index < seedCount && failureCount.get() < maxFailureCount;
+        index = startedCount.getAndIncrement()) {
+      try {
+        addResult(SimulationRun.runSeed(firstSeed + index));
+      } catch (AssertionError e) {
+        failureCount.incrementAndGet();
+        if (seedCount == 1) {
+          e.printStackTrace(System.out);
+        } else {
+          System.out.println(
+              "FAILED " + String.valueOf(e.getMessage()).lines().findFirst().orElse(""));
+        }
+      }
+    }
+  }
+
+  private synchronized void addResult(Result result) {
+    total = total.add(result);
+    if (++passedCount % PROGRESS_INTERVAL == 0) {
+      System.out.printf("%d of %d seeds passed%n", passedCount, seedCount);
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package com.caravel.adrollup.testing.simulation.check;
+
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.coverage.StreamId;
+import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.event.EventIdentity;
+import com.caravel.adrollup.simulation.Simulation;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Everything that clients have sent, and what the sites have acknowledged. */
+public final class History {
+  /** A batch, its position in the log, and the true times of its request and acknowledgement. */
+  public record SavedBatch(
+      String site,
+      StreamId stream,
+      long offset,
+      long sentAtMs,
+      long acknowledgedAtMs,
+      List<Event> events) {
+    @Override
+    public String toString() {
+      return "stream=%s offset=%d (acknowledged at elapsedMs=%d)"
+          .formatted(stream, offset, acknowledgedAtMs - Simulation.START_TIME_MS);
+    }
+  }
+
+  /**
+   * The API's rule for bodies that differ only in these fields, written without the production
+   * comparator so that a fault in that one is visible.
+   */
+  static final Comparator<Event> WINNER_FIRST =
+      Comparator.<Event>comparingInt(event -> -event.revision())
+          .thenComparing(event -> !event.isVoid())
+          .thenComparingLong(Event::costMicros);
+
+  private final Map<EventIdentity, Set<Event>> sentBodies = new LinkedHashMap<>();
+  private final List<SavedBatch> savedBatches = new ArrayList<>();
+  private final List<Consumer<SavedBatch>> saveListeners = new ArrayList<>();
+  private final NavigableMap<Long, Coverage> savedCoverageByTimeMs = new TreeMap<>();
+  private Coverage savedCoverage = Coverage.EMPTY;
+
+  public void addSentEvents(List<Event> events) {
+    events.forEach(
+        event ->
+            sentBodies.computeIfAbsent(event.getIdentity(), _ -> new LinkedHashSet<>()).add(event));
+  }
+
+  public void addSavedBatch(SavedBatch batch) {
+    savedBatches.add(batch);
+    savedCoverage = savedCoverage.with(batch.stream(), batch.offset(), batch.offset() + 1);
+    savedCoverageByTimeMs.put(batch.acknowledgedAtMs(), savedCoverage);
+    saveListeners.forEach(listener -> listener.accept(batch));
+  }
+
+  /** Returns the acknowledged batches in the order of their acknowledgements. */
+  public List<SavedBatch> getSavedBatches() {
+    return savedBatches;
+  }
+
+  public Coverage getSavedCoverage() {
+    return savedCoverage;
+  }
+
+  Coverage getSavedCoverageBefore(String group, long timeMs) {
+    Map.Entry<Long, Coverage> entry = savedCoverageByTimeMs.lowerEntry(timeMs);
+    return entry == null ? Coverage.EMPTY : entry.getValue().filterByGroup(group);
+  }
+
+  void addSaveListener(Consumer<SavedBatch> listener) {
+    saveListeners.add(listener);
+  }
+
+  Map<EventIdentity, Set<Event>> getSentBodies() {
+    return sentBodies;
+  }
+
+  /** Returns the winning body of each identity in the saved batches that predicate accepts. */
+  Map<EventIdentity, Event> selectWinners(Predicate<SavedBatch> predicate) {
+    Map<EventIdentity, Event> winners = new LinkedHashMap<>();
+    for (SavedBatch batch : savedBatches) {
+      if (predicate.test(batch)) {
+        batch
+            .events()
+            .forEach(
+                event ->
+                    winners.merge(event.getIdentity(), event, BinaryOperator.minBy(WINNER_FIRST)));
+      }
+    }
+    return winners;
+  }
+}

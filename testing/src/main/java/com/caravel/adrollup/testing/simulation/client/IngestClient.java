@@ -1,0 +1,120 @@
+package com.caravel.adrollup.testing.simulation.client;
+
+import com.caravel.adrollup.log.SiteLog;
+import com.caravel.adrollup.model.batch.BatchCodec;
+import com.caravel.adrollup.model.batch.EventBatch;
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.simulation.Simulation;
+import com.caravel.adrollup.testing.simulation.check.History;
+import com.caravel.adrollup.testing.simulation.check.History.SavedBatch;
+import com.caravel.adrollup.testing.simulation.check.InvariantViolation;
+import com.caravel.adrollup.testing.simulation.check.InvariantViolation.Invariant;
+import com.caravel.adrollup.testing.simulation.cluster.SimulatedCluster;
+import com.caravel.adrollup.testing.simulation.cluster.SimulatedNode;
+import com.caravel.adrollup.transport.Futures;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Writes batches to site nodes and records the outcomes. It sends unacknowledged events again, in
+ * other batches and to any site.
+ */
+public final class IngestClient {
+  private static final long TIMEOUT_MS = 3_000;
+  private static final int MAX_RETRIED_EVENTS_PER_BATCH = 12;
+
+  private final SimulatedCluster cluster;
+  private final Simulation simulation;
+  private final History history;
+  private final EventSource source;
+  private final Deque<Event> eventsToRetry = new ArrayDeque<>();
+  private int unresolvedBatchCount;
+
+  public IngestClient(SimulatedCluster cluster, History history) {
+    this.cluster = cluster;
+    this.history = history;
+    simulation = cluster.getSimulation();
+    source = new EventSource(simulation.getRandom());
+  }
+
+  /** Sends new events to node, and returns the outcome. Fails unless it is a running site node. */
+  public CompletableFuture<Long> sendNewBatch(SimulatedNode node) {
+    SiteLog log = node.getLog();
+    return log == null
+        ? CompletableFuture.failedFuture(new IOException("Connection refused"))
+        : sendEvents(node, log, source.drawBatch(simulation.getTimeMs()));
+  }
+
+  /** Sends some of the events whose request has failed or timed out to a random site node. */
+  public void retryEvents() {
+    SimulatedNode node = cluster.pickRandom(cluster.getNodes(NodeRole.SITE));
+    SiteLog log = node.getLog();
+    if (log != null && !eventsToRetry.isEmpty()) {
+      int eventCount = Math.min(eventsToRetry.size(), MAX_RETRIED_EVENTS_PER_BATCH);
+      var _ =
+          sendEvents(node, log, Stream.generate(eventsToRetry::remove).limit(eventCount).toList());
+    }
+  }
+
+  /** Returns whether every event ever sent has been acknowledged. */
+  public boolean isIdle() {
+    return unresolvedBatchCount == 0 && eventsToRetry.isEmpty();
+  }
+
+  private CompletableFuture<Long> sendEvents(SimulatedNode node, SiteLog log, List<Event> events) {
+    String site = Objects.requireNonNull(node.getSite());
+    long sentAtMs = simulation.getTimeMs();
+    history.addSentEvents(events);
+    CompletableFuture<Long> result =
+        log.append(BatchCodec.encode(EventBatch.of(events)), events.size());
+    CompletableFuture<Boolean> saved =
+        result
+            .handle(
+                (offset, failure) -> {
+                  if (failure == null) {
+                    history.addSavedBatch(
+                        new SavedBatch(
+                            site,
+                            log.getStream(),
+                            offset,
+                            sentAtMs,
+                            simulation.getTimeMs(),
+                            events));
+                  } else {
+                    simulation
+                        .getScheduler()
+                        .schedule(0, () -> checkRefusal(Futures.unwrap(failure)));
+                  }
+                  return failure == null;
+                })
+            .copy();
+    simulation.getScheduler().schedule(TIMEOUT_MS, () -> saved.complete(false));
+    unresolvedBatchCount++;
+    var _ =
+        saved.thenAccept(
+            acknowledged -> {
+              unresolvedBatchCount--;
+              if (!acknowledged) {
+                eventsToRetry.addAll(events);
+              }
+            });
+    return result;
+  }
+
+  static void checkRefusal(Throwable failure) {
+    if (!(failure instanceof ServiceException error) || error.getRetryAfterMs() <= 0) {
+      InvariantViolation violation =
+          new InvariantViolation(
+              Invariant.REFUSAL, "A valid request failed without a retry hint: " + failure);
+      violation.addSuppressed(failure);
+      throw violation;
+    }
+  }
+}

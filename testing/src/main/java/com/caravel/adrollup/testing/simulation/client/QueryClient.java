@@ -1,0 +1,114 @@
+package com.caravel.adrollup.testing.simulation.client;
+
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.query.DimensionKey;
+import com.caravel.adrollup.model.query.GroupKey;
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.model.query.ReportQueryBuilder;
+import com.caravel.adrollup.model.query.TimeGrain;
+import com.caravel.adrollup.model.settings.CommonSettings;
+import com.caravel.adrollup.query.result.Report;
+import com.caravel.adrollup.simulation.Simulation;
+import com.caravel.adrollup.testing.simulation.check.AnswerChecker;
+import com.caravel.adrollup.testing.simulation.check.History;
+import com.caravel.adrollup.testing.simulation.cluster.CentralProcess;
+import com.caravel.adrollup.testing.simulation.cluster.SimulatedCluster;
+import com.caravel.adrollup.testing.simulation.cluster.SimulatedNode;
+import com.caravel.adrollup.transport.Futures;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+
+/** Sends random reports to central nodes and checks every answer and refusal. */
+public final class QueryClient {
+  private static final long MARGIN_MS = Duration.ofDays(3).toMillis();
+  private static final List<List<GroupKey>> GROUPINGS =
+      List.of(
+          List.of(),
+          List.of(TimeGrain.HOUR),
+          List.of(TimeGrain.DAY, new DimensionKey(Dimension.CAMPAIGN)),
+          List.of(new DimensionKey(Dimension.COUNTRY)),
+          List.of(new DimensionKey(Dimension.PLACEMENT)));
+
+  private final SimulatedCluster cluster;
+  private final Simulation simulation;
+  private final AnswerChecker checker;
+  private long answerCount;
+
+  public QueryClient(SimulatedCluster cluster, History history) {
+    this.cluster = cluster;
+    simulation = cluster.getSimulation();
+    checker = new AnswerChecker(history);
+  }
+
+  public CompletableFuture<Report> sendRandomQuery(SimulatedNode node) {
+    RandomGenerator random = simulation.getRandom();
+    ReportQueryBuilder builder =
+        createFullRangeBuilder()
+            .groupBy(cluster.pickRandom(GROUPINGS))
+            .rawOnly(random.nextInt(4) == 0);
+    if (random.nextBoolean()) {
+      builder.advertiser(random.nextLong(EventSource.ADVERTISER_COUNT));
+    }
+    if (random.nextInt(4) == 0) {
+      long toMs = simulation.getTimeMs() - random.nextInt(5_000);
+      builder.range(toMs - random.nextLong(1, EventSource.MAX_LATENESS_MS), toMs);
+    }
+    return sendQuery(node, builder.build());
+  }
+
+  /** Asks for one row per event. */
+  public CompletableFuture<Report> sendQueryForAllEvents(SimulatedNode node) {
+    return sendQuery(node, createFullRangeBuilder().groupBy(GROUPINGS.getLast()).build());
+  }
+
+  public long getAnswerCount() {
+    return answerCount;
+  }
+
+  private ReportQueryBuilder createFullRangeBuilder() {
+    return ReportQuery.builder(
+        Simulation.START_TIME_MS - MARGIN_MS, simulation.getTimeMs() + MARGIN_MS);
+  }
+
+  private CompletableFuture<Report> sendQuery(SimulatedNode node, ReportQuery query) {
+    CentralProcess central = node.getCentral();
+    if (central == null) {
+      return CompletableFuture.failedFuture(new IOException("Connection refused"));
+    }
+    long sentAtMs = simulation.getTimeMs();
+    CompletableFuture<Report> checked = new CompletableFuture<>();
+    // The checks run in a task of their own, so that no future captures a violation.
+    var _ =
+        central
+            .getQueryService()
+            .execute(query)
+            .whenComplete(
+                (report, failure) ->
+                    simulation
+                        .getScheduler()
+                        .schedule(
+                            0,
+                            () -> {
+                              if (failure == null) {
+                                checkAnswer(node, report, sentAtMs);
+                                checked.complete(report);
+                              } else {
+                                IngestClient.checkRefusal(Futures.unwrap(failure));
+                                checked.completeExceptionally(failure);
+                              }
+                            }));
+    return checked;
+  }
+
+  private void checkAnswer(SimulatedNode node, Report report, long sentAtMs) {
+    checker.checkRows(report);
+    if (!node.hasHadClockError()) {
+      checker.checkStatus(
+          report, sentAtMs - cluster.getTopology().settings().getMillis(CommonSettings.MAX_LAG));
+    }
+    answerCount++;
+  }
+}

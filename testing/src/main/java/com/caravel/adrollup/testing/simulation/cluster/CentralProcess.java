@@ -1,0 +1,47 @@
+package com.caravel.adrollup.testing.simulation.cluster;
+
+import com.caravel.adrollup.engine.ShardEngine;
+import com.caravel.adrollup.mirror.Mirror;
+import com.caravel.adrollup.query.QueryService;
+import com.caravel.adrollup.replica.Replica;
+import com.caravel.adrollup.store.ShardStore;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import org.jspecify.annotations.Nullable;
+
+/** The components of one process of a central node. */
+public final class CentralProcess {
+  // Fixed, so that a run does not depend on the heap size of the JVM.
+  private static final long QUERY_MEMORY_BYTES = 64 << 20;
+
+  private final Replica replica;
+  private final QueryService queryService;
+  private @Nullable ShardStore store;
+
+  CentralProcess(NodeEnvironment environment) {
+    new Mirror(environment).start();
+    replica = new Replica(environment);
+    queryService =
+        new QueryService(
+            environment,
+            replica::pinSnapshot,
+            new ShardEngine(environment.loop(), QUERY_MEMORY_BYTES));
+    environment.loop().haltOnFailure(replica.start().thenRun(() -> store = replica.getStore()));
+  }
+
+  public Replica getReplica() {
+    return replica;
+  }
+
+  public QueryService getQueryService() {
+    return queryService;
+  }
+
+  /** Returns null until the store is open. */
+  public @Nullable ShardStore getStore() {
+    return store;
+  }
+
+  boolean isReady() {
+    return replica.getStatus().ready();
+  }
+}
