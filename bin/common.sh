@@ -34,6 +34,8 @@ find_jdk() {
 run_maven() {
   command -v mvn >/dev/null ||
     exit_with_error "Maven 3.8 or later is required. Install the 'maven' package."
+  command -v npm >/dev/null ||
+    exit_with_error "Node.js 20 or later, with npm, is required to build the dashboard."
   (cd "$project_directory" && mvn --batch-mode --no-transfer-progress "$@")
 }
 

@@ -1,11 +1,13 @@
 package com.caravel.adrollup.cli;
 
+import com.caravel.adrollup.cli.admin.CatalogCommand;
 import com.caravel.adrollup.cli.admin.CertificateCommand;
 import com.caravel.adrollup.cli.admin.InitCommand;
 import com.caravel.adrollup.cli.admin.NodeCommand;
 import com.caravel.adrollup.cli.admin.SettingsCommand;
 import com.caravel.adrollup.cli.admin.SiteCommand;
 import com.caravel.adrollup.cli.admin.TokenCommand;
+import com.caravel.adrollup.cli.demo.DemoCommand;
 import com.caravel.adrollup.cli.export.RawCommand;
 import com.caravel.adrollup.cli.export.ReportCommand;
 import com.caravel.adrollup.cli.load.KafkaSourceCommand;
@@ -39,6 +41,7 @@ import picocli.CommandLine.Command;
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {"0:Success", "1:The operation failed", "2:Invalid arguments"},
     subcommands = {
+      DemoCommand.class,
       LocalCommand.class,
       QueryCommand.class,
       ReportCommand.class,
@@ -46,6 +49,7 @@ import picocli.CommandLine.Command;
       InitCommand.class,
       NodeCommand.class,
       TokenCommand.class,
+      CatalogCommand.class,
       CertificateCommand.class,
       StatusCommand.class,
       QueriesCommand.class,

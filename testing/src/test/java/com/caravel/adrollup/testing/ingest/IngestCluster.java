@@ -2,7 +2,6 @@ package com.caravel.adrollup.testing.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.caravel.adrollup.cli.Main;
 import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.cli.local.LocalCluster;
 import com.caravel.adrollup.client.ApiClient;
@@ -13,59 +12,35 @@ import com.caravel.adrollup.client.report.ReportRequest;
 import com.caravel.adrollup.client.report.ReportResult;
 import com.caravel.adrollup.client.report.ReportRow;
 import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.testing.CommandRunner;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** A local cluster of one site, driven through the command line and the Java client. */
 public final class IngestCluster implements AutoCloseable {
   private final Path directory;
-
-  public record CommandResult(int exitCode, String output) {}
+  private final CommandRunner commands;
 
   public IngestCluster(Path directory) {
     this.directory = directory;
+    commands = new CommandRunner(directory);
   }
 
   /** Starts every node that is not running, and waits until all are ready. */
   public void startNodes() throws IOException {
-    CommandResult result = runCommand("local", "up", "--sites", "us-east", "--tls", "--detach");
-    assertThat(result.exitCode()).as(result.output()).isZero();
+    commands.runSuccessfully("local", "up", "--sites", "us-east", "--tls", "--detach");
   }
 
   public void stopNodes(String... names) throws IOException, InterruptedException {
     new LocalCluster(directory).stopProcesses(List.of(names));
   }
 
-  public CommandResult runCommand(String... arguments) throws IOException {
-    Path logFile = directory.resolveSibling("command.log");
-    int exitCode = startCommandProcess(logFile, arguments).onExit().join().exitValue();
-    return new CommandResult(exitCode, Files.readString(logFile));
-  }
-
-  Process startCommandProcess(Path logFile, String... arguments) throws IOException {
-    Stream<String> launcher =
-        Stream.of(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "-Xmx256m",
-            "-XX:+UseSerialGC",
-            "-XX:TieredStopAtLevel=1",
-            "--enable-native-access=ALL-UNNAMED",
-            "-cp",
-            System.getProperty("java.class.path"),
-            Main.class.getName());
-    return new ProcessBuilder(
-            Stream.of(launcher, Stream.of(arguments), Stream.of("--data-dir", directory.toString()))
-                .flatMap(words -> words)
-                .toList())
-        .redirectErrorStream(true)
-        .redirectOutput(logFile.toFile())
-        .start();
+  public CommandRunner getCommands() {
+    return commands;
   }
 
   /** Returns a query of all events of advertiser 7 that have been acknowledged so far. */
@@ -98,6 +73,6 @@ public final class IngestCluster implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    runCommand("local", "down");
+    commands.close();
   }
 }

@@ -148,19 +148,21 @@ class KafkaSourceIT {
     Path configFile =
         Files.writeString(directory.resolve("source.properties"), "group.instance.id=source");
     source =
-        cluster.startCommandProcess(
-            directory.resolve("source.log"),
-            "kafka-source",
-            "--bootstrap-server",
-            broker.getAddress(),
-            "--topic",
-            "events",
-            "--dead-letter-topic",
-            "rejected",
-            "--ignore-fields",
-            "trace",
-            "--kafka-config",
-            configFile.toString());
+        cluster
+            .getCommands()
+            .startProcess(
+                directory.resolve("source.log"),
+                "kafka-source",
+                "--bootstrap-server",
+                broker.getAddress(),
+                "--topic",
+                "events",
+                "--dead-letter-topic",
+                "rejected",
+                "--ignore-fields",
+                "trace",
+                "--kafka-config",
+                configFile.toString());
   }
 
   private String readSourceLog() throws IOException {

@@ -10,7 +10,7 @@ import com.caravel.adrollup.client.report.ReportField.TimeGrain;
 import com.caravel.adrollup.client.report.ReportFilter;
 import com.caravel.adrollup.client.report.ReportRequest;
 import com.caravel.adrollup.client.report.ReportResult;
-import com.caravel.adrollup.testing.ingest.IngestCluster.CommandResult;
+import com.caravel.adrollup.testing.CommandRunner.CommandResult;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.math.BigDecimal;
@@ -35,17 +35,19 @@ class LoadCommandIT {
       cluster.startNodes();
       for (int run = 0; run < 2; run++) {
         CommandResult result =
-            cluster.runCommand(
-                "load",
-                inputDirectory.toString(),
-                "--map",
-                "when=event_time",
-                "--default",
-                "type=click",
-                "--time-zone",
-                "Asia/Kolkata",
-                "--rejected-file",
-                rejectedFile.toString());
+            cluster
+                .getCommands()
+                .runCommand(
+                    "load",
+                    inputDirectory.toString(),
+                    "--map",
+                    "when=event_time",
+                    "--default",
+                    "type=click",
+                    "--time-zone",
+                    "Asia/Kolkata",
+                    "--rejected-file",
+                    rejectedFile.toString());
         assertThat(result.output()).contains("3 events saved, 2 rejected");
         assertThat(result.exitCode()).isEqualTo(1);
         assertThat(Files.readAllLines(rejectedFile))
@@ -58,6 +60,7 @@ class LoadCommandIT {
       Path csvFile = inputDirectory.resolve("a.csv");
       assertThat(
               cluster
+                  .getCommands()
                   .runCommand(
                       "load",
                       csvFile.toString(),
@@ -73,6 +76,7 @@ class LoadCommandIT {
           .contains("HTTP 401", "incomplete");
       assertThat(
               cluster
+                  .getCommands()
                   .runCommand(
                       "load", inputDirectory.toString(), "--rejected-file", csvFile.toString())
                   .exitCode())

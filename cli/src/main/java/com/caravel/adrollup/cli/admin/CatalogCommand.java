@@ -1,0 +1,54 @@
+package com.caravel.adrollup.cli.admin;
+
+import com.caravel.adrollup.cli.ConnectionOptions;
+import com.caravel.adrollup.client.ApiClient;
+import com.caravel.adrollup.client.ApiRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** The {@code catalog} commands. */
+@Command(name = "catalog", description = "Manages advertisers' names, currencies and time zones.")
+public final class CatalogCommand {
+  @Spec private CommandSpec command;
+
+  @Command(name = "upload", description = "Replaces the entries of the advertisers in a JSON file.")
+  void uploadEntries(
+      @Mixin ConnectionOptions connection, @Parameters(paramLabel = "FILE") Path file)
+      throws IOException, InterruptedException {
+    try (ApiClient client = connection.createCentralClient()) {
+      ApiRequest request =
+          ApiRequest.of("POST", "/v1/catalog")
+              .withBody("application/json", Files.readAllBytes(file))
+              .asIdempotent();
+      command
+          .commandLine()
+          .getOut()
+          .println("Stored entries: " + client.sendRequest(request).parseJson().path("stored"));
+    }
+  }
+
+  @Command(
+      name = "show",
+      description = "Prints one advertiser's entry, or the list of advertisers.")
+  void printEntries(
+      @Mixin ConnectionOptions connection,
+      @Parameters(paramLabel = "ADVERTISER", arity = "0..1") @Nullable Long advertiser)
+      throws IOException, InterruptedException {
+    try (ApiClient client = connection.createCentralClient()) {
+      command
+          .commandLine()
+          .getOut()
+          .println(
+              client
+                  .getJson(advertiser == null ? "/v1/catalog" : "/v1/catalog/" + advertiser)
+                  .toPrettyString());
+    }
+  }
+}

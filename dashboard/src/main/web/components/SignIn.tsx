@@ -1,0 +1,24 @@
+import { type ReactNode, useSyncExternalStore } from "react";
+import { getSignOutReason, signIn, subscribeToSession } from "../api/session";
+
+export function SignIn(): ReactNode {
+  const reason = useSyncExternalStore(subscribeToSession, getSignOutReason);
+  return (
+    <form className="panel sign-in" action={(form) => signIn(String(form.get("token")))}>
+      <h2>Sign in</h2>
+      <p className="muted">Open the reports from your advertiser portal, or paste a token.</p>
+      {reason && (
+        <p className="notice error" role="alert">
+          {reason}
+        </p>
+      )}
+      <label>
+        Token
+        <input name="token" type="password" autoComplete="off" required />
+      </label>
+      <button type="submit" className="primary">
+        Sign in
+      </button>
+    </form>
+  );
+}

@@ -1,0 +1,121 @@
+import type { ReactNode } from "react";
+import { useApi } from "../api/requests";
+import { type Column, DataTable } from "../components/DataTable";
+import { RequestStatus } from "../components/RequestStatus";
+import { type ClusterNode, type SiteSummary, summarizeSites } from "./status";
+
+const REFRESH_INTERVAL_MS = 3000;
+
+function formatDuration(durationMs: number | null | undefined): string {
+  if (typeof durationMs !== "number" || !Number.isFinite(durationMs)) return "–";
+  const seconds = Math.max(0, durationMs / 1000);
+  if (seconds < 120) return `${seconds.toFixed(1)} s`;
+  return seconds < 7200 ? `${(seconds / 60).toFixed(0)} min` : `${(seconds / 3600).toFixed(1)} h`;
+}
+
+function renderState(state: string, isHealthy: boolean, detail?: string | null): ReactNode {
+  return (
+    <span className="detail">
+      <span className={`badge ${isHealthy ? "success" : "error"}`}>{state}</span> {detail}
+    </span>
+  );
+}
+
+function renderSiteState({ progress, refusalCode }: SiteSummary): ReactNode {
+  if (refusalCode) return renderState("refusing writes", false, refusalCode);
+  return progress && !progress.hold_reason
+    ? renderState("mirroring", true)
+    : renderState("held", false, progress?.hold_reason);
+}
+
+const SITE_COLUMNS: Column<SiteSummary>[] = [
+  { id: "site", label: "Site", renderCell: ({ site }) => site },
+  {
+    id: "lag",
+    label: "Lag",
+    isNumeric: true,
+    renderCell: ({ progress }) => formatDuration(progress?.lagMs),
+  },
+  {
+    id: "backlog",
+    label: "Backlog (batches)",
+    isNumeric: true,
+    renderCell: ({ progress }) => progress?.backlog_batch_count.toLocaleString(),
+  },
+  {
+    id: "catch_up",
+    label: "Caught up in",
+    isNumeric: true,
+    renderCell: ({ progress }) => formatDuration(progress?.catch_up_eta_ms),
+  },
+  {
+    id: "buffer",
+    label: "Buffer left",
+    isNumeric: true,
+    renderCell: ({ bufferMs }) => formatDuration(bufferMs),
+  },
+  { id: "state", label: "State", renderCell: renderSiteState },
+];
+
+const NODE_COLUMNS: Column<ClusterNode>[] = [
+  { id: "name", label: "Node", renderCell: ({ name }) => name },
+  {
+    id: "role",
+    label: "Role",
+    renderCell: ({ site, shard }) => (site ? `Log of ${site}` : `Replica of shard ${shard}`),
+  },
+  {
+    id: "events",
+    label: "Stored events",
+    isNumeric: true,
+    renderCell: ({ status }) => status?.sections.replica?.store?.event_count.toLocaleString(),
+  },
+  {
+    id: "disk",
+    label: "Free disk",
+    isNumeric: true,
+    renderCell: ({ status }) => status && `${(status.disk_usable_bytes / 1e9).toFixed(1)} GB`,
+  },
+  {
+    id: "state",
+    label: "State",
+    renderCell: ({ status, error }) =>
+      status
+        ? renderState(
+            status.ready ? "ready" : "not ready",
+            status.ready,
+            status.not_ready_reasons.join("; "),
+          )
+        : renderState("unreachable", false, error),
+  },
+];
+
+export function OperationsPage(): ReactNode {
+  const cluster = useApi<{ nodes: ClusterNode[]; max_outage_ms: number }>(
+    "/v1/cluster/status",
+    undefined,
+    { refetchInterval: REFRESH_INTERVAL_MS },
+  );
+  return (
+    <>
+      <RequestStatus request={cluster} />
+      {cluster.data && (
+        <>
+          <section className="panel">
+            <h2>Sites</h2>
+            <DataTable
+              label="Sites"
+              columns={SITE_COLUMNS}
+              rows={summarizeSites(cluster.data.nodes, cluster.data.max_outage_ms)}
+            />
+            <p className="muted">The buffer of an unreachable site is estimated from its lag.</p>
+          </section>
+          <section className="panel">
+            <h2>Nodes</h2>
+            <DataTable label="Nodes" columns={NODE_COLUMNS} rows={cluster.data.nodes} />
+          </section>
+        </>
+      )}
+    </>
+  );
+}

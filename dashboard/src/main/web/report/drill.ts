@@ -1,0 +1,49 @@
+import { DateTime } from "luxon";
+import type { Fields } from "../api/types";
+import type { ReportView } from "./context";
+import { DIMENSIONS, isTimeGrain, type TimeGrain } from "./fields";
+import { getNextBucket, serializeRange, type TimeRange } from "./ranges";
+import type { ReportState } from "./state";
+
+const DRILL_DIMENSIONS = ["campaign", "creative"];
+
+/** Returns the part of range that lies in the bucket that begins at start. */
+export function narrowRange(range: TimeRange, start: DateTime, grain: TimeGrain): TimeRange {
+  const end = getNextBucket(start, grain);
+  return { from: start > range.from ? start : range.from, to: Math.min(end, range.to) };
+}
+
+/** Selects the events of row, grouped by the next of campaign, creative, hour and raw events. */
+export function drillIntoRow(
+  { state, range, zone }: ReportView,
+  row: Fields,
+): Partial<ReportState> {
+  const dimensions = state.groupBy.filter((key) => DIMENSIONS.includes(key));
+  const filters = [
+    ...state.filters.filter((filter) => !dimensions.includes(filter.dimension)),
+    ...dimensions.map((dimension) => ({ dimension, op: "in", values: [String(row[dimension])] })),
+  ];
+  const grain = state.groupBy.find(isTimeGrain);
+  const bucketRange =
+    grain && narrowRange(range, DateTime.fromISO(String(row[grain]), { zone }), grain);
+  const changes = {
+    filters,
+    range: bucketRange ? serializeRange(bucketRange) : state.range,
+    sort: "",
+  };
+  const nextDimension = DRILL_DIMENSIONS.find(
+    (name) =>
+      !filters.some(
+        ({ dimension, op, values }) => dimension === name && op === "in" && values.length === 1,
+      ),
+  );
+  const cyclicKeys = {
+    hour_of_day: String(row.hour_of_day ?? ""),
+    day_of_week: String(row.day_of_week ?? ""),
+  };
+  // Reports cannot filter by a cyclic key, but raw events can.
+  if (cyclicKeys.hour_of_day || cyclicKeys.day_of_week || (!nextDimension && grain === "hour")) {
+    return { ...changes, ...cyclicKeys, view: "events" };
+  }
+  return { ...changes, groupBy: [nextDimension ?? "hour"] };
+}
