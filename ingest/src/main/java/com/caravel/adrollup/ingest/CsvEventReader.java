@@ -27,7 +27,7 @@ final class CsvEventReader {
     this.columns = header.columns().toArray(InputColumn[]::new);
     this.event = event;
     this.sink = sink;
-    this.rowText = () -> row.formatRecord(header.delimiter());
+    this.rowText = () -> row.formatRecord(header.separator().charAt(0));
   }
 
   static void readRecords(Reader text, ReadOptions options, EventRecord event, EventSink sink)
@@ -48,7 +48,7 @@ final class CsvEventReader {
 
   private void readRows(Reader text) throws IOException {
     try {
-      CsvHeader.createReaderBuilder(header.delimiter()).build(row, text).forEach(_ -> processRow());
+      CsvHeader.createReaderBuilder(header.separator()).build(row, text).forEach(_ -> processRow());
     } catch (UncheckedIOException e) {
       throw requireNonNull(e.getCause());
     } catch (CsvParseException e) {

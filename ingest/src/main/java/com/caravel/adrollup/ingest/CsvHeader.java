@@ -7,13 +7,15 @@ import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The header row of a CSV text, which also determines the delimiter.
  *
+ * @param separator the delimiter, and a space if one follows every delimiter
  * @param line the header's line number, from 1
  */
-record CsvHeader(char delimiter, int line, List<InputColumn> columns) {
+record CsvHeader(String separator, int line, List<InputColumn> columns) {
   /** The header must be within this many characters and lines of the start. */
   static final int MAX_PREFIX_CHARS = 32 << 10;
 
@@ -29,12 +31,17 @@ record CsvHeader(char delimiter, int line, List<InputColumn> columns) {
       for (int index = 0; index < DELIMITERS.length(); index++) {
         char delimiter = DELIMITERS.charAt(index);
         List<InputColumn> columns =
-            splitLine(text, delimiter).stream()
+            splitLine(text, String.valueOf(delimiter)).stream()
                 .map(name -> InputColumn.fromName(name, options))
                 .toList();
         if (columns.stream().filter(column -> column.field() != null).count()
             >= MIN_KNOWN_COLUMNS) {
-          return new CsvHeader(delimiter, line, columns);
+          String spacedSeparator = delimiter + " ";
+          boolean isSpaced =
+              Stream.of(text, findNonBlankLine(lines))
+                  .allMatch(row -> splitLine(row, spacedSeparator).size() == columns.size());
+          return new CsvHeader(
+              isSpaced ? spacedSeparator : String.valueOf(delimiter), line, columns);
         }
       }
     }
@@ -48,21 +55,29 @@ record CsvHeader(char delimiter, int line, List<InputColumn> columns) {
   }
 
   /** Returns the reader settings of the header and of the records. */
-  static CsvReader.CsvReaderBuilder createReaderBuilder(char delimiter) {
+  static CsvReader.CsvReaderBuilder createReaderBuilder(String separator) {
     return CsvReader.builder()
-        .fieldSeparator(delimiter)
+        .fieldSeparator(separator)
         .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
         .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
         .allowUnclosedQuote(false)
         .maxBufferSize(IngestLimits.MAX_RECORD_CHARS);
   }
 
-  private static List<String> splitLine(String text, char delimiter) {
-    if (text.indexOf(delimiter) < 0) {
+  private static String findNonBlankLine(Iterator<String> lines) {
+    String text = "";
+    while (text.isBlank() && lines.hasNext()) {
+      text = lines.next();
+    }
+    return text;
+  }
+
+  private static List<String> splitLine(String text, String separator) {
+    if (!text.contains(separator)) {
       return List.of();
     }
     try {
-      CsvRecord record = createReaderBuilder(delimiter).ofSingleCsvRecord(text);
+      CsvRecord record = createReaderBuilder(separator).ofSingleCsvRecord(text);
       return record.getFields();
     } catch (CsvParseException e) {
       // A line that is malformed under this delimiter is not the header.

@@ -4,6 +4,9 @@ import java.util.function.Supplier;
 
 /** Receives each input record, in order, on the reading thread. */
 public interface EventSink {
+  /** Receives the number of records before the first one, if the format states it. */
+  default void setRecordCount(long recordCount) {}
+
   /** Receives a valid event. The event object is reused after the call returns. */
   void acceptEvent(long line, EventRecord event);
 

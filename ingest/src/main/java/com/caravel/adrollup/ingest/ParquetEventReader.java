@@ -35,6 +35,7 @@ final class ParquetEventReader {
     try (ParquetFileReader reader = callLibrary(() -> ParquetFileReader.open(InputFile.of(file)))) {
       List<MappedColumn> columns =
           mapColumns(reader.getFileSchema().getRootNode().children(), options);
+      sink.setRecordCount(reader.getFileMetaData().numRows());
       String[] names =
           columns.stream().map(column -> column.schema().name()).toArray(String[]::new);
       try (RowReader rows =

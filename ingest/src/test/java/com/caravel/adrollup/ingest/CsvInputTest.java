@@ -50,6 +50,8 @@ class CsvInputTest {
         List.of(
             text,
             text.strip(),
+            text.replace(",", ", "),
+            HEADER.replace(",", ", ") + ROW,
             "\uFEFF" + text,
             text.replace("\n", "\r\n"),
             text.replace('\n', '\r'),
@@ -175,6 +177,9 @@ class CsvInputTest {
 
   @Test
   void refusesTextWithoutRecordBoundaries() {
+    assertRefused(
+        "malformed_csv",
+        () -> parseBody("text/csv", (HEADER + ROW + "\"a,1\nb,2\n").replace(",", ", ")));
     assertRefused("missing_csv_header", () -> parseBody("text/csv", ROW));
     assertRefused("malformed_csv", () -> parseBody("text/csv", HEADER + "\"a,1\nb,2\n"));
     assertRefused("malformed_csv", () -> parseBody("text/csv", HEADER + "\"a,1\n" + ROW));

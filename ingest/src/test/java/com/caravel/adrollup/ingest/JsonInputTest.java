@@ -17,6 +17,7 @@ import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -210,6 +211,29 @@ class JsonInputTest {
           .as("seed=%d", seed)
           .isEqualTo(expectedIds);
     }
+  }
+
+  @Test
+  void parsesIntegersLikeBigInteger() throws IOException {
+    Random random = new Random(1);
+    List<String> lines = new ArrayList<>();
+    List<Long> expected = new ArrayList<>();
+    for (int line = 0; line < 5000; line++) {
+      StringBuilder digits =
+          new StringBuilder(random.nextBoolean() ? "-" : "")
+              .append(new BigInteger(random.nextInt(68), random));
+      if (random.nextInt(4) == 0) {
+        digits.setCharAt(random.nextInt(digits.length()), "0/:-. p".charAt(random.nextInt(7)));
+      }
+      String text = digits.toString();
+      lines.add(createLineWith("cost_micros", '"' + text + '"'));
+      if (text.matches("-?[0-9]+") && new BigInteger(text).bitLength() < Long.SIZE) {
+        expected.add(Long.valueOf(text));
+      }
+    }
+    assertThat(decodeEvents(parseBody(NDJSON, String.join("\n", lines))))
+        .extracting(Event::costMicros)
+        .isEqualTo(expected);
   }
 
   @Test

@@ -31,6 +31,7 @@ import java.util.function.Function;
  * compression.
  */
 public final class ProducerBenchmark {
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final int LATENCY_SAMPLE_INTERVAL = 16;
 
   private ProducerBenchmark() {}
@@ -57,6 +58,7 @@ public final class ProducerBenchmark {
 
   private static void sendPass(EventProducer producer, List<AdEvent> events, long eventsPerSecond) {
     long startCpuNanos = sumThreadCpuNanos();
+    long startCallerCpuNanos = THREADS.getCurrentThreadCpuTime();
     long startNanos = System.nanoTime();
     AtomicLong maxLatencyNanos = new AtomicLong();
     for (int index = 0; index < events.size(); index++) {
@@ -75,13 +77,15 @@ public final class ProducerBenchmark {
     }
     producer.flush();
     System.out.printf(
-        "%d ns of CPU per event, maximum latency %d ms%n",
-        (sumThreadCpuNanos() - startCpuNanos) / events.size(), maxLatencyNanos.get() / 1_000_000);
+        "%d ns of CPU per event (caller %d), maximum latency %d ms%n",
+        (sumThreadCpuNanos() - startCpuNanos) / events.size(),
+        (THREADS.getCurrentThreadCpuTime() - startCallerCpuNanos) / events.size(),
+        maxLatencyNanos.get() / 1_000_000);
   }
 
   private static long sumThreadCpuNanos() {
-    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
-    return Arrays.stream(threads.getAllThreadIds()).map(threads::getThreadCpuTime).sum();
+
+    return Arrays.stream(THREADS.getAllThreadIds()).map(THREADS::getThreadCpuTime).sum();
   }
 
   private static AdEvent parseEvent(JsonNode json) {

@@ -29,6 +29,9 @@ final class FileLoader {
           .mapToObj(code -> AdEvent.Type.valueOf(EventType.fromCode(code).name()))
           .toList();
 
+  private static final int PROGRESS_INTERVAL_ROWS = 1024;
+
+  private final LoadInputs inputs;
   private final EventFiles reader;
   private final EventProducer producer;
   private final RejectionLog rejections;
@@ -36,7 +39,12 @@ final class FileLoader {
   private final AtomicReference<@Nullable SendResult> firstFailure = new AtomicReference<>();
 
   FileLoader(
-      EventFiles reader, EventProducer producer, RejectionLog rejections, PrintWriter errorOutput) {
+      LoadInputs inputs,
+      EventFiles reader,
+      EventProducer producer,
+      RejectionLog rejections,
+      PrintWriter errorOutput) {
+    this.inputs = inputs;
     this.reader = reader;
     this.producer = producer;
     this.rejections = rejections;
@@ -48,11 +56,11 @@ final class FileLoader {
    *
    * @return whether every record was either saved or rejected
    */
-  boolean loadInputs(LoadInputs inputs) {
+  boolean loadInputs() {
     boolean areAllFilesRead = true;
     try {
       for (Path file : inputs.getFiles()) {
-        areAllFilesRead &= loadFile(inputs, file);
+        areAllFilesRead &= loadFile(file);
       }
       producer.flush();
     } catch (CancellationException e) {
@@ -65,7 +73,7 @@ final class FileLoader {
     return areAllFilesRead && failure == null;
   }
 
-  private boolean loadFile(LoadInputs inputs, Path file) {
+  private boolean loadFile(Path file) {
     try {
       reader.readEvents(
           inputs.openFile(file),
@@ -107,14 +115,24 @@ final class FileLoader {
   private final class ProducerSink implements EventSink {
     private final Path file;
 
+    private long recordCount;
+
     ProducerSink(Path file) {
       this.file = file;
+    }
+
+    @Override
+    public void setRecordCount(long recordCount) {
+      this.recordCount = recordCount;
     }
 
     @Override
     public void acceptEvent(long line, EventRecord record) {
       if (firstFailure.get() != null) {
         throw new CancellationException("An earlier event was not delivered");
+      }
+      if (recordCount > 0 && line % PROGRESS_INTERVAL_ROWS == 0) {
+        inputs.setFractionRead(file, (double) line / recordCount);
       }
       AdEvent event = convertEvent(record);
       var _ = producer.send(event).thenAccept(result -> handleResult(line, event, result));

@@ -133,14 +133,14 @@ public final class LoadCommand implements Callable<Integer> {
             new ReadOptions(ignoredFields, fieldsByColumn, defaultValues, timeZone, dateOrder));
     try (RejectionLog rejections = new RejectionLog(rejectedFile, errorOutput);
         EventProducer producer = new EventProducer(config, producerOptions)) {
-      FileLoader loader = new FileLoader(reader, producer, rejections, errorOutput);
+      FileLoader loader = new FileLoader(inputs, reader, producer, rejections, errorOutput);
       LoadProgress progress = new LoadProgress(inputs, producer, rejections);
       boolean isComplete;
       try (progress) {
         if (!isQuiet) {
           progress.startPrinting(errorOutput);
         }
-        isComplete = loader.loadInputs(inputs);
+        isComplete = loader.loadInputs();
       }
       rejections.printSummary();
       spec.commandLine()

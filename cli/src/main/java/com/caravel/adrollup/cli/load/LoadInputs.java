@@ -76,6 +76,12 @@ final class LoadInputs {
     };
   }
 
+  /** Sets the progress of the current file, if it is not read through its stream. */
+  void setFractionRead(Path file, double fraction) {
+    readByteCount.set(
+        openedByteCount - (long) ((1 - fraction) * sizesByFile.getOrDefault(file, 0L)));
+  }
+
   /** Returns the share of bytes that has been read, if the total size is known. Thread-safe. */
   OptionalInt getPercentRead() {
     long totalByteCount = sizesByFile.values().stream().mapToLong(Long::longValue).sum();
