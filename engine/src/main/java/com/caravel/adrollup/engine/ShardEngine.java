@@ -5,11 +5,9 @@ import com.caravel.adrollup.engine.aggregate.Resources;
 import com.caravel.adrollup.engine.aggregate.Tuning;
 import com.caravel.adrollup.engine.gather.ReportGatherer;
 import com.caravel.adrollup.engine.gather.ShardFetcher;
-import com.caravel.adrollup.engine.result.GroupHash;
 import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.ResultFinisher;
-import com.caravel.adrollup.engine.result.ResultMerger;
 import com.caravel.adrollup.engine.schedule.Cancellation;
 import com.caravel.adrollup.engine.schedule.Job;
 import com.caravel.adrollup.engine.schedule.MorselScheduler;
@@ -17,13 +15,11 @@ import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.ReportQueryBuilder;
 import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.transport.EventLoop;
-import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Executes report queries on store snapshots, and merges the shards' results. One instance serves a
@@ -79,19 +75,19 @@ public final class ShardEngine {
       ShardPlan plan, GroupSelection selection, Cancellation cancellation, int maxParallelism) {
     Job job = scheduler.createJob(cancellation);
     int parallelism = Math.clamp(maxParallelism, 1, loop.getParallelism(WorkerPool.QUERY));
-    ShardFetcher generations =
-        (index, part) ->
-            new Aggregation(
-                    adaptQuery(plan.query, part),
-                    part,
-                    plan.scanSets.get(index),
-                    job,
-                    resources,
-                    parallelism)
-                .run();
-    return completeOnLoop(
-        combineGenerations(plan, selection, generations, job)
-            .thenApply(result -> result.withStats(plan.getStats())));
+    ReportQuery query = adaptQuery(plan.query, selection);
+    Function<ReportQuery, CompletableFuture<PartialResult>> aggregator =
+        part ->
+            plan.scanSet.getRowCount() == 0
+                ? CompletableFuture.completedFuture(PartialResult.createEmpty(part))
+                : new Aggregation(part, selection, plan.scanSet, job, resources, parallelism).run();
+    CompletableFuture<PartialResult> groups =
+        query.groupBy().isEmpty()
+            ? aggregator
+                .apply(keepSumsWithoutHaving(query).build())
+                .thenApply(total -> finishTotal(query, total))
+            : aggregator.apply(query);
+    return completeOnLoop(groups.thenApply(result -> result.withStats(plan.getStats())));
   }
 
   /**
@@ -118,57 +114,10 @@ public final class ShardEngine {
     return resources.getReservedBytes();
   }
 
-  /**
-   * Codes of different dictionaries are unrelated, so generations are merged by value, like shards.
-   */
-  private CompletableFuture<PartialResult> combineGenerations(
-      ShardPlan plan, GroupSelection selection, ShardFetcher generations, Job job) {
-    ReportQuery query = adaptQuery(plan.query, selection);
-    int generationCount = plan.scanSets.size();
-    if (query.groupBy().isEmpty() || generationCount == 0) {
-      // The row of zeros is merged in before having is applied, which may then remove it.
-      return mergeGenerations(
-              query,
-              generationCount,
-              GroupSelection.ofHashRange(0, GroupHash.LIMIT, 1),
-              generations,
-              job)
-          .thenApply(total -> ResultFinisher.finishReport(query, total));
-    }
-    if (generationCount == 1) {
-      return generations.fetchGroups(0, selection);
-    }
-    return selection.kind() == GroupSelection.Kind.UNORDERED
-        ? mergeGenerations(query, generationCount, selection, generations, job)
-        : gatherer.gatherReport(query, selection.maxRowCount(), generationCount, generations, job);
-  }
-
-  private static CompletableFuture<PartialResult> mergeGenerations(
-      ReportQuery query,
-      int generationCount,
-      GroupSelection selection,
-      ShardFetcher generations,
-      Job job) {
-    PartialResult empty = PartialResult.createEmpty(query);
-    return Futures.collectAll(
-            IntStream.range(0, generationCount)
-                .mapToObj(index -> generations.fetchGroups(index, selection))
-                .toList())
-        .thenCompose(
-            results ->
-                job.runTask(
-                    () -> {
-                      PartialResult merged =
-                          ResultMerger.mergeResults(
-                              Stream.concat(Stream.of(empty), results.stream()).toList());
-                      long groupCount =
-                          results.stream()
-                              .mapToLong(PartialResult::getOmittedGroupCount)
-                              .reduce(merged.getRowCount(), Math::max);
-                      return groupCount > selection.maxRowCount()
-                          ? empty.withOmittedGroupCount(groupCount)
-                          : merged;
-                    }));
+  /** A report without keys has a row of zeros if no event matches, unless having removes it. */
+  private static PartialResult finishTotal(ReportQuery query, PartialResult total) {
+    return ResultFinisher.finishReport(
+        query, total.getRowCount() == 0 ? PartialResult.createEmpty(query) : total);
   }
 
   /** Returns the query whose report is {@code selection}, apart from its hash restriction. */

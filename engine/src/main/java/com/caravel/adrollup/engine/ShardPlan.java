@@ -18,7 +18,7 @@ public final class ShardPlan {
   private static final long NANOS_PER_UNIT_AND_GROUP = 2;
 
   final ReportQuery query;
-  final List<ScanSet> scanSets;
+  final ScanSet scanSet;
   private final ScanStats stats;
 
   /** Selects the scans. It reads the store's indexes, so it may block. */
@@ -36,12 +36,9 @@ public final class ShardPlan {
                     ? ScanRequest.SINGLE_BUCKET
                     : timeMs -> buckets.findBucket(timeMs).endMs(),
                 query.rawOnly()));
-    scanSets = ScanSet.groupByDictionary(scans, new TimeIndex(buckets, scans));
+    scanSet = new ScanSet(scans, new TimeIndex(buckets, scans));
     long rollupRowCount = scans.stream().filter(Scan::isRollup).mapToLong(Scan::getRowCount).sum();
-    stats =
-        new ScanStats(
-            scanSets.stream().mapToLong(ScanSet::getRowCount).sum() - rollupRowCount,
-            rollupRowCount);
+    stats = new ScanStats(scanSet.getRowCount() - rollupRowCount, rollupRowCount);
   }
 
   /** Returns the number of rows that one execution reads. */
@@ -54,7 +51,6 @@ public final class ShardPlan {
     long groupCount =
         query.getGroupDimensions().stream().map(Dimension::getGroup).distinct().count();
     return FIXED_CPU_NANOS
-        + scanSets.stream().mapToLong(ScanSet::getWorkUnits).sum()
-            * (BASE_NANOS_PER_UNIT + NANOS_PER_UNIT_AND_GROUP * groupCount);
+        + scanSet.getWorkUnits() * (BASE_NANOS_PER_UNIT + NANOS_PER_UNIT_AND_GROUP * groupCount);
   }
 }

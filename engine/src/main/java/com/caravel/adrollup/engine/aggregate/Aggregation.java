@@ -11,7 +11,7 @@ import com.caravel.adrollup.transport.Futures;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Computes a query's groups over the rows of one dictionary generation.
+ * Computes a query's groups over the rows of one shard.
  *
  * @param query its {@code having} and {@code limit} are applied, so the caller removes them unless
  *     {@code scans} hold all events

@@ -76,11 +76,12 @@ public final class KeyEncoder {
     int tupleCount = dictionary.getTupleCount(group);
     boolean hasFixedAdvertiser = group == DimensionGroup.AD && query.advertiser() != null;
     boolean determinesTuple =
-        group.getDimensions().stream()
-            .allMatch(
-                dimension ->
-                    dimensions.contains(dimension)
-                        || (hasFixedAdvertiser && dimension == Dimension.ADVERTISER));
+        !(dictionary instanceof CombinedDictionary)
+            && group.getDimensions().stream()
+                .allMatch(
+                    dimension ->
+                        dimensions.contains(dimension)
+                            || (hasFixedAdvertiser && dimension == Dimension.ADVERTISER));
     boolean shrinksKeySpace = hasFixedAdvertiser || (dimensions.size() > 1 && !determinesTuple);
     if (shrinksKeySpace
         && scans.getRowCount() >= (long) MIN_ROWS_PER_COMPACTED_TUPLE * tupleCount) {

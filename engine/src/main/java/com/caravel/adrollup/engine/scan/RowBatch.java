@@ -6,6 +6,7 @@ import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.store.Measure;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Scan;
+import com.caravel.adrollup.store.StoreDictionary;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -30,6 +31,7 @@ public final class RowBatch {
           Measure.REVENUE_MICROS);
 
   private final ReadBuffers buffers = new ReadBuffers();
+  private final StoreDictionary dictionary;
   private final TimeIndex timeIndex;
   private final int capacity;
   private final int[][] decodedCodes = new int[FIRST_MEASURE_COLUMN][];
@@ -47,6 +49,7 @@ public final class RowBatch {
   private double magnitudeBound;
 
   public RowBatch(ScanSet scans) {
+    dictionary = scans.getDictionary();
     timeIndex = scans.getTimeIndex();
     capacity = (int) Math.min(MAX_CAPACITY, scans.getRowCount());
     derivedCodes = new int[capacity];
@@ -94,6 +97,12 @@ public final class RowBatch {
     int column = group.getIndex();
     if (markDecoded(column)) {
       getScan().readTupleCodes(buffers, group, startRow, rowCount, getBuffer(decodedCodes, column));
+      if (dictionary instanceof CombinedDictionary combined) {
+        int offset = combined.getTupleOffset(getScan().getDictionary(), group);
+        for (int row = 0; row < rowCount; row++) {
+          decodedCodes[column][row] += offset;
+        }
+      }
     }
     return selectCodes(decodedCodes[column], getBuffer(selectedCodes, column));
   }
@@ -108,9 +117,8 @@ public final class RowBatch {
 
   /** Reads value codes. All dimensions and the time share one result array. */
   int[] readValueCodes(Dimension dimension) {
-    getScan()
-        .getDictionary()
-        .projectCodes(dimension, readTupleCodes(dimension.getGroup()), selectedCount, derivedCodes);
+    dictionary.projectCodes(
+        dimension, readTupleCodes(dimension.getGroup()), selectedCount, derivedCodes);
     return derivedCodes;
   }
 

@@ -3,14 +3,11 @@ package com.caravel.adrollup.engine.scan;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.StoreDictionary;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.stream.Collectors;
 
 /**
- * The scans of a query that share one dictionary, laid end to end on an axis of work units. A row
- * is one unit, and each scan adds a fixed overhead, so equal intervals (morsels) take similar time.
- * Immutable.
+ * The scans of a query, laid end to end on an axis of work units. A row is one unit, and each scan
+ * adds a fixed overhead, so equal intervals (morsels) take similar time. Immutable.
  */
 public final class ScanSet {
   private static final int SCAN_OVERHEAD_UNITS = 256;
@@ -20,8 +17,10 @@ public final class ScanSet {
   private final TimeIndex timeIndex;
   private final long[] startUnits;
 
-  private ScanSet(StoreDictionary dictionary, List<Scan> scans, TimeIndex timeIndex) {
-    this.dictionary = dictionary;
+  public ScanSet(List<Scan> scans, TimeIndex timeIndex) {
+    List<StoreDictionary> generations = scans.stream().map(Scan::getDictionary).distinct().toList();
+    dictionary =
+        generations.size() == 1 ? generations.getFirst() : new CombinedDictionary(generations);
     this.scans = scans;
     this.timeIndex = timeIndex;
     startUnits = new long[scans.size() + 1];
@@ -29,17 +28,6 @@ public final class ScanSet {
       startUnits[index + 1] =
           startUnits[index] + scans.get(index).getRowCount() + SCAN_OVERHEAD_UNITS;
     }
-  }
-
-  /** Returns one set for each dictionary generation among {@code scans}. */
-  public static List<ScanSet> groupByDictionary(List<Scan> scans, TimeIndex timeIndex) {
-    return scans.stream()
-        .collect(
-            Collectors.groupingBy(Scan::getDictionary, LinkedHashMap::new, Collectors.toList()))
-        .entrySet()
-        .stream()
-        .map(entry -> new ScanSet(entry.getKey(), entry.getValue(), timeIndex))
-        .toList();
   }
 
   public long getWorkUnits() {

@@ -1,0 +1,121 @@
+package com.caravel.adrollup.benchmarks.scan;
+
+import com.caravel.adrollup.model.batch.EventBatch;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.model.topology.NodeSpec;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.store.ShardStore;
+import com.caravel.adrollup.transport.Clock;
+import com.caravel.adrollup.transport.Disk;
+import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.Lane;
+import com.caravel.adrollup.transport.Network;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.Rpc;
+import com.caravel.adrollup.transport.TopologyStore;
+import com.caravel.adrollup.transport.system.LocalDisk;
+import com.caravel.adrollup.transport.system.ThreadEventLoop;
+import com.caravel.adrollup.workload.Catalog;
+import com.caravel.adrollup.workload.EventGenerator;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+
+/** A compacted store of 35 days of generated events, in this process and without a cluster. */
+final class GeneratedStore implements AutoCloseable {
+  static final long END_MS = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
+  static final long START_MS = END_MS - Duration.ofDays(35).toMillis();
+
+  private static final int BATCH_EVENT_COUNT = 8192;
+
+  final Catalog catalog = new Catalog(1);
+  final ThreadEventLoop loop = new ThreadEventLoop(GeneratedStore::exitWithFailure);
+  final ShardStore store;
+
+  /** Opens the store in {@code directory}, and loads {@code eventCount} events if it is new. */
+  GeneratedStore(Path directory, long eventCount) throws IOException, InterruptedException {
+    boolean isNew = !Files.exists(directory);
+    Disk disk = new LocalDisk(Files.createDirectories(directory));
+    TopologyStore topology =
+        TopologyStore.open(
+            loop,
+            disk,
+            Topology.create(
+                "benchmark",
+                List.of("us-east"),
+                1,
+                Settings.DEFAULTS,
+                (name, role) -> new NodeSpec(name, role, 1, name + ":1", "http://" + name)));
+    Rpc unusedRpc =
+        new Rpc(
+            "central-1",
+            1,
+            loop,
+            new Network() {
+              @Override
+              public CompletableFuture<ByteBuffer> send(
+                  String nodeName, Lane lane, List<ByteBuffer> request, long timeoutMs) {
+                return CompletableFuture.failedFuture(
+                    new IOException("No route to nodeName=" + nodeName));
+              }
+
+              @Override
+              public void setReceiver(Receiver receiver) {}
+            },
+            topology);
+    NodeEnvironment environment =
+        new NodeEnvironment(
+            "central-1", loop, Clock.SYSTEM, disk, unusedRpc, topology, new Random(1));
+    store = Futures.await(callOnLoop(() -> ShardStore.open(environment)));
+    if (isNew) {
+      loadEvents(new EventGenerator(catalog, eventCount, START_MS, END_MS));
+    }
+    System.out.println(Futures.await(callOnLoop(store::compact)));
+  }
+
+  @Override
+  public void close() {
+    loop.close();
+  }
+
+  private void loadEvents(EventGenerator generator) throws InterruptedException {
+    long batchCount = Math.ceilDiv(generator.getEventCount(), BATCH_EVENT_COUNT);
+    int batchesPerFold = 4 * Runtime.getRuntime().availableProcessors();
+    CompletableFuture<?> previousFold = CompletableFuture.completedFuture(true);
+    for (long firstBatch = 0; firstBatch < batchCount; firstBatch += batchesPerFold) {
+      List<EventBatch> batches =
+          LongStream.range(firstBatch, Math.min(batchCount, firstBatch + batchesPerFold))
+              .parallel()
+              .mapToObj(
+                  batch ->
+                      EventBatch.of(
+                          generator.getEvents(
+                              batch * BATCH_EVENT_COUNT,
+                              Math.min(
+                                  generator.getEventCount(), (batch + 1) * BATCH_EVENT_COUNT))))
+              .toList();
+      Futures.await(previousFold);
+      previousFold = callOnLoop(() -> store.fold(batches, Coverage.EMPTY, Map.of()));
+    }
+    Futures.await(previousFold);
+  }
+
+  private <T> CompletableFuture<T> callOnLoop(Supplier<CompletableFuture<T>> action) {
+    return CompletableFuture.completedFuture(action).thenComposeAsync(Supplier::get, loop);
+  }
+
+  private static void exitWithFailure(Throwable failure) {
+    failure.printStackTrace();
+    Runtime.getRuntime().halt(1);
+  }
+}

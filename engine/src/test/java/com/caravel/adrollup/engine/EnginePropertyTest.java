@@ -1,0 +1,229 @@
+package com.caravel.adrollup.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.caravel.adrollup.engine.aggregate.Resources;
+import com.caravel.adrollup.engine.aggregate.Tuning;
+import com.caravel.adrollup.engine.gather.ReportGatherer;
+import com.caravel.adrollup.engine.gather.ShardFetcher;
+import com.caravel.adrollup.engine.result.PartialResult;
+import com.caravel.adrollup.engine.result.PartialResultCodec;
+import com.caravel.adrollup.engine.schedule.Cancellation;
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.query.DimensionKey;
+import com.caravel.adrollup.model.query.GroupKey;
+import com.caravel.adrollup.model.query.Metric;
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.model.query.ReportQueryParser;
+import com.caravel.adrollup.model.query.TimeGrain;
+import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.transport.EventLoop;
+import com.caravel.adrollup.workload.Catalog;
+import com.caravel.adrollup.workload.EventGenerator;
+import com.caravel.adrollup.workload.QueryClass;
+import com.caravel.adrollup.workload.QueryGenerator;
+import com.caravel.adrollup.workload.reference.ReferenceReport;
+import com.caravel.adrollup.workload.reference.RowComparison;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares the engine on the real store with the reference evaluator, on random queries. */
+class EnginePropertyTest {
+  private static final Catalog CATALOG = new Catalog(1);
+  private static final int EVENT_COUNT = 7_200;
+  private static final int QUERY_COUNT = 60;
+  private static final int MAX_ROW_COUNT = 100_000;
+
+  /** Two days around changes of offset in New York, London, Chatham and Lord Howe, and Santiago. */
+  private static final List<String> START_TIMES =
+      List.of(
+          "2026-10-31T07:00:00Z",
+          "2026-03-28T03:00:00Z",
+          "2026-04-03T16:00:00Z",
+          "2026-09-05T05:00:00Z");
+
+  private static final List<String> ZONES =
+      List.of(
+          "America/New_York",
+          "Europe/London",
+          "Pacific/Chatham",
+          "Australia/Lord_Howe",
+          "America/Santiago",
+          "Asia/Kathmandu",
+          "UTC");
+
+  /** Sizes at which a few thousand rows are pruned, spilled and split into several passes. */
+  private static final Tuning TINY_TUNING = new Tuning(1024, 64, 32, 64, 64);
+
+  /** The property {@code engine.seedCount} runs more seeds. */
+  static IntStream listSeeds() {
+    return IntStream.range(0, Integer.getInteger("engine.seedCount", 8));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void reportsMatchTheReference(int seed) {
+    RandomGenerator random = new SplittableRandom(seed);
+    long startMs =
+        Instant.parse(START_TIMES.get((seed + seed / 4) % START_TIMES.size())).toEpochMilli();
+    long endMs = startMs + Duration.ofDays(2).toMillis();
+    EventGenerator events = new EventGenerator(CATALOG, EVENT_COUNT + seed, startMs, endMs);
+    Settings settings =
+        Settings.DEFAULTS
+            .with("store_rollup_min_rows", "1")
+            .with("store_flush_interval", "1h")
+            .with("store_dictionary_size", (seed & 2) == 0 ? "1GB" : "1B");
+    TestShards shards =
+        new TestShards(seed, events, (seed & 1) == 0 ? 1 : 3, settings, (seed & 4) != 0);
+    EventLoop loop = shards.simulation.getMachine("us-east-1").start().loop();
+    List<ShardEngine> engines =
+        List.of(
+            new ShardEngine(loop, 1L << 30),
+            new ShardEngine(
+                loop, new Resources(32_000, TINY_TUNING), new ReportGatherer(loop, 1500, 1)));
+    QueryGenerator queries = new QueryGenerator(CATALOG, startMs, endMs);
+    long rollupRowCount = 0;
+    for (int index = 0; index < QUERY_COUNT; index++) {
+      QueryClass queryClass = index % 4 == 0 ? QueryClass.DASHBOARD : QueryClass.AD_HOC;
+      ObjectNode request =
+          varyRequest(
+              queries.getQuery((long) seed * QUERY_COUNT + index, queryClass).request(), random);
+      ReferenceReport expected = new ReferenceReport(request);
+      shards.winningEvents.forEach(expected::addEvent);
+      ArrayNode expectedRows = expected.getRows();
+      ReportQuery query = ReportQueryParser.parseQuery(request.toString());
+      for (ShardEngine engine : engines) {
+        PartialResult report =
+            shards.simulation.await(gatherReport(engine, shards, query, MAX_ROW_COUNT));
+        String description =
+            "seed=%d engineIndex=%d request=%s".formatted(seed, engines.indexOf(engine), request);
+        assertThat(RowComparison.findDifference(expectedRows, formatRows(query, report)))
+            .as(description)
+            .isEmpty();
+        assertThat(report.isTruncated()).as(description).isEqualTo(expected.isTruncated());
+        assertThat(query.rawOnly() && report.getStats().rollupRowCount() > 0)
+            .as(description)
+            .isFalse();
+        assertThat(engine.getReservedBytes()).as(description).isZero();
+        rollupRowCount += report.getStats().rollupRowCount();
+      }
+    }
+    assertThat(rollupRowCount).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void refusesOnlyReportsAboveTheMaximumRowCount(int shardCount) {
+    long startMs = Instant.parse(START_TIMES.getFirst()).toEpochMilli();
+    TestShards shards =
+        new TestShards(
+            1,
+            new EventGenerator(CATALOG, 600, startMs, startMs + 1000),
+            shardCount,
+            Settings.DEFAULTS,
+            false);
+    ShardEngine engine =
+        new ShardEngine(shards.simulation.getMachine("us-east-1").start().loop(), 1L << 30);
+    ReportQuery query =
+        ReportQuery.builder(0, startMs + 1000)
+            .groupBy(List.of(new DimensionKey(Dimension.PLACEMENT)))
+            .build();
+    int groupCount =
+        (int)
+            shards.winningEvents.stream()
+                .filter(event -> !event.isVoid())
+                .map(Event::placement)
+                .distinct()
+                .count();
+
+    assertThat(
+            shards.simulation.await(gatherReport(engine, shards, query, groupCount)).getRowCount())
+        .isEqualTo(groupCount);
+    assertThatThrownBy(
+            () -> shards.simulation.await(gatherReport(engine, shards, query, groupCount - 1)))
+        .isInstanceOfSatisfying(
+            ServiceException.class,
+            error -> assertThat(error.getCode()).isEqualTo("result_too_large"));
+  }
+
+  /** Widens the workload's queries to more zones, all advertisers, raw rows and small limits. */
+  private static ObjectNode varyRequest(ObjectNode request, RandomGenerator random) {
+    request.put("time_zone", ZONES.get(random.nextInt(ZONES.size())));
+    switch (random.nextInt(8)) {
+      case 0 -> request.remove("advertiser");
+      case 1 ->
+          request.<ObjectNode>without("advertiser").withArrayProperty("group_by").add("advertiser");
+      case 2 -> {}
+      default -> request.put("advertiser", CATALOG.getAdvertiserId(0));
+    }
+    switch (random.nextInt(6)) {
+      case 0 -> request.remove("limit");
+      case 1, 2, 3 -> request.put("limit", 1 + random.nextInt(10));
+      default -> {}
+    }
+    return random.nextInt(4) == 0 ? request.put("source", "raw") : request;
+  }
+
+  private static CompletableFuture<PartialResult> gatherReport(
+      ShardEngine engine, TestShards shards, ReportQuery query, int maxRowCount) {
+    Cancellation cancellation = new Cancellation();
+    ShardFetcher fetcher =
+        (shardIndex, selection) ->
+            engine
+                .planQuery(query, shards.snapshots.get(shardIndex))
+                .thenCompose(plan -> engine.execute(plan, selection, cancellation))
+                .thenApply(
+                    result ->
+                        PartialResultCodec.decodeResult(PartialResultCodec.encodeResult(result)));
+    return engine.gatherReport(query, maxRowCount, shards.snapshots.size(), fetcher, cancellation);
+  }
+
+  private static ArrayNode formatRows(ReportQuery query, PartialResult report) {
+    ArrayNode rows = Json.MAPPER.createArrayNode();
+    for (int row = 0; row < report.getRowCount(); row++) {
+      ObjectNode target = rows.addObject();
+      for (int keyIndex = 0; keyIndex < query.groupBy().size(); keyIndex++) {
+        GroupKey key = query.groupBy().get(keyIndex);
+        switch (key) {
+          case TimeGrain grain when !grain.isCyclic() ->
+              target.put(
+                  key.getFieldName(),
+                  Instant.ofEpochMilli(report.getLongKey(keyIndex, row))
+                      .atZone(query.timeZone())
+                      .toOffsetDateTime()
+                      .toString());
+          case DimensionKey(Dimension dimension) when !dimension.isNumeric() ->
+              target.put(
+                  key.getFieldName(),
+                  new String(report.getTextKey(keyIndex, row), StandardCharsets.UTF_8));
+          default -> target.put(key.getFieldName(), report.getLongKey(keyIndex, row));
+        }
+      }
+      for (Metric metric : query.metrics()) {
+        if (!metric.isRatio()) {
+          target.put(metric.getFieldName(), report.getSums(metric).getBigInteger(row));
+        } else if (Double.isNaN(report.getRatio(metric, row))) {
+          target.putNull(metric.getFieldName());
+        } else {
+          target.put(metric.getFieldName(), report.getRatio(metric, row));
+        }
+      }
+    }
+    return rows;
+  }
+}
