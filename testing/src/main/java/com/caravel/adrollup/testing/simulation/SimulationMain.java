@@ -1,6 +1,7 @@
 package com.caravel.adrollup.testing.simulation;
 
 import com.caravel.adrollup.testing.simulation.SimulationRun.Result;
+import com.caravel.adrollup.testing.simulation.topology.TopologyRun;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -32,6 +33,11 @@ public final class SimulationMain implements Callable<Integer> {
 
   @Option(names = "--max-failures", description = "Number of failed seeds at which the run stops.")
   long maxFailureCount = 20;
+
+  @Option(
+      names = "--topology-changes",
+      description = "Also splits shards, replaces nodes, and adds and retires groups.")
+  boolean changesTopology;
 
   private final AtomicLong startedCount = new AtomicLong();
   private final AtomicLong failureCount = new AtomicLong();
@@ -65,7 +71,10 @@ public final class SimulationMain implements Callable<Integer> {
         index < seedCount && failureCount.get() < maxFailureCount;
         index = startedCount.getAndIncrement()) {
       try {
-        addResult(SimulationRun.runSeed(firstSeed + index));
+        addResult(
+            changesTopology
+                ? TopologyRun.runSeed(firstSeed + index)
+                : SimulationRun.runSeed(firstSeed + index));
       } catch (AssertionError e) {
         failureCount.incrementAndGet();
         if (seedCount == 1) {

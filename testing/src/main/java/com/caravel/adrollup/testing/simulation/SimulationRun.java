@@ -103,22 +103,35 @@ public final class SimulationRun {
   /** Runs traffic under faults, then without them until convergence; throws an AssertionError. */
   public static Result runSeed(long seed, RunConfiguration configuration) {
     SimulationRun run = new SimulationRun(seed, configuration.topology());
+    return run.runScenario(
+        seed,
+        () -> {
+          run.injector.start(configuration.faults(), configuration.meanFaultIntervalMs());
+          run.runTraffic(FAULT_PHASE_TICKS);
+          run.injector.stop();
+          run.awaitConvergence();
+        });
+  }
+
+  /** Runs scenario, and adds the seed and the trace to its failure. */
+  public Result runScenario(long seed, Runnable scenario) {
     try {
-      run.injector.start(configuration.faults(), configuration.meanFaultIntervalMs());
-      run.runTraffic(FAULT_PHASE_TICKS);
-      run.injector.stop();
-      run.awaitConvergence();
-      return run.getResult();
+      scenario.run();
+      return getResult();
     } catch (AssertionError | RuntimeException e) {
       throw new AssertionError(
           "seed=%d: %s%nsettings=%s%n%s"
               .formatted(
                   seed,
                   e.getMessage(),
-                  configuration.topology().settings(),
-                  String.join("\n", run.cluster.getTrace())),
+                  simulation.getTopology().settings(),
+                  String.join("\n", cluster.getTrace())),
           e);
     }
+  }
+
+  public FaultInjector getInjector() {
+    return injector;
   }
 
   public SimulatedCluster getCluster() {

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.testing.simulation.cluster;
 
+import com.caravel.adrollup.control.TopologyService;
 import com.caravel.adrollup.log.SiteLog;
 import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.model.topology.NodeRole;
@@ -21,6 +22,7 @@ public final class SimulatedNode {
   private @Nullable NodeEnvironment environment;
   private @Nullable SiteLog log;
   private @Nullable CentralProcess central;
+  private @Nullable TopologyService topologyService;
   private boolean damaged;
   private boolean restartedIntact;
   private long lastDamageTimeMs;
@@ -51,12 +53,27 @@ public final class SimulatedNode {
     } catch (UncheckedIOException e) {
       return;
     }
+    if (environment.topology().findNode(getName()) == null) {
+      retire();
+      return;
+    }
+    // As in production, a process ends when it learns that it has been removed.
+    environment
+        .topologyStore()
+        .addListener(
+            topology -> {
+              if (topology.findNode(getName()) == null) {
+                retire();
+              }
+            });
     restartedIntact = machine.getDisk().listCorruptFiles().isEmpty();
     if (role == NodeRole.SITE) {
       log = new SiteLog(environment);
       var _ = log.start();
     } else {
       central = new CentralProcess(environment);
+      topologyService = new TopologyService(environment);
+      environment.loop().haltOnFailure(topologyService.start());
     }
   }
 
@@ -100,6 +117,11 @@ public final class SimulatedNode {
   /** Returns null unless this is a running central node whose store is open. */
   public @Nullable ShardStore getStore() {
     return machine.isRunning() && central != null ? central.getStore() : null;
+  }
+
+  /** Returns null unless this is a running central node. */
+  public @Nullable TopologyService getTopologyService() {
+    return machine.isRunning() ? topologyService : null;
   }
 
   public HashRange getHashRange() {
@@ -151,7 +173,7 @@ public final class SimulatedNode {
     return lastDamageTimeMs;
   }
 
-  void markReplaced() {
+  public void markReplaced() {
     replaced = true;
   }
 

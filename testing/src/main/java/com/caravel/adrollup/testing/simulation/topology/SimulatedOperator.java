@@ -1,0 +1,90 @@
+package com.caravel.adrollup.testing.simulation.topology;
+
+import com.caravel.adrollup.control.ClusterObservation;
+import com.caravel.adrollup.control.TopologyService;
+import com.caravel.adrollup.control.change.Step;
+import com.caravel.adrollup.control.change.TopologyChange;
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.simulation.Simulation;
+import com.caravel.adrollup.testing.simulation.cluster.SimulatedCluster;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Carries out one topology change. Each step starts afresh at a random central node, without
+ * waiting for the previous one, as if the command were interrupted and repeated all the time.
+ */
+public final class SimulatedOperator {
+  private static final int MAX_STEP_INTERVAL_MS = 1_500;
+
+  private final SimulatedCluster cluster;
+  private final TopologyChange change;
+  private final CompletableFuture<String> outcome = new CompletableFuture<>();
+  private String lastDescription = "";
+
+  private SimulatedOperator(SimulatedCluster cluster, TopologyChange change) {
+    this.cluster = cluster;
+    this.change = change;
+  }
+
+  /** Starts change. The result is its last message, or the error with which it was refused. */
+  public static CompletableFuture<String> startChange(
+      SimulatedCluster cluster, TopologyChange change) {
+    SimulatedOperator operator = new SimulatedOperator(cluster, change);
+    operator.runStep();
+    return operator.outcome;
+  }
+
+  private void runStep() {
+    if (outcome.isDone()) {
+      return;
+    }
+    Simulation simulation = cluster.getSimulation();
+    simulation
+        .getScheduler()
+        .schedule(simulation.getRandom().nextInt(MAX_STEP_INTERVAL_MS), this::runStep);
+    TopologyService service =
+        cluster.pickRandom(cluster.getNodes(NodeRole.CENTRAL)).getTopologyService();
+    if (service != null) {
+      long minVersion = cluster.getTopology().version();
+
+      // Planning is a task of its own, so that no future captures an unexpected exception.
+      var _ =
+          service
+              .observeCluster()
+              .thenAccept(
+                  observation -> {
+                    if (observation.topology().version() >= minVersion) {
+                      simulation
+                          .getScheduler()
+                          .schedule(0, () -> executeStep(service, observation));
+                    }
+                  });
+    }
+  }
+
+  private void executeStep(TopologyService service, ClusterObservation observation) {
+    if (outcome.isDone()) {
+      return;
+    }
+    try {
+      Step step = change.planStep(observation);
+      addTrace("at version %d: %s".formatted(observation.topology().version(), step.description()));
+      if (step instanceof Step.Publish publication) {
+        var _ = service.publishTopology(publication.successor(), false);
+      } else if (step instanceof Step.Done) {
+        outcome.complete(step.description());
+      }
+    } catch (ServiceException refusal) {
+      addTrace("refused: " + refusal.getDetail());
+      outcome.completeExceptionally(refusal);
+    }
+  }
+
+  private void addTrace(String description) {
+    if (!description.equals(lastDescription)) {
+      lastDescription = description;
+      cluster.addTrace(description);
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package com.caravel.adrollup.testing.simulation.topology;
+
+import com.caravel.adrollup.control.change.AddGroup;
+import com.caravel.adrollup.control.change.CancelSplit;
+import com.caravel.adrollup.control.change.ReplaceNode;
+import com.caravel.adrollup.control.change.RetireGroup;
+import com.caravel.adrollup.control.change.SplitShard;
+import com.caravel.adrollup.control.change.TopologyChange;
+import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.model.topology.NodeSpec;
+import com.caravel.adrollup.model.topology.SiteGroup;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.testing.simulation.RunConfiguration;
+import com.caravel.adrollup.testing.simulation.SimulationRun;
+import com.caravel.adrollup.testing.simulation.check.InvariantViolation;
+import com.caravel.adrollup.testing.simulation.cluster.SimulatedCluster;
+import com.caravel.adrollup.testing.simulation.cluster.SimulatedNode;
+import com.caravel.adrollup.testing.simulation.fault.FaultInjector;
+import com.caravel.adrollup.testing.simulation.fault.FaultType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A simulation run in which concurrent topology changes meet random faults. */
+public final class TopologyRun {
+  private static final int PHASE_COUNT = 3;
+  private static final int TICKS_PER_PHASE = 50;
+  private static final int MAX_COMPLETION_TICKS = 1_500;
+
+  private final SimulationRun run;
+  private final SimulatedCluster cluster;
+  private final FaultInjector injector;
+  private final List<CompletableFuture<String>> outcomes = new ArrayList<>();
+
+  private TopologyRun(long seed, Topology topology) {
+    run = new SimulationRun(seed, topology);
+    cluster = run.getCluster();
+    injector = run.getInjector();
+    MachineProvisioner.attachTo(cluster);
+  }
+
+  /** Runs seed until every change is done or refused and the cluster has converged. */
+  public static SimulationRun.Result runSeed(long seed) {
+    // That fault creates topology versions without publishing them.
+    List<FaultType> faults =
+        Stream.of(FaultType.values())
+            .filter(fault -> fault != FaultType.REPLACED_NODE_WAKES)
+            .toList();
+    RunConfiguration configuration = RunConfiguration.draw(seed, faults);
+    TopologyRun topologyRun = new TopologyRun(seed, configuration.topology());
+    return topologyRun.run.runScenario(seed, () -> topologyRun.runChanges(configuration));
+  }
+
+  /** Returns count nodes of generation 1, named prefix-1 and upward. */
+  public static List<NodeSpec> createNodes(String prefix, NodeRole role, int count) {
+    return IntStream.rangeClosed(1, count)
+        .mapToObj(number -> prefix + "-" + number)
+        .map(name -> new NodeSpec(name, role, 1, name + ":1", "http://" + name))
+        .toList();
+  }
+
+  private void runChanges(RunConfiguration configuration) {
+    injector.start(configuration.faults(), configuration.meanFaultIntervalMs());
+    for (int phase = 0; phase < PHASE_COUNT; phase++) {
+      run.runTraffic(injector.getRandom().nextInt(TICKS_PER_PHASE));
+      outcomes.add(SimulatedOperator.startChange(cluster, drawChange("added" + phase)));
+    }
+    run.runTraffic(TICKS_PER_PHASE);
+    injector.stop();
+    for (int tick = 0; !outcomes.stream().allMatch(CompletableFuture::isDone); tick++) {
+      if (tick == MAX_COMPLETION_TICKS) {
+        throw new InvariantViolation(
+            InvariantViolation.Invariant.CONVERGENCE, "A topology change does not finish");
+      }
+      cluster.startNodes();
+      run.runTraffic(1);
+    }
+    run.awaitConvergence();
+  }
+
+  private TopologyChange drawChange(String name) {
+    Topology topology = cluster.getTopology();
+    SiteGroup group = cluster.pickRandom(topology.groups());
+    List<NodeSpec> siteNodes = createNodes(name, NodeRole.SITE, Topology.REPLICATION_FACTOR);
+    return switch (injector.getRandom().nextInt(6)) {
+      case 0 ->
+          new SplitShard(
+              cluster.pickRandom(topology.shards()).id(),
+              createNodes(name, NodeRole.CENTRAL, SplitShard.NODE_COUNT));
+      case 1 -> new AddGroup(group.site(), name, siteNodes);
+      case 2 -> new AddGroup(name, name, siteNodes);
+      case 3 -> drawReplacement(topology);
+      default -> new RetireGroup(group.name());
+    };
+  }
+
+  private TopologyChange drawReplacement(Topology topology) {
+    SimulatedNode target = cluster.pickRandom(cluster.getNodes());
+    NodeSpec spec = topology.findNode(target.getName());
+    if (spec == null || !injector.tryDamage(target, "to be replaced")) {
+      return new CancelSplit(topology.shards().getFirst().id());
+    }
+    // No other disk of its group or shard may fail while the replacement can still be published.
+    target.markReplaced();
+    target.getMachine().setPaused(true);
+    injector.scheduleRecovery(Long.MAX_VALUE, () -> target.getMachine().setPaused(false));
+    return new ReplaceNode(spec.withGeneration(topology.getNextGeneration()));
+  }
+}

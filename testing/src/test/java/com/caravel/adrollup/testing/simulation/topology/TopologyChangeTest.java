@@ -1,0 +1,176 @@
+package com.caravel.adrollup.testing.simulation.topology;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.caravel.adrollup.control.change.CancelSplit;
+import com.caravel.adrollup.control.change.DeclareGroupLost;
+import com.caravel.adrollup.control.change.DeclareRangesLost;
+import com.caravel.adrollup.control.change.RetireGroup;
+import com.caravel.adrollup.control.change.SplitShard;
+import com.caravel.adrollup.control.change.Step;
+import com.caravel.adrollup.control.change.TopologyChange;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.query.Metric;
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.model.topology.SiteGroup;
+import com.caravel.adrollup.query.result.Completeness;
+import com.caravel.adrollup.query.result.Report;
+import com.caravel.adrollup.simulation.SimulatedDisk;
+import com.caravel.adrollup.simulation.Simulation;
+import com.caravel.adrollup.testing.simulation.SimulationRun;
+import com.caravel.adrollup.testing.simulation.cluster.CentralProcess;
+import com.caravel.adrollup.testing.simulation.cluster.SimulatedCluster;
+import com.caravel.adrollup.testing.simulation.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class TopologyChangeTest {
+  private static final long SETTLING_TIME_MS = 30_000;
+  private static final Settings NO_RETENTION =
+      new Settings(
+          Map.of("log_retention", "0s", "log_segment_size", "1B", "log_disk_reserve", "0B"));
+
+  private final SimulationRun run =
+      new SimulationRun(1, Simulation.createTopology(List.of("east", "west"), 1, NO_RETENTION));
+  private final SimulatedCluster cluster = run.getCluster();
+  private final Simulation simulation = cluster.getSimulation();
+  private final SiteGroup west = cluster.getTopology().getGroup("west");
+
+  @BeforeEach
+  void loadEvents() {
+    MachineProvisioner.attachTo(cluster);
+    run.runTraffic(30);
+    run.awaitConvergence();
+  }
+
+  @Test
+  void refusesOneOfTwoSplitsOfOneShard() {
+    var outcomes =
+        Stream.of("first", "second")
+            .map(name -> SimulatedOperator.startChange(cluster, createSplit(name)))
+            .toList();
+    run.runTraffic(400);
+    assertThat(outcomes)
+        .allMatch(CompletableFuture::isDone)
+        .filteredOn(CompletableFuture::isCompletedExceptionally)
+        .singleElement()
+        .satisfies(
+            outcome -> assertThat(outcome.exceptionNow()).hasMessageContaining("Another change"));
+    assertThat(cluster.getTopology().shards()).extracting(Shard::id).containsExactly(1, 2);
+    run.awaitConvergence();
+  }
+
+  @Test
+  void cancelsSplitWhoseChildrenDoNotAnswerYet() {
+    executeChange(
+        observation ->
+            observation.topology().version() == 1
+                ? createSplit("child").planStep(observation)
+                : new Step.Done("interrupted"));
+    run.runTraffic(10);
+    executeChange(new CancelSplit(0));
+    run.runTraffic(30);
+    run.awaitConvergence();
+    assertThat(cluster.getTopology().shards()).isEqualTo(simulation.getTopology().shards());
+  }
+
+  @Test
+  void refusesQueriesOnReplicaThatMissedTheEndOfRetiredGroup() {
+    SimulatedNode lagging = cluster.getNodes(NodeRole.CENTRAL).getLast();
+    lagging.getMachine().setPaused(true);
+    run.runTraffic(30);
+    executeChange(new RetireGroup("west"));
+    lagging.getMachine().setPaused(false);
+    simulation.runUntil(
+        () -> Objects.requireNonNull(lagging.getEnvironment()).topology().findGroup("west") == null,
+        SETTLING_TIME_MS);
+    assertThatThrownBy(Objects.requireNonNull(lagging.getCentral()).getReplica()::pinSnapshot)
+        .isInstanceOf(ServiceException.class);
+    run.awaitConvergence();
+  }
+
+  @Test
+  void resumesWatermarksAndReportsLossAfterSiteIsDeclaredLost() {
+    assertThatThrownBy(() -> executeChange(new DeclareGroupLost("west", "fire")))
+        .hasMessageContaining("retire it instead");
+    long cutTimeMs = simulation.getTimeMs();
+    cluster.setLinkCut(west, true);
+    run.runTraffic(30);
+    Report before = queryAfterSettling();
+    assertThat(before.completeness().status()).isEqualTo(Completeness.Status.PARTIAL);
+
+    executeChange(new DeclareGroupLost("west", "fire"));
+    Report after = queryAfterSettling();
+    assertThat(after.completeness().status()).isEqualTo(Completeness.Status.CURRENT);
+    assertThat(getCostMicros(after)).isPositive().isEqualTo(getCostMicros(before));
+    assertThat(after.completeness().dataLoss())
+        .singleElement()
+        .satisfies(loss -> assertThat(loss.site()).isEqualTo("west"));
+    assertThat(cluster.getTopology().dataLosses().getFirst().watermarkMs())
+        .isBetween(cutTimeMs - 2_000, cutTimeMs);
+  }
+
+  @Test
+  void declaresOnlyTheBatchesThatExistNowhere() {
+    assertThat(executeChange(new DeclareRangesLost("west", Coverage.EMPTY, "none")))
+        .contains("no further batches");
+    simulation.runFor(SETTLING_TIME_MS);
+    Coverage destroyed =
+        Objects.requireNonNull(cluster.getNodes(NodeRole.CENTRAL).getFirst().getStore())
+            .getCoverage();
+    for (SimulatedNode node : cluster.getNodes(NodeRole.CENTRAL)) {
+      node.markDamaged();
+      node.getMachine().replaceDisk(new SimulatedDisk(1));
+    }
+    cluster.startNodes();
+    simulation.await(
+        run.getIngestClient().sendNewBatch(cluster.getNodes(NodeRole.SITE).getFirst()));
+    assertThat(queryAfterSettling().completeness().status()).isEqualTo(Completeness.Status.PARTIAL);
+
+    executeChange(new DeclareRangesLost("east", Coverage.EMPTY, "flood"));
+    assertThat(queryAfterSettling().completeness().status()).isEqualTo(Completeness.Status.PARTIAL);
+    executeChange(new DeclareRangesLost("west", Coverage.EMPTY, "flood"));
+    Report report = queryAfterSettling();
+    assertThat(report.completeness().status()).isEqualTo(Completeness.Status.CURRENT);
+    assertThat(report.completeness().dataLoss()).hasSize(2);
+    assertThat(cluster.getTopology().getLostCoverage()).isEqualTo(destroyed);
+  }
+
+  private static SplitShard createSplit(String prefix) {
+    return new SplitShard(
+        0, TopologyRun.createNodes(prefix, NodeRole.CENTRAL, SplitShard.NODE_COUNT));
+  }
+
+  private String executeChange(TopologyChange change) {
+    return simulation.await(SimulatedOperator.startChange(cluster, change));
+  }
+
+  private Report queryAfterSettling() {
+    simulation.runFor(SETTLING_TIME_MS);
+    CentralProcess central =
+        Objects.requireNonNull(cluster.getNodes(NodeRole.CENTRAL).getFirst().getCentral());
+    return simulation.await(
+        central
+            .getQueryService()
+            .execute(
+                ReportQuery.builder(
+                        Simulation.START_TIME_MS - Duration.ofDays(3).toMillis(),
+                        simulation.getTimeMs())
+                    .build()));
+  }
+
+  private static long getCostMicros(Report report) {
+    return report.rows().iterator().next().getLowBits(Metric.COST_MICROS);
+  }
+}
