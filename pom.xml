@@ -29,6 +29,7 @@
     <module>kafka</module>
     <module>cli</module>
     <module>testing</module>
+    <module>fuzzing</module>
     <module>benchmarks</module>
   </modules>
 

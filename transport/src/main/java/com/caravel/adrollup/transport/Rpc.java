@@ -71,6 +71,11 @@ public final class Rpc {
     return generation;
   }
 
+  /** Returns the names of the registered endpoints, in order. */
+  public List<String> getEndpointNames() {
+    return registrations.keySet().stream().sorted().toList();
+  }
+
   public <Q, R> void register(Endpoint<Q, R> endpoint, Handler<Q, R> handler) {
     if (registrations.putIfAbsent(endpoint.name(), new Registration<>(endpoint, handler)) != null) {
       throw new IllegalStateException(

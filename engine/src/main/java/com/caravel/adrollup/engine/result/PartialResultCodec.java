@@ -1,12 +1,14 @@
 package com.caravel.adrollup.engine.result;
 
 import com.caravel.adrollup.model.query.Metric;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.zip.CRC32C;
 
 /**
@@ -66,7 +68,7 @@ public final class PartialResultCodec {
   /**
    * Decodes the remaining bytes of {@code encoded}, without changing its position.
    *
-   * @throws IllegalArgumentException if the magic number, version or checksum is wrong
+   * @throws IllegalArgumentException if the bytes are not a valid result
    */
   public static PartialResult decodeResult(ByteBuffer encoded) {
     ByteBuffer source = encoded.slice().order(ByteOrder.LITTLE_ENDIAN);
@@ -79,7 +81,21 @@ public final class PartialResultCodec {
     checkField("version", VERSION, source.get());
     int checksumOffset = source.limit() - Integer.BYTES;
     checkField("checksum", computeChecksum(source, checksumOffset), source.getInt(checksumOffset));
-    int rowCount = source.getInt();
+    try {
+      return readColumns(source.limit(checksumOffset));
+    } catch (BufferUnderflowException | IndexOutOfBoundsException e) {
+      throw new IllegalArgumentException(
+          "Partial result is malformed at position=" + source.position(), e);
+    }
+  }
+
+  /** Returns count if source can hold that many elements, so that it is safe to allocate them. */
+  private static int checkCount(int count, ByteBuffer source) {
+    return Objects.checkIndex(count, source.remaining() + 1);
+  }
+
+  private static PartialResult readColumns(ByteBuffer source) {
+    int rowCount = Objects.checkIndex(source.getInt(), Integer.MAX_VALUE);
     long omittedGroupCount = source.getLong();
     ScanStats stats = new ScanStats(source.getLong(), source.getLong());
     List<KeyColumn> keys = new ArrayList<>();
@@ -118,13 +134,13 @@ public final class PartialResultCodec {
   }
 
   private static TextColumn readText(ByteBuffer source, int rowCount) {
-    int[] codes = new int[rowCount];
+    int[] codes = new int[checkCount(rowCount, source)];
     for (int row = 0; row < rowCount; row++) {
       codes[row] = source.getInt();
     }
-    byte[][] values = new byte[source.getInt()][];
+    byte[][] values = new byte[checkCount(source.getInt(), source)][];
     for (int code = 0; code < values.length; code++) {
-      values[code] = new byte[source.getShort()];
+      values[code] = new byte[checkCount(source.getShort(), source)];
       source.get(values[code]);
     }
     return new TextColumn(codes, values);
@@ -147,7 +163,7 @@ public final class PartialResultCodec {
 
   private static long[] readLongs(ByteBuffer source, int rowCount) {
     boolean fitsInInt = source.get() == Integer.BYTES;
-    long[] values = new long[rowCount];
+    long[] values = new long[checkCount(rowCount, source)];
     for (int row = 0; row < rowCount; row++) {
       values[row] = fitsInInt ? source.getInt() : source.getLong();
     }

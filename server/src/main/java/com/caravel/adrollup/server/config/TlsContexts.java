@@ -10,6 +10,8 @@ import java.security.InvalidKeyException;
 import java.security.KeyFactory;
 import java.security.KeyStore;
 import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.Signature;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
@@ -118,11 +120,30 @@ public final class TlsContexts {
       throws IOException, GeneralSecurityException {
     char[] password = new char[0];
     KeyStore store = createKeyStore();
-    store.setKeyEntry("node", readPrivateKey(keyFile, chain[0]), password, chain);
+    PrivateKey key = readPrivateKey(keyFile, chain[0]);
+    checkKeyPair(key, chain[0].getPublicKey());
+    store.setKeyEntry("node", key, password, chain);
     KeyManagerFactory factory =
         KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
     factory.init(store, password);
     return factory.getKeyManagers();
+  }
+
+  private static void checkKeyPair(PrivateKey privateKey, PublicKey publicKey)
+      throws GeneralSecurityException {
+    Signature signature =
+        Signature.getInstance(
+            switch (privateKey.getAlgorithm()) {
+              case "EC" -> "SHA256withECDSA";
+              case "RSA" -> "SHA256withRSA";
+              default -> privateKey.getAlgorithm();
+            });
+    signature.initSign(privateKey);
+    byte[] signed = signature.sign();
+    signature.initVerify(publicKey);
+    if (!signature.verify(signed)) {
+      throw new InvalidKeyException("the key does not belong to the certificate");
+    }
   }
 
   private static X509TrustManager readTrustManager(String caFile)

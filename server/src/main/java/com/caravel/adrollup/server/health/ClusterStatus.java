@@ -1,5 +1,6 @@
 package com.caravel.adrollup.server.health;
 
+import com.caravel.adrollup.log.LogSettings;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.Topology;
 import java.util.List;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The answer to {@code GET /v1/cluster/status}: site nodes by group, then central nodes by shard.
  */
-public record ClusterStatus(List<Member> nodes) {
+public record ClusterStatus(List<Member> nodes, long maxOutageMs) {
   /** One node. It has either a status, or the error with which the request for it failed. */
   public record Member(
       String name,
@@ -41,6 +42,8 @@ public record ClusterStatus(List<Member> nodes) {
                         .map(
                             name ->
                                 new Member(name, NodeRole.CENTRAL, null, shard.id(), null, null)));
-    return new ClusterStatus(Stream.concat(siteNodes, centralNodes).toList());
+    return new ClusterStatus(
+        Stream.concat(siteNodes, centralNodes).toList(),
+        topology.settings().getMillis(LogSettings.MAX_OUTAGE));
   }
 }

@@ -63,12 +63,10 @@ final class StatusCollector {
   /** Asks every node. Concurrent callers share one round of requests. */
   synchronized CompletableFuture<ClusterStatus> collectClusterStatus() {
     if (lastCollection == null || lastCollection.isDone()) {
+      ClusterStatus members = ClusterStatus.listMembers(environment.topology());
       lastCollection =
-          Futures.collectAll(
-                  ClusterStatus.listMembers(environment.topology()).nodes().stream()
-                      .map(this::fetchStatus)
-                      .toList())
-              .thenApply(ClusterStatus::new);
+          Futures.collectAll(members.nodes().stream().map(this::fetchStatus).toList())
+              .thenApply(nodes -> new ClusterStatus(nodes, members.maxOutageMs()));
     }
     return lastCollection.copy();
   }

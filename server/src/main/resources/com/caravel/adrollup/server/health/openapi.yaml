@@ -48,8 +48,9 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [nodes]
+                required: [nodes, max_outage_ms]
                 properties:
+                  max_outage_ms: {type: integer}
                   nodes:
                     type: array
                     items:

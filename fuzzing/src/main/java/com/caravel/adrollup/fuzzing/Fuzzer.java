@@ -1,0 +1,61 @@
+package com.caravel.adrollup.fuzzing;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The entry points for Jazzer and for bin/fuzz. */
+public final class Fuzzer {
+  static final SortedMap<String, Supplier<FuzzTarget>> TARGETS =
+      new TreeMap<>(
+          Map.<String, Supplier<FuzzTarget>>of(
+              "batch",
+              BatchTarget::new,
+              "log-record",
+              LogRecordTarget::new,
+              "segment",
+              SegmentTarget::new,
+              "manifest",
+              ManifestTarget::new,
+              "message",
+              MessageTarget::new,
+              "partial-result",
+              PartialResultTarget::new,
+              "events",
+              EventsTarget::new,
+              "query",
+              QueryTarget::new));
+
+  private static @Nullable FuzzTarget selectedTarget;
+
+  private Fuzzer() {}
+
+  /** Writes each target's seeds to a subdirectory of the given directory. */
+  public static void main(String[] arguments) throws IOException {
+    for (Map.Entry<String, Supplier<FuzzTarget>> target : TARGETS.entrySet()) {
+      Path directory = Files.createDirectories(Path.of(arguments[0], target.getKey()));
+      List<byte[]> seeds = target.getValue().get().createSeeds();
+      for (int index = 0; index < seeds.size(); index++) {
+        Files.write(directory.resolve("seed-" + index), seeds.get(index));
+      }
+    }
+  }
+
+  public static void fuzzerInitialize(String[] arguments) {
+    selectedTarget =
+        Objects.requireNonNull(
+                TARGETS.get(arguments[0]), "Expected one of the targets " + TARGETS.keySet())
+            .get();
+  }
+
+  public static void fuzzerTestOneInput(byte[] input) {
+    Objects.requireNonNull(selectedTarget).checkInput(input);
+  }
+}
