@@ -1,0 +1,146 @@
+# Run with: promtool test rules alerts-test.yaml
+rule_files: [alerts.yaml]
+tests:
+  - name: a healthy cluster raises no alert
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="n",job="adrollup"}', values: 1+0x45}
+      - {series: 'adrollup_ready{instance="n",job="adrollup"}', values: 1+0x45}
+      - {series: 'adrollup_watermark_lag_seconds{instance="n",job="adrollup",site="east",group="east"}', values: 1+0x45}
+      - {series: 'adrollup_replica_answering{instance="n",job="adrollup",shard="0"}', values: 1+0x45}
+      - {series: 'adrollup_max_lag_seconds{instance="n",job="adrollup"}', values: 15+0x45}
+      - {series: 'adrollup_backlog_batches{instance="n",job="adrollup"}', values: 90000-500x45}
+      - {series: 'adrollup_mirror_range_unavailable{instance="n",job="adrollup",group="east"}', values: 0+0x45}
+      - {series: 'adrollup_log_pushback_seconds{instance="n",job="adrollup"}', values: 86400+0x45}
+      - {series: 'adrollup_log_refusing_writes{instance="n",job="adrollup"}', values: 0+0x45}
+      - {series: 'adrollup_disk_usable_bytes{instance="n",job="adrollup"}', values: 90000-1x45}
+      - {series: 'adrollup_disk_size_bytes{instance="n",job="adrollup"}', values: 100000+0x45}
+      - {series: 'adrollup_log_missing_batches{instance="n",job="adrollup",peer="east-2"}', values: 3+0x45}
+      - {series: 'adrollup_replica_peer_ready{instance="n",job="adrollup",peer="central-2"}', values: 1+0x45}
+      - {series: 'adrollup_store_corrupt{instance="n",job="adrollup"}', values: 0+0x45}
+      - {series: 'adrollup_http_errors_total{instance="n",job="adrollup",route="POST /v1/events",status="429"}', values: 0+1x45}
+      - {series: 'adrollup_http_request_duration_seconds_count{instance="n",job="adrollup",route="POST /v1/events"}', values: 0+100x45}
+      - {series: 'adrollup_http_request_duration_seconds_bucket{instance="n",job="adrollup",route="POST /v1/query",le="3.0"}', values: 0+100x45}
+      - {series: 'adrollup_http_request_duration_seconds_count{instance="n",job="adrollup",route="POST /v1/query"}', values: 0+100x45}
+      - {series: 'adrollup_http_errors_total{instance="n",job="adrollup",status="500"}', values: 4+0x45}
+      - {series: 'adrollup_ingest_rejected_events_total{instance="n",job="adrollup"}', values: 0+1x45}
+      - {series: 'adrollup_log_acknowledged_events_total{instance="n",job="adrollup"}', values: 0+1000x45}
+      - {series: 'adrollup_certificate_expiry_timestamp_seconds{instance="n",job="adrollup"}', values: 86400000+0x45}
+      - {series: 'adrollup_topology_version{instance="n",job="adrollup"}', values: 2+0x45}
+      - {series: 'adrollup_topology_version{instance="m"}', values: 2+0x45}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 45m, exp_samples: []}
+
+  - name: each fault raises its alert
+    interval: 1m
+    input_series:
+      - {series: 'up{instance="n",job="adrollup"}', values: 0+0x45}
+      - {series: 'adrollup_ready{instance="n",job="adrollup"}', values: 0+0x45}
+      - {series: 'adrollup_watermark_lag_seconds{instance="n",job="adrollup",site="east",group="east"}', values: 60+0x45}
+      - {series: 'adrollup_replica_answering{instance="n",job="adrollup",shard="0"}', values: 1+0x45}
+      - {series: 'adrollup_max_lag_seconds{instance="n",job="adrollup"}', values: 15+0x45}
+      - {series: 'adrollup_backlog_batches{instance="n",job="adrollup"}', values: 0+500x45}
+      - {series: 'adrollup_mirror_range_unavailable{instance="n",job="adrollup",group="east"}', values: 1+0x45}
+      - {series: 'adrollup_log_pushback_seconds{instance="n",job="adrollup"}', values: 7200+0x45}
+      - {series: 'adrollup_log_refusing_writes{instance="n",job="adrollup"}', values: 1+0x45}
+      - {series: 'adrollup_disk_usable_bytes{instance="n",job="adrollup"}', values: 90000-50x45}
+      - {series: 'adrollup_disk_size_bytes{instance="n",job="adrollup"}', values: 100000+0x45}
+      - {series: 'adrollup_log_missing_batches{instance="n",job="adrollup",peer="east-2"}', values: 5000+0x45}
+      - {series: 'adrollup_replica_peer_ready{instance="n",job="adrollup",peer="central-2"}', values: 0+0x45}
+      - {series: 'adrollup_store_corrupt{instance="n",job="adrollup"}', values: 1+0x45}
+      - {series: 'adrollup_http_errors_total{instance="n",job="adrollup",route="POST /v1/events",status="429"}', values: 0+10x45}
+      - {series: 'adrollup_http_request_duration_seconds_count{instance="n",job="adrollup",route="POST /v1/events"}', values: 0+100x45}
+      - {series: 'adrollup_http_request_duration_seconds_bucket{instance="n",job="adrollup",route="POST /v1/query",le="3.0"}', values: 0+90x45}
+      - {series: 'adrollup_http_request_duration_seconds_count{instance="n",job="adrollup",route="POST /v1/query"}', values: 0+100x45}
+      - {series: 'adrollup_http_errors_total{instance="n",job="adrollup",status="500"}', values: 0+1x45}
+      - {series: 'adrollup_ingest_rejected_events_total{instance="n",job="adrollup"}', values: 0+50x45}
+      - {series: 'adrollup_log_acknowledged_events_total{instance="n",job="adrollup"}', values: 0+1000x45}
+      - {series: 'adrollup_certificate_expiry_timestamp_seconds{instance="n",job="adrollup"}', values: 864000+0x45}
+      - {series: 'adrollup_topology_version{instance="n",job="adrollup"}', values: 1+0x45}
+      - {series: 'adrollup_topology_version{instance="m"}', values: 2+0x45}
+    alert_rule_test:
+      - alertname: NodeDown
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: n, job: adrollup}
+            exp_annotations: {summary: "n does not answer"}
+      - alertname: NodeNotReady
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: n, job: adrollup}
+            exp_annotations: {summary: "n has not caught up"}
+      - alertname: SiteDelayed
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {severity: critical, site: east}
+            exp_annotations: {summary: "Reports are partial because east is delayed"}
+      - alertname: BacklogGrowing
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: n, job: adrollup}
+            exp_annotations: {summary: "n folds events more slowly than they arrive"}
+      - alertname: LogRangeUnavailable
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {severity: critical, group: east}
+            exp_annotations: {summary: "No reachable node of east stores a range that a shard lacks"}
+      - alertname: PushbackSoon
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: n, job: adrollup}
+            exp_annotations: {summary: "n refuses events within six hours"}
+      - alertname: WritesRefused
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: n, job: adrollup}
+            exp_annotations: {summary: "n refuses all events"}
+      - alertname: DiskFillingUp
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: n, job: adrollup}
+            exp_annotations: {summary: "The disk of n is nearly full, or will be within three days"}
+      - alertname: LogCopiesMissing
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: n, job: adrollup, peer: east-2}
+            exp_annotations: {summary: "n is not in sync with east-2"}
+      - alertname: ReplicaMissing
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {severity: warning, peer: central-2}
+            exp_annotations: {summary: "A shard runs without its replica central-2"}
+      - alertname: FileCorrupt
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: n, job: adrollup}
+            exp_annotations: {summary: "n found a corrupt or missing file"}
+      - alertname: RequestsRefused
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {severity: warning, route: POST /v1/events}
+            exp_annotations: {summary: "More than 2% of POST /v1/events is refused"}
+      - alertname: ReportsSlow
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "More than 1% of reports take over 3 s"}
+      - alertname: InternalErrors
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: n, job: adrollup}
+            exp_annotations: {summary: "n answers with status 500"}
+      - alertname: EventsRejected
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: n, job: adrollup}
+            exp_annotations: {summary: "n rejects more than 1% of events"}
+      - alertname: CertificateExpiring
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: n, job: adrollup}
+            exp_annotations: {summary: "A certificate of n expires within 30 days"}
+      - alertname: TopologyOutdated
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: n, job: adrollup}
+            exp_annotations: {summary: "n lacks the newest topology"}

@@ -1,0 +1,135 @@
+# Prometheus rules. docs/runbook.md has an entry for each alert.
+groups:
+  - name: adrollup
+    rules:
+      - record: adrollup:disk_full_in_days
+        expr: adrollup_disk_usable_bytes / -(deriv(adrollup_disk_usable_bytes[6h]) < 0) / 86400
+
+      - alert: NodeDown
+        expr: up{job="adrollup"} == 0
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+
+      - alert: NodeNotReady
+        expr: adrollup_ready == 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has not caught up"
+
+      - alert: SiteDelayed
+        expr: |
+          max by (site) (
+            min by (site, group, shard) (
+              adrollup_watermark_lag_seconds * on (instance) group_left (shard) (adrollup_replica_answering == 1)
+            )
+          ) > scalar(max(adrollup_max_lag_seconds))
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Reports are partial because {{ $labels.site }} is delayed"
+
+      - alert: BacklogGrowing
+        expr: max by (instance, job) (delta(adrollup_backlog_batches[10m])) > 1000
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} folds events more slowly than they arrive"
+
+      - alert: LogRangeUnavailable
+        expr: max by (group) (adrollup_mirror_range_unavailable) == 1
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "No reachable node of {{ $labels.group }} stores a range that a shard lacks"
+
+      - alert: PushbackSoon
+        expr: adrollup_log_pushback_seconds < 6 * 3600
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses events within six hours"
+
+      - alert: WritesRefused
+        expr: adrollup_log_refusing_writes == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses all events"
+
+      - alert: DiskFillingUp
+        expr: |
+          adrollup:disk_full_in_days < 3
+          or adrollup_disk_usable_bytes / adrollup_disk_size_bytes < 0.05
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is nearly full, or will be within three days"
+
+      - alert: LogCopiesMissing
+        expr: max by (instance, job, peer) (adrollup_log_missing_batches > 1000 or adrollup_log_peer_reachable == 0)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is not in sync with {{ $labels.peer }}"
+
+      - alert: ReplicaMissing
+        expr: min by (peer) (adrollup_replica_peer_ready) == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A shard runs without its replica {{ $labels.peer }}"
+
+      - alert: FileCorrupt
+        expr: |
+          max_over_time(adrollup_store_corrupt[1h]) == 1
+          or increase(adrollup_log_damaged_files_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} found a corrupt or missing file"
+
+      - alert: RequestsRefused
+        expr: |
+          sum by (route) (rate(adrollup_http_errors_total{status=~"429|503", route!="GET /readyz"}[5m]))
+          / sum by (route) (rate(adrollup_http_request_duration_seconds_count[5m])) > 0.02
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "More than 2% of {{ $labels.route }} is refused"
+
+      - alert: ReportsSlow
+        expr: |
+          sum(rate(adrollup_http_request_duration_seconds_bucket{route="POST /v1/query", le="3.0"}[5m]))
+          / sum(rate(adrollup_http_request_duration_seconds_count{route="POST /v1/query"}[5m])) < 0.99
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "More than 1% of reports take over 3 s"
+
+      - alert: InternalErrors
+        expr: sum by (instance, job) (increase(adrollup_http_errors_total{status="500"}[15m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} answers with status 500"
+
+      - alert: EventsRejected
+        expr: rate(adrollup_ingest_rejected_events_total[5m]) > 0.01 * rate(adrollup_log_acknowledged_events_total[5m])
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} rejects more than 1% of events"
+
+      - alert: CertificateExpiring
+        expr: adrollup_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "A certificate of {{ $labels.instance }} expires within 30 days"
+
+      - alert: TopologyOutdated
+        expr: adrollup_topology_version < scalar(max(adrollup_topology_version))
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks the newest topology"
