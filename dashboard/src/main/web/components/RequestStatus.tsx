@@ -25,7 +25,7 @@ export function RequestStatus({ request }: { request: UseQueryResult<unknown> })
   }
   return (
     request.isPending && (
-      <p className="muted" role="status">
+      <p className="notice muted" role="status">
         Loading…
       </p>
     )

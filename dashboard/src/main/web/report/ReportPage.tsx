@@ -33,10 +33,14 @@ function ReportBody(): ReactNode {
     <>
       <FilterBar />
       {series.data && <CompletenessBanner completeness={series.data.completeness} />}
-      <section className="panel overview">
-        <RequestStatus request={series} />
+      <RequestStatus request={series} />
+      <section className="panel">
         <Totals totals={series.data?.totals} chartMetric={chartMetric} />
-        {series.data && <TimeChart report={series.data} grain={grain} metric={chartMetric} />}
+        {series.data ? (
+          <TimeChart report={series.data} grain={grain} metric={chartMetric} />
+        ) : (
+          <div className="chart" />
+        )}
       </section>
       {state.view === "events" ? (
         <EventTable key={JSON.stringify([request, state])} />

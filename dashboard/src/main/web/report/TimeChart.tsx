@@ -83,7 +83,7 @@ function createChartOptions(
   };
   return {
     animation: false,
-    grid: { left: 8, right: 24, top: 28, bottom: 8 },
+    grid: { left: 8, right: 24, top: 28, bottom: 28 },
     tooltip: { trigger: "axis", renderMode: "richText", valueFormatter: formatMetric },
     xAxis: {
       type: "category",
