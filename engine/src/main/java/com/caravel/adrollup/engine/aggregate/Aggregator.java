@@ -16,5 +16,5 @@ interface Aggregator {
   CompletableFuture<?> emitGroups(Job job, GroupCollector collector);
 
   /** Returns pooled memory. No task may be running. */
-  default void releaseMemory() {}
+  void releaseMemory();
 }

@@ -18,10 +18,10 @@ final class CellBounds {
   private final WorkerArrays arrays;
   private long[] totals = new long[0];
 
-  CellBounds(Metric metric, int cellCount, int workerCount) {
+  CellBounds(Metric metric, ArrayPool pool, int cellCount, int workerCount) {
     this.sumIndex = Metric.SUMS.indexOf(metric);
     this.cellCount = cellCount;
-    arrays = new WorkerArrays(workerCount, cellCount);
+    arrays = new WorkerArrays(pool, workerCount, cellCount);
   }
 
   long getRequiredBytes() {
@@ -41,13 +41,22 @@ final class CellBounds {
 
   /** Adds up the workers' bounds, after which they can be read. */
   CompletableFuture<?> combineWorkers(Job job, int workerCount) {
-    totals = arrays.getArray(0);
+    long[] firstBounds = arrays.getArray(0);
+    totals = new long[cellCount];
     return job.runStage(
         Math.ceilDiv(cellCount, CELLS_PER_TASK),
         workerCount,
-        (_, task) ->
-            arrays.addToFirst(
-                task * CELLS_PER_TASK, Math.min(cellCount, (task + 1) * CELLS_PER_TASK)));
+        (_, task) -> {
+          int start = task * CELLS_PER_TASK;
+          int end = Math.min(cellCount, start + CELLS_PER_TASK);
+          arrays.addToFirst(start, end);
+          System.arraycopy(firstBounds, start, totals, start, end - start);
+        });
+  }
+
+  /** Returns the workers' arrays to the pool. The combined bounds stay readable. */
+  void releaseMemory() {
+    arrays.releaseArrays();
   }
 
   long getBound(int cell) {

@@ -5,8 +5,10 @@ import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.ResultFinisher;
 import com.caravel.adrollup.engine.scan.KeyEncoder;
+import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.MetricCondition;
 import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.model.query.SortKey;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -32,6 +34,11 @@ final class GroupCollector {
   private final Worker[] workers;
   private final CompiledCondition[] conditions;
   private final MetricReader[] conditionReaders;
+
+  /** Reads the first sort key of a top-N, if it is a metric and the layout is narrow. */
+  private final @Nullable MetricReader rankReader;
+
+  private final boolean isRankDescending;
   private final AtomicLong acceptedGroupCount = new AtomicLong();
 
   GroupCollector(
@@ -55,6 +62,13 @@ final class GroupCollector {
         having.stream()
             .map(condition -> MetricReader.of(condition.metric(), layout))
             .toArray(MetricReader[]::new);
+    SortKey first =
+        isTopN() && !layout.wide && !query.orderBy().isEmpty() ? query.orderBy().getFirst() : null;
+    rankReader =
+        first != null && first.field() instanceof Metric metric
+            ? MetricReader.of(metric, layout)
+            : null;
+    isRankDescending = first != null && first.descending();
     clear();
   }
 
@@ -77,7 +91,10 @@ final class GroupCollector {
     int stride = layout.stride;
     for (int group = start; group < end; group++) {
       int offset = group * stride;
-      if (SumLayout.hasEvents(sums, offset) && satisfiesConditions(sums, offset)) {
+      if ((rankReader == null
+              || rankReader.readRank(sums, offset, isRankDescending) <= worker.maxRank)
+          && SumLayout.hasEvents(sums, offset)
+          && satisfiesConditions(sums, offset)) {
         worker.offerGroup(keys.applyAsLong(group), sums, offset);
       }
     }
@@ -87,15 +104,19 @@ final class GroupCollector {
   GroupBuffer combineWorkers() {
     Worker first = workers[0];
     for (int index = 1; index < workers.length; index++) {
-      Worker worker = workers[index];
-      first.kept.addGroups(worker.kept, IntStream.range(0, worker.kept.size));
-      first.isCompact &= worker.kept.size == 0;
-      for (int row = 0; row < worker.pending.size; row++) {
-        first.offerGroup(worker.pending.keys[row], worker.pending.sums, row * layout.stride);
+      for (GroupBuffer groups : List.of(workers[index].kept, workers[index].pending)) {
+        if (isTopN() || groups == workers[index].pending) {
+          offerGroups(0, row -> groups.keys[row], groups.sums, 0, groups.size);
+        } else {
+          first.kept.addGroups(groups, IntStream.range(0, groups.size));
+        }
       }
       workers[index] = new Worker();
     }
     first.compactGroups();
+    if (isTopN()) {
+      first.sortGroups();
+    }
     return first.kept;
   }
 
@@ -131,7 +152,7 @@ final class GroupCollector {
     final int compactionInterval =
         isTopN() ? Math.max(MIN_COMPACTION_INTERVAL, query.limit()) : 16 * MIN_COMPACTION_INTERVAL;
     GroupBuffer kept = new GroupBuffer(layout, encoder);
-    boolean isCompact = true;
+    long maxRank = Long.MAX_VALUE;
     @Nullable Cutoff cutoff;
 
     void offerGroup(long key, long[] sums, int offset) {
@@ -155,17 +176,37 @@ final class GroupCollector {
       pending.size = 0;
       if (!isTopN()) {
         countGroups(kept.size - previousSize);
-      } else if (kept.size > previousSize || !isCompact) {
-        kept =
-            kept.selectRows(
-                Arrays.stream(
-                    ResultFinisher.findLeadingRows(
-                        query, kept.materializeGroups(), query.limit() + 1)));
-        isCompact = true;
-        if (kept.size > query.limit() && !layout.wide) {
-          cutoff = new Cutoff(query, layout, encoder, kept, query.limit());
+      } else if (kept.size > query.limit() + compactionInterval / 2) {
+        if (rankReader != null) {
+          dropByRank(rankReader);
+        }
+        if (kept.size > query.limit() + compactionInterval / 2) {
+          sortGroups();
         }
       }
+    }
+
+    /** Keeps the first {@code limit + 1} groups in order, which needs their keys' values. */
+    void sortGroups() {
+      kept =
+          kept.selectRows(
+              Arrays.stream(
+                  ResultFinisher.findLeadingRows(
+                      query, kept.materializeGroups(), query.limit() + 1)));
+      if (kept.size > query.limit() && !layout.wide) {
+        cutoff = new Cutoff(query, layout, encoder, kept, query.limit());
+      }
+    }
+
+    /** Keeps the first {@code limit + 1} groups by the first metric alone, and all that tie. */
+    private void dropByRank(MetricReader reader) {
+      long[] ranks = new long[kept.size];
+      Arrays.setAll(
+          ranks, row -> reader.readRank(kept.sums, row * layout.stride, isRankDescending));
+      long[] sortedRanks = ranks.clone();
+      Arrays.sort(sortedRanks);
+      maxRank = sortedRanks[query.limit()];
+      kept = kept.selectRows(IntStream.range(0, ranks.length).filter(row -> ranks[row] <= maxRank));
     }
 
     private void countGroups(int addedCount) {

@@ -20,6 +20,7 @@ final class QueryContext {
   private static final int ROWS_PER_CELL = 64;
   private static final int MIN_CELL_COUNT = 1 << 8;
   private static final int MAX_CELL_COUNT = 1 << 18;
+  private static final int MIN_ROWS_PER_DENSE_KEY = 2;
   private static final int ALWAYS_DENSE_KEY_SPACE = 256;
 
   final ReportQuery query;
@@ -60,8 +61,9 @@ final class QueryContext {
     long rowCount = (long) Math.ceil(scans.getRowCount() * Math.min(1, share));
     // Each worker clears and merges a whole array, which must cost less than hashing its rows.
     if (keySpace <= resources.tuning.maxDenseKeySpace()
-        && keySpace <= Math.max(ALWAYS_DENSE_KEY_SPACE, rowCount / workerCount)) {
-      Aggregator dense = new DenseAggregator(layout, (int) keySpace, workerCount);
+        && keySpace
+            <= Math.max(ALWAYS_DENSE_KEY_SPACE, rowCount / workerCount / MIN_ROWS_PER_DENSE_KEY)) {
+      Aggregator dense = new DenseAggregator(layout, resources.arrays, (int) keySpace, workerCount);
       if (dense.getRequiredBytes() <= resources.maxPassBytes) {
         return dense;
       }

@@ -7,6 +7,7 @@ public final class Resources {
   final Tuning tuning;
   final MemoryPool memory;
   final PagePool pages;
+  final ArrayPool arrays;
 
   /** The most that one pass reserves: two such passes can run beside the small queries. */
   final long maxPassBytes;
@@ -15,6 +16,7 @@ public final class Resources {
     this.tuning = tuning;
     memory = new MemoryPool(memoryBudgetBytes);
     pages = new PagePool((long) tuning.runRecordCount() * SpillRun.RECORD_BYTES);
+    arrays = new ArrayPool(memoryBudgetBytes / 4);
     maxPassBytes = memoryBudgetBytes / 8 * 3;
   }
 

@@ -78,7 +78,10 @@ final class ScanPass {
         context.job.runStage(context.morselCount, workers.length, this::scanMorsel);
     CellBounds usedBounds = bounds;
     if (usedBounds != null) {
-      stages = stages.thenCompose(_ -> usedBounds.combineWorkers(context.job, workers.length));
+      stages =
+          stages
+              .thenCompose(_ -> usedBounds.combineWorkers(context.job, workers.length))
+              .whenComplete((_, _) -> usedBounds.releaseMemory());
     }
     Aggregator usedAggregator = aggregator;
     if (usedAggregator == null) {

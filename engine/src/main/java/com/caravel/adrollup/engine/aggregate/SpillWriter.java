@@ -16,6 +16,7 @@ final class SpillWriter {
   private final Sink sink;
   private final long[] keys;
   private final long[] increments;
+  private final long[] batchIncrements = new long[RowBatch.MAX_CAPACITY];
   private int size;
 
   SpillWriter(SumLayout layout, int capacity, Sink sink) {
@@ -30,13 +31,37 @@ final class SpillWriter {
     int count = batch.getSelectedCount();
     int[] types = batch.readTypeCodes();
     long[] amounts = layout.readAmount(batch, 0);
-    long[] secondAmounts = layout.readAmount(batch, 1);
-    for (int row = 0; row < count; row++) {
-      writeCountAndAmount(batchKeys[row], types[row], 1, amounts[row]);
-      if (secondAmounts[row] != 0) {
-        writeValue(batchKeys[row], SumLayout.FIRST_AMOUNT_COLUMN + 1, secondAmounts[row]);
+    if (!tryAppendEvents(batchKeys, types, amounts, count)) {
+      for (int row = 0; row < count; row++) {
+        writeCountAndAmount(batchKeys[row], types[row], 1, amounts[row]);
       }
     }
+    long[] secondAmounts = layout.readAmount(batch, 1);
+    for (int row = SumLayout.findNonZero(secondAmounts, 0, count);
+        row < count;
+        row = SumLayout.findNonZero(secondAmounts, row + 1, count)) {
+      writeValue(batchKeys[row], SumLayout.FIRST_AMOUNT_COLUMN + 1, secondAmounts[row]);
+    }
+  }
+
+  /** Appends one record per row without branches, unless the buffer or a record is too small. */
+  private boolean tryAppendEvents(long[] batchKeys, int[] types, long[] amounts, int count) {
+    if (size + count > keys.length) {
+      return false;
+    }
+    long lostBits = 0;
+    for (int row = 0; row < count; row++) {
+      long shiftedAmount = amounts[row] << SpillRun.AMOUNT_SHIFT;
+      lostBits |= (shiftedAmount >> SpillRun.AMOUNT_SHIFT) ^ amounts[row];
+      batchIncrements[row] = shiftedAmount | (1 << SpillRun.TAG_BITS) | types[row];
+    }
+    if (lostBits != 0) {
+      return false;
+    }
+    System.arraycopy(batchKeys, 0, keys, size, count);
+    System.arraycopy(batchIncrements, 0, increments, size, count);
+    size += count;
+    return true;
   }
 
   void writeTable(GroupTable table) {

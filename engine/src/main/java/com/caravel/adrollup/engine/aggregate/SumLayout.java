@@ -69,6 +69,12 @@ final class SumLayout {
     return !wide && !batch.getScan().isRollup() && !batch.getScan().isRetraction();
   }
 
+  /** Returns the first row in [startRow, count) whose value is not 0, or else {@code count}. */
+  static int findNonZero(long[] values, int startRow, int count) {
+    int distance = Arrays.mismatch(values, startRow, count, ZEROS, startRow, count);
+    return distance < 0 ? count : startRow + distance;
+  }
+
   static boolean hasEvents(long[] sums, int offset) {
     return (sums[offset] | sums[offset + 1] | sums[offset + 2]) != 0;
   }
@@ -88,6 +94,10 @@ final class SumLayout {
       if (getAmountCount() > 1) {
         addSparseColumn(sums, offsets, FIRST_AMOUNT_COLUMN + 1, readAmount(batch, 1), count);
       }
+      return;
+    }
+    if (!wide && !batch.getScan().isRetraction()) {
+      addRollupRows(batch, offsets, sums);
       return;
     }
     long sign = batch.getScan().isRetraction() ? -1 : 1;
@@ -130,6 +140,24 @@ final class SumLayout {
     return columns;
   }
 
+  private void addRollupRows(RowBatch batch, int[] offsets, long[] sums) {
+    long[] impressions = batch.readMeasure(0);
+    long[] clicks = batch.readMeasure(1);
+    long[] conversions = batch.readMeasure(2);
+    long[] firstAmounts = readAmount(batch, 0);
+    long[] secondAmounts = readAmount(batch, 1);
+    int lastColumn = stride - 1;
+    int count = batch.getSelectedCount();
+    for (int row = 0; row < count; row++) {
+      int offset = offsets[row];
+      sums[offset] += impressions[row];
+      sums[offset + 1] += clicks[row];
+      sums[offset + 2] += conversions[row];
+      sums[offset + FIRST_AMOUNT_COLUMN] += firstAmounts[row];
+      sums[offset + lastColumn] += secondAmounts[row];
+    }
+  }
+
   private static long[] extractLimbs(long[] amounts, int count, int limb) {
     long mask = limb == LIMB_COUNT - 1 ? -1 : (1L << LIMB_BITS) - 1;
     return Arrays.stream(amounts, 0, count)
@@ -148,10 +176,10 @@ final class SumLayout {
 
   private static void addSparseColumn(
       long[] sums, int[] offsets, int column, long[] values, int count) {
-    for (int row = 0; row < count; row++) {
-      if (values[row] != 0) {
-        sums[offsets[row] + column] += values[row];
-      }
+    for (int row = findNonZero(values, 0, count);
+        row < count;
+        row = findNonZero(values, row + 1, count)) {
+      sums[offsets[row] + column] += values[row];
     }
   }
 

@@ -122,7 +122,7 @@ final class SumPruning {
   }
 
   private CellBounds createBounds(Metric metric) {
-    return new CellBounds(metric, context.cellCount, context.workerCount);
+    return new CellBounds(metric, context.resources.arrays, context.cellCount, context.workerCount);
   }
 
   private long getCandidateCellCount() {

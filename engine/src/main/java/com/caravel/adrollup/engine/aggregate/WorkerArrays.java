@@ -8,22 +8,31 @@ import java.util.Arrays;
 final class WorkerArrays {
   private static final long[] UNALLOCATED = new long[0];
 
+  private final ArrayPool pool;
   private final long[][] arrays;
   private final int length;
 
-  WorkerArrays(int workerCount, int length) {
+  WorkerArrays(ArrayPool pool, int workerCount, int length) {
+    this.pool = pool;
     this.length = length;
     arrays = new long[workerCount][];
     Arrays.fill(arrays, UNALLOCATED);
   }
 
   long getMaxBytes() {
-    return (long) arrays.length * length * Long.BYTES;
+    return (long) arrays.length * ArrayPool.roundLength(length) * Long.BYTES;
+  }
+
+  void releaseArrays() {
+    for (long[] array : arrays) {
+      pool.releaseArray(array);
+    }
+    Arrays.fill(arrays, UNALLOCATED);
   }
 
   long[] getArray(int workerIndex) {
     if (arrays[workerIndex].length == 0) {
-      arrays[workerIndex] = new long[length];
+      arrays[workerIndex] = pool.acquireArray(length);
     }
     return arrays[workerIndex];
   }

@@ -30,9 +30,33 @@ public final class LongIndex {
   /** Writes the indexes of the first {@code count} of {@code batchKeys} to {@code indexes}. */
   public void internKeys(long[] batchKeys, int count, int[] indexes) {
     ensureCapacity(size + count);
+    int mask = slots.length - 1;
     for (int row = 0; row < count; row++) {
-      indexes[row] = probeKey(batchKeys[row]);
+      indexes[row] = hashKey(batchKeys[row]) & mask;
     }
+    int[] table = slots;
+    long[] storedKeys = keys;
+    int keyCount = size;
+    for (int row = 0; row < count; row++) {
+      // Whether a key is new is unpredictable, so that case has no branch: a new key is stored in
+      // advance, and an empty slot then finds it.
+      long key = batchKeys[row];
+      storedKeys[keyCount] = key;
+      int slot = indexes[row];
+      int entry = table[slot];
+      int isNewMask = (entry - 1) >> 31;
+      entry |= (keyCount + 1) & isNewMask;
+      while (storedKeys[entry - 1] != key) {
+        slot = (slot + 1) & mask;
+        entry = table[slot];
+        isNewMask = (entry - 1) >> 31;
+        entry |= (keyCount + 1) & isNewMask;
+      }
+      table[slot] = entry;
+      indexes[row] = entry - 1;
+      keyCount -= isNewMask;
+    }
+    size = keyCount;
   }
 
   public long getKey(int index) {
@@ -54,8 +78,7 @@ public final class LongIndex {
   private int probeKey(long key) {
     int[] table = slots;
     int mask = table.length - 1;
-    long hash = key * 0xD6E8FEB86659FD93L;
-    int slot = (int) (((hash ^ (hash >>> 32)) * 0xD6E8FEB86659FD93L) >>> 32);
+    int slot = hashKey(key);
     while (true) {
       int entry = table[slot & mask];
       if (entry == 0) {
@@ -68,6 +91,11 @@ public final class LongIndex {
       }
       slot++;
     }
+  }
+
+  private static int hashKey(long key) {
+    long hash = key * 0xD6E8FEB86659FD93L;
+    return (int) (((hash ^ (hash >>> 32)) * 0xD6E8FEB86659FD93L) >>> 32);
   }
 
   private void ensureCapacity(int keyCount) {

@@ -4,6 +4,7 @@ import com.caravel.adrollup.engine.result.LongIndex;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.StoreDictionary;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -83,14 +84,19 @@ sealed interface KeyComponent {
     }
 
     private int[] listTuples(@Nullable Long advertiser) {
-      IntStream tuples = IntStream.range(0, codesByTuple.length);
+      int[] tuples = IntStream.range(0, codesByTuple.length).toArray();
       if (advertiser == null) {
-        return tuples.toArray();
+        return tuples;
       }
       int advertiserCode = dictionary.findValueCode(Dimension.ADVERTISER, advertiser);
-      return tuples
-          .filter(tuple -> dictionary.getValueCode(Dimension.ADVERTISER, tuple) == advertiserCode)
-          .toArray();
+      dictionary.projectCodes(Dimension.ADVERTISER, tuples, tuples.length, tuples);
+      int count = 0;
+      for (int tuple = 0; tuple < tuples.length; tuple++) {
+        if (tuples[tuple] == advertiserCode) {
+          tuples[count++] = tuple;
+        }
+      }
+      return Arrays.copyOf(tuples, count);
     }
 
     @Override
