@@ -10,6 +10,10 @@
   <artifactId>adrollup-benchmarks</artifactId>
   <description>Benchmarks, fault scenarios and peer comparisons</description>
 
+  <properties>
+    <distribution.directory>benchmarks</distribution.directory>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.caravel.adrollup</groupId>
@@ -17,4 +21,12 @@
       <version>${project.version}</version>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+      </plugin>
+    </plugins>
+  </build>
 </project>

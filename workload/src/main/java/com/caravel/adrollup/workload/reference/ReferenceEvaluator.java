@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.BinaryOperator;
+import java.util.function.LongFunction;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
@@ -50,21 +52,42 @@ public final class ReferenceEvaluator {
    */
   public static void addGeneratedEvents(
       EventGenerator generator, Collection<ReferenceReport> reports) {
-    long chunkCount = Math.ceilDiv(generator.getEventCount(), CHUNK_EVENTS);
-    for (long firstChunk = 0; firstChunk < chunkCount; firstChunk += CHUNKS_PER_STEP) {
-      List<Map<Long, List<Event>>> chunks =
-          LongStream.range(firstChunk, Math.min(chunkCount, firstChunk + CHUNKS_PER_STEP))
-              .parallel()
-              .mapToObj(chunkIndex -> generateChunk(generator, chunkIndex * CHUNK_EVENTS))
-              .toList();
-      reports.parallelStream().forEach(report -> chunks.forEach(chunk -> addChunk(chunk, report)));
-    }
+    long eventCount = generator.getEventCount();
+    addChunks(
+        Math.ceilDiv(eventCount, CHUNK_EVENTS),
+        index ->
+            generator.getEvents(
+                index * CHUNK_EVENTS, Math.min(eventCount, (index + 1) * CHUNK_EVENTS)),
+        reports,
+        (_, _) -> {});
   }
 
-  private static Map<Long, List<Event>> generateChunk(EventGenerator generator, long startIndex) {
-    long endIndex = Math.min(generator.getEventCount(), startIndex + CHUNK_EVENTS);
-    return generator.getEvents(startIndex, endIndex).stream()
-        .collect(Collectors.groupingBy(Event::advertiser));
+  /**
+   * Adds chunks [0, chunkCount) of distinct events to each report, in order, on the common pool.
+   * observer receives a report and the index of the chunk that is about to be added to it.
+   */
+  public static void addChunks(
+      long chunkCount,
+      LongFunction<List<Event>> chunkSource,
+      Collection<ReferenceReport> reports,
+      ObjLongConsumer<ReferenceReport> observer) {
+    for (long nextIndex = 0; nextIndex < chunkCount; nextIndex += CHUNKS_PER_STEP) {
+      long firstIndex = nextIndex;
+      List<Map<Long, List<Event>>> chunks =
+          LongStream.range(firstIndex, Math.min(chunkCount, firstIndex + CHUNKS_PER_STEP))
+              .parallel()
+              .mapToObj(chunkSource)
+              .map(events -> events.stream().collect(Collectors.groupingBy(Event::advertiser)))
+              .toList();
+      reports.parallelStream()
+          .forEach(
+              report -> {
+                for (int offset = 0; offset < chunks.size(); offset++) {
+                  observer.accept(report, firstIndex + offset);
+                  addChunk(chunks.get(offset), report);
+                }
+              });
+    }
   }
 
   private static void addChunk(Map<Long, List<Event>> eventsByAdvertiser, ReferenceReport report) {

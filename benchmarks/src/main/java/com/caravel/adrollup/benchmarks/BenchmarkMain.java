@@ -1,0 +1,23 @@
+package com.caravel.adrollup.benchmarks;
+
+import com.caravel.adrollup.benchmarks.run.RunCommand;
+import com.caravel.adrollup.cli.Main;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+/** The entry point of {@code bin/benchmark}. */
+@Command(
+    name = "benchmark",
+    description = "Measures adrollup under load.",
+    mixinStandardHelpOptions = true,
+    scope = CommandLine.ScopeType.INHERIT,
+    subcommands = {
+      RunCommand.class,
+    })
+public final class BenchmarkMain {
+  private BenchmarkMain() {}
+
+  public static void main(String[] arguments) {
+    System.exit(Main.createCommandLine(new BenchmarkMain()).execute(arguments));
+  }
+}

@@ -1,0 +1,148 @@
+package com.caravel.adrollup.benchmarks.load;
+
+import com.caravel.adrollup.cli.local.ClusterFile;
+import com.caravel.adrollup.client.ApiClient;
+import com.caravel.adrollup.client.ApiRequest;
+import com.caravel.adrollup.client.ConnectionConfig;
+import com.caravel.adrollup.model.topology.NodeRole;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeoutException;
+
+/**
+ * Spreads requests over the nodes of a running cluster, through the public API only. Thread-safe.
+ *
+ * <p>A batch fails over to the other nodes of its site. A query fails over only if it cannot
+ * connect, so that every refusal is counted.
+ */
+public final class ClusterClient implements EventSink, QueryTarget, AutoCloseable {
+  private static final Duration INGEST_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+  private static final int IDLE_POLL_COUNT = 8;
+
+  private final ClusterFile cluster;
+  private final Map<ClusterFile.Node, ApiClient> clients = new LinkedHashMap<>();
+  private final List<List<ClusterFile.Node>> sites;
+  private final List<ClusterFile.Node> centralNodes;
+
+  public ClusterClient(ClusterFile cluster) throws IOException {
+    this.cluster = cluster;
+    centralNodes = cluster.getNodes(NodeRole.CENTRAL);
+    sites =
+        cluster.getNodes(NodeRole.SITE).stream().map(this::getEquivalentNodes).distinct().toList();
+    for (ClusterFile.Node node : cluster.nodes()) {
+      List<ClusterFile.Node> nodes = new ArrayList<>(getEquivalentNodes(node));
+      Collections.rotate(nodes, -nodes.indexOf(node));
+      ConnectionConfig connection =
+          cluster
+              .createConnection(node::equals, cluster.tokens().admin())
+              .withUrls(nodes.stream().map(other -> URI.create(other.url())).toList());
+      Duration timeout = node.role() == NodeRole.SITE ? INGEST_TIMEOUT : QUERY_TIMEOUT;
+      clients.put(node, new ApiClient(connection, timeout, Duration.ZERO));
+    }
+  }
+
+  /** Sends live events. In a cluster of fewer than six sites, siteIndex wraps around. */
+  @Override
+  public void sendBatch(int siteIndex, byte[] ndjson) throws IOException, InterruptedException {
+    postEvents(siteIndex, ndjson, cluster.tokens().ingest());
+  }
+
+  /** Sends events of any age. */
+  public void sendBackfill(int siteIndex, byte[] ndjson) throws IOException, InterruptedException {
+    postEvents(siteIndex, ndjson, cluster.tokens().backfill());
+  }
+
+  @Override
+  public String executeQuery(JsonNode request) throws IOException, InterruptedException {
+    return selectClient(centralNodes)
+        .sendRequest(ApiRequest.of("POST", "/v1/query").withJsonBody(request))
+        .getText();
+  }
+
+  /** Reads the metrics of the nodes with the given role, all of which must be up. */
+  public ClusterMetrics readMetrics(NodeRole role) throws IOException, InterruptedException {
+    List<String> pages = new ArrayList<>();
+    for (ClusterFile.Node node : cluster.getNodes(role)) {
+      try (ApiClient client =
+          new ApiClient(cluster.createConnection(node::equals, cluster.tokens().admin()))) {
+        pages.add(client.sendRequest(ApiRequest.of("GET", "/metrics")).getText());
+      }
+    }
+    return new ClusterMetrics(pages);
+  }
+
+  /** Waits until every replica counts every event that was acknowledged before this call. */
+  public void waitUntilVisible(Duration timeout)
+      throws IOException, InterruptedException, TimeoutException {
+    long startNanos = System.nanoTime();
+    while (true) {
+      double elapsedSeconds = (System.nanoTime() - startNanos) / 1e9;
+      double lagSeconds = readMetrics(NodeRole.CENTRAL).getMax("adrollup_watermark_lag_seconds");
+      if (lagSeconds < elapsedSeconds) {
+        return;
+      }
+      sleepUnlessExpired(startNanos, timeout, "lagSeconds=" + lagSeconds);
+    }
+  }
+
+  /** Waits until all acknowledged events are flushed and no compaction has run for 2 s. */
+  public void waitUntilCompacted(Duration timeout)
+      throws IOException, InterruptedException, TimeoutException {
+    long startNanos = System.nanoTime();
+    waitUntilVisible(timeout);
+    int idleCount = 0;
+    while (idleCount < IDLE_POLL_COUNT) {
+      ClusterMetrics metrics = readMetrics(NodeRole.CENTRAL);
+      double rowCount = metrics.getSum("adrollup_store_unflushed_rows");
+      double jobCount = metrics.getSum("adrollup_store_running_jobs");
+      idleCount = rowCount + jobCount == 0 ? idleCount + 1 : 0;
+      sleepUnlessExpired(
+          startNanos, timeout, "unflushedRows=%.0f runningJobs=%.0f".formatted(rowCount, jobCount));
+    }
+  }
+
+  @Override
+  public void close() {
+    clients.values().forEach(ApiClient::close);
+  }
+
+  private static void sleepUnlessExpired(long startNanos, Duration timeout, String state)
+      throws InterruptedException, TimeoutException {
+    if (System.nanoTime() - startNanos > timeout.toNanos()) {
+      throw new TimeoutException("The cluster has %s after timeout=%s".formatted(state, timeout));
+    }
+    Thread.sleep(POLL_INTERVAL);
+  }
+
+  private void postEvents(int siteIndex, byte[] ndjson, String token)
+      throws IOException, InterruptedException {
+    selectClient(sites.get(siteIndex % sites.size()))
+        .sendRequest(
+            ApiRequest.of("POST", "/v1/events")
+                .withBody("application/x-ndjson", ndjson)
+                .withHeader("Authorization", "Bearer " + token)
+                .asIdempotent());
+  }
+
+  private List<ClusterFile.Node> getEquivalentNodes(ClusterFile.Node node) {
+    return cluster.getNodes(node.role()).stream()
+        .filter(other -> Objects.equals(other.site(), node.site()))
+        .toList();
+  }
+
+  private ApiClient selectClient(List<ClusterFile.Node> nodes) {
+    return Objects.requireNonNull(
+        clients.get(nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()))));
+  }
+}

@@ -1,0 +1,58 @@
+package com.caravel.adrollup.benchmarks.load;
+
+import com.caravel.adrollup.workload.EventGenerator;
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+import picocli.CommandLine.Option;
+
+/** The size and rates of a benchmark's workload. */
+public final class WorkloadOptions {
+  private static final Duration HISTORY_DURATION = Duration.ofDays(35);
+
+  @Option(names = "--seed", description = "Seed of the data and the queries (default: random).")
+  public long seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+
+  @Option(
+      names = "--events",
+      description = "Events in the 35 days of history (default: ${DEFAULT-VALUE}).")
+  public long historyEventCount = 20_000_000;
+
+  @Option(
+      names = "--event-rate",
+      description = "Live events per second (default: ${DEFAULT-VALUE}).")
+  public int eventRate = 500_000;
+
+  @Option(names = "--query-rate", description = "Queries per second (default: ${DEFAULT-VALUE}).")
+  public int queryRate = 100;
+
+  @Option(
+      names = "--seconds",
+      description = "Duration of the timed load (default: ${DEFAULT-VALUE}).")
+  public int durationSeconds = 30;
+
+  @Option(
+      names = "--warmup-seconds",
+      description = "Duration of the untimed load before it (default: ${DEFAULT-VALUE}).")
+  public int warmupSeconds = 10;
+
+  public EventGenerator createHistory(long endMs) {
+    return new EventGenerator(seed, historyEventCount, endMs - HISTORY_DURATION.toMillis(), endMs);
+  }
+
+  /** Returns the events in one request: 5 ms of traffic, within limits. */
+  public int getBatchSize() {
+    return Math.clamp(eventRate / 200, 100, 5_000);
+  }
+
+  @Override
+  public String toString() {
+    return "seed %d, %d cores, %,d events of history, %,d events/s and %d queries/s for %d s"
+        .formatted(
+            seed,
+            Runtime.getRuntime().availableProcessors(),
+            historyEventCount,
+            eventRate,
+            queryRate,
+            durationSeconds);
+  }
+}
