@@ -28,6 +28,8 @@ final class StreamWriter {
   private final Map<String, PeerReplicator> replicatorsByPeer = new TreeMap<>();
   private final NavigableMap<Long, PendingAppend> pendingAppends = new TreeMap<>();
   private long nextOffset;
+  // Includes the records of appends that have timed out, which stay queued while the disk stalls.
+  private long unwrittenBytes;
   private boolean timeoutScheduled;
   private long acknowledgedBatchCount;
   private long acknowledgedEventCount;
@@ -56,6 +58,7 @@ final class StreamWriter {
     PendingAppend append =
         new PendingAppend(record, environment.clock().getMonotonicMs(), new CompletableFuture<>());
     pendingAppends.put(record.getOffset(), append);
+    unwrittenBytes += record.getSizeBytes();
     replicatorsByPeer.values().forEach(replicator -> replicator.startAppend(record));
     environment
         .loop()
@@ -64,6 +67,7 @@ final class StreamWriter {
                 .writeRecords(stream, List.of(record))
                 .handle(
                     (_, failure) -> {
+                      unwrittenBytes -= record.getSizeBytes();
                       if (failure == null) {
                         acknowledgeIfDurable(record);
                       } else {
@@ -88,6 +92,10 @@ final class StreamWriter {
   @Nullable ServiceException findRefusal() {
     if (!isGroupActive()) {
       return LogErrors.createGroupInactive(stream.group());
+    }
+    long maxPendingBytes = environment.settings().get(LogSettings.MAX_PENDING_BYTES);
+    if (unwrittenBytes > maxPendingBytes) {
+      return LogErrors.createOverloaded(environment.nodeName(), unwrittenBytes, maxPendingBytes);
     }
     Collection<PeerReplicator> replicators = replicatorsByPeer.values();
     return replicators.stream().allMatch(PeerReplicator::isUnavailable)

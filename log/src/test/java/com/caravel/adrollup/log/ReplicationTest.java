@@ -5,11 +5,13 @@ import static com.caravel.adrollup.log.SimulatedGroup.NODES;
 import static com.caravel.adrollup.log.SimulatedGroup.SECOND_PEER;
 import static com.caravel.adrollup.log.SimulatedGroup.WRITER;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.simulation.SimulatedDisk;
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.transport.Futures;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -104,6 +106,18 @@ class ReplicationTest {
 
     simulation.getNetwork().unblockAll();
     simulation.runFor(6_000);
+    assertThat(simulation.await(group.startAppend(1))).isEqualTo(1);
+  }
+
+  @Test
+  void boundsTheQueueOfAStalledDiskAfterAppendsTimeOut() {
+    group.getMachine(WRITER).setDiskStalled(true);
+    CompletableFuture<Long> append = group.getLog(WRITER).append(ByteBuffer.allocate(64 << 10), 1);
+    assertThatThrownBy(() -> simulation.await(append)).hasMessageContaining("log_append_timeout");
+    group.assertAppendRefused("log_overloaded");
+
+    group.getMachine(WRITER).setDiskStalled(false);
+    simulation.runFor(100);
     assertThat(simulation.await(group.startAppend(1))).isEqualTo(1);
   }
 

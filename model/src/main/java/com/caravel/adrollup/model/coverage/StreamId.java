@@ -2,7 +2,6 @@ package com.caravel.adrollup.model.coverage;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
-import java.util.Comparator;
 import java.util.HexFormat;
 
 /**
@@ -12,10 +11,6 @@ import java.util.HexFormat;
  */
 public record StreamId(String group, String node, long incarnation)
     implements Comparable<StreamId> {
-  private static final Comparator<StreamId> ORDER =
-      Comparator.comparing(StreamId::group)
-          .thenComparing(StreamId::node)
-          .thenComparingLong(StreamId::incarnation);
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   public static StreamId parse(String text) {
@@ -29,7 +24,11 @@ public record StreamId(String group, String node, long incarnation)
 
   @Override
   public int compareTo(StreamId other) {
-    return ORDER.compare(this, other);
+    int order = group.compareTo(other.group);
+    if (order == 0) {
+      order = node.compareTo(other.node);
+    }
+    return order == 0 ? Long.compare(incarnation, other.incarnation) : order;
   }
 
   @JsonValue

@@ -23,7 +23,8 @@ import java.util.random.RandomGenerator;
  * The parameters that a seed selects. Each run enables only some faults, because a few kinds in
  * quick succession reach states that a uniform mix of all kinds does not.
  */
-public record RunConfiguration(Topology topology, List<Fault> faults, int meanFaultIntervalMs) {
+public record RunConfiguration(
+    Topology topology, List<Fault> faults, int meanFaultIntervalMs, int faultPhaseMs) {
   /** Returns the configuration of seed, with a non-empty subset of availableFaults. */
   public static RunConfiguration draw(long seed, List<? extends Fault> availableFaults) {
     SplittableRandom random = new SplittableRandom(~seed);
@@ -35,7 +36,10 @@ public record RunConfiguration(Topology topology, List<Fault> faults, int meanFa
     int faultTypeCount =
         1 + random.nextInt(random.nextBoolean() ? faults.size() : Math.min(5, faults.size()));
     return new RunConfiguration(
-        topology, List.copyOf(faults.subList(0, faultTypeCount)), random.nextInt(200, 2_000));
+        topology,
+        List.copyOf(faults.subList(0, faultTypeCount)),
+        random.nextInt(200, 2_000),
+        random.nextInt(20) == 0 ? 45_000 : 10_000);
   }
 
   /** Small limits make a few hundred events seal, flush, compact, roll up and expire. */
@@ -52,7 +56,7 @@ public record RunConfiguration(Topology topology, List<Fault> faults, int meanFa
     drawValue.accept(StoreSettings.FLUSH_INTERVAL, List.of("1s", "3s", "10s"));
     drawValue.accept(StoreSettings.MEMTABLE_ROWS, List.of("20", "100", "1000"));
     drawValue.accept(StoreSettings.SEGMENT_ROWS, List.of("100", "1000000"));
-    drawValue.accept(StoreSettings.DICTIONARY_SIZE, List.of("16MB", "16MB"));
+    drawValue.accept(StoreSettings.DICTIONARY_SIZE, List.of("16KB", "16MB"));
     drawValue.accept(StoreSettings.ROLLUP_MIN_ROWS, List.of("1", "16"));
     drawValue.accept(CommonSettings.MAX_LAG, List.of("5s", "15s"));
     drawValue.accept(MirrorSettings.CACHE_SIZE, List.of("64KiB", "64MiB"));

@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
 public final class SimulationRun {
   private static final int TICK_MS = 125;
   private static final int TICKS_PER_QUERY = 6;
-  private static final int FAULT_PHASE_TICKS = 120;
+
   private static final int MAX_CONVERGENCE_TICKS = 120_000 / TICK_MS;
   private static final int MAX_SITE_LATENCY_MS = 125;
 
@@ -46,14 +46,22 @@ public final class SimulationRun {
 
   /** The size of a run. Two runs of one seed have equal results. */
   public record Result(
-      long faultCount, long savedBatchCount, long answerCount, long taskCount, long messageBytes) {
-    static final Result ZERO = new Result(0, 0, 0, 0, 0);
+      long faultCount,
+      long savedBatchCount,
+      long answerCount,
+      long partialAnswerCount,
+      long rollupAnswerCount,
+      long taskCount,
+      long messageBytes) {
+    static final Result ZERO = new Result(0, 0, 0, 0, 0, 0, 0);
 
     Result add(Result other) {
       return new Result(
           faultCount + other.faultCount,
           savedBatchCount + other.savedBatchCount,
           answerCount + other.answerCount,
+          partialAnswerCount + other.partialAnswerCount,
+          rollupAnswerCount + other.rollupAnswerCount,
           taskCount + other.taskCount,
           messageBytes + other.messageBytes);
     }
@@ -107,7 +115,7 @@ public final class SimulationRun {
         seed,
         () -> {
           run.injector.start(configuration.faults(), configuration.meanFaultIntervalMs());
-          run.runTraffic(FAULT_PHASE_TICKS);
+          run.runTraffic(configuration.faultPhaseMs() / TICK_MS);
           run.injector.stop();
           run.awaitConvergence();
         });
@@ -178,6 +186,8 @@ public final class SimulationRun {
         injector.getFaultCount(),
         history.getSavedBatches().size(),
         queryClient.getAnswerCount(),
+        queryClient.getPartialAnswerCount(),
+        queryClient.getRollupAnswerCount(),
         simulation.getScheduler().getTaskCount(),
         simulation.getNetwork().getByteCount());
   }

@@ -45,7 +45,15 @@ public final class ReplicaChecker {
 
   public void checkNode(SimulatedNode node) {
     ShardStore store = node.getStore();
-    if (store == null || store.getCorruption() != null) {
+    if (store == null) {
+      return;
+    }
+    if (store.getCorruption() != null) {
+      if (!node.isDamaged()) {
+        throw new InvariantViolation(
+            Invariant.DURABILITY,
+            "node=%s has an intact disk, but: %s".formatted(node.getName(), store.getCorruption()));
+      }
       return;
     }
     Observation current =

@@ -7,6 +7,7 @@ import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.ReportQueryBuilder;
 import com.caravel.adrollup.model.query.TimeGrain;
 import com.caravel.adrollup.model.settings.CommonSettings;
+import com.caravel.adrollup.query.result.Completeness;
 import com.caravel.adrollup.query.result.Report;
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.testing.simulation.check.AnswerChecker;
@@ -36,6 +37,8 @@ public final class QueryClient {
   private final Simulation simulation;
   private final AnswerChecker checker;
   private long answerCount;
+  private long partialAnswerCount;
+  private long rollupAnswerCount;
 
   public QueryClient(SimulatedCluster cluster, History history) {
     this.cluster = cluster;
@@ -66,6 +69,14 @@ public final class QueryClient {
 
   public long getAnswerCount() {
     return answerCount;
+  }
+
+  public long getPartialAnswerCount() {
+    return partialAnswerCount;
+  }
+
+  public long getRollupAnswerCount() {
+    return rollupAnswerCount;
   }
 
   private ReportQueryBuilder createFullRangeBuilder() {
@@ -110,5 +121,7 @@ public final class QueryClient {
           report, sentAtMs - cluster.getTopology().settings().getMillis(CommonSettings.MAX_LAG));
     }
     answerCount++;
+    partialAnswerCount += report.completeness().status() == Completeness.Status.PARTIAL ? 1 : 0;
+    rollupAnswerCount += report.stats().rollupRowsScanned() > 0 ? 1 : 0;
   }
 }

@@ -5,6 +5,7 @@ import com.caravel.adrollup.mirror.Mirror;
 import com.caravel.adrollup.query.QueryService;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.store.ShardStore;
+import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class CentralProcess {
   // Fixed, so that a run does not depend on the heap size of the JVM.
   private static final long QUERY_MEMORY_BYTES = 64 << 20;
+  private static final long SCRUB_INTERVAL_MS = 7_000;
 
   private final Replica replica;
   private final QueryService queryService;
@@ -25,7 +27,16 @@ public final class CentralProcess {
             environment,
             replica::pinSnapshot,
             new ShardEngine(environment.loop(), QUERY_MEMORY_BYTES));
-    environment.loop().haltOnFailure(replica.start().thenRun(() -> store = replica.getStore()));
+    environment
+        .loop()
+        .haltOnFailure(
+            replica
+                .start()
+                .thenRun(
+                    () -> {
+                      store = replica.getStore();
+                      scheduleScrub(environment.loop(), store);
+                    }));
   }
 
   public Replica getReplica() {
@@ -43,5 +54,12 @@ public final class CentralProcess {
 
   boolean isReady() {
     return replica.getStatus().ready();
+  }
+
+  /** Stands in for the node's background scrub, at an interval that fits a run. */
+  private static void scheduleScrub(EventLoop loop, ShardStore store) {
+    loop.schedule(
+        SCRUB_INTERVAL_MS,
+        () -> loop.haltOnFailure(store.scrub().thenRun(() -> scheduleScrub(loop, store))));
   }
 }

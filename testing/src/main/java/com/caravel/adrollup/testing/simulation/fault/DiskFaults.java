@@ -69,19 +69,27 @@ final class DiskFaults {
     List<SimulatedNode> nodes = injector.getCluster().getReplicaSet(target);
     for (SimulatedNode node : nodes) {
       if (!node.equals(target) && random.nextInt(4) > 0) {
-        stallDiskFor(injector, node, random.nextInt(RACE_DURATION_MS));
+        int stallMs = random.nextInt(RACE_DURATION_MS);
+        if (random.nextInt(6) == 0) {
+          injector.scheduleStep(stallMs, () -> ProcessFaults.crashProcess(injector, node));
+        }
+        stallDiskFor(injector, node, stallMs);
       }
       for (SimulatedNode receiver : nodes) {
-        if (random.nextInt(3) == 0) {
+        if (random.nextInt(node.equals(target) ? 2 : 6) == 0) {
           NetworkFaults.delayLink(
               injector, node, receiver, random.nextInt(RACE_DURATION_MS), RACE_DURATION_MS);
         }
       }
       injector.sendBatch(node);
     }
+    // A disk that lacks only this write catches up sooner than an empty one.
+    SimulatedDisk replacement =
+        random.nextInt(3) == 0
+            ? new SimulatedDisk(random.nextLong())
+            : target.getMachine().getDisk().copy();
     injector.scheduleStep(
-        random.nextInt(RACE_DURATION_MS / 10),
-        () -> replaceDisk(injector, target, new SimulatedDisk(random.nextLong()), 0));
+        random.nextInt(RACE_DURATION_MS / 10), () -> replaceDisk(injector, target, replacement, 0));
   }
 
   private interface FileDamage {

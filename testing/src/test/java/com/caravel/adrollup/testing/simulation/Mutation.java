@@ -1,0 +1,98 @@
+package com.caravel.adrollup.testing.simulation;
+
+import static java.lang.constant.ConstantDescs.CD_List;
+import static java.lang.constant.ConstantDescs.CD_int;
+import static java.lang.constant.ConstantDescs.CD_long;
+
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.Label;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.util.function.BiConsumer;
+
+/** A safety rule, and the call in the production bytecode whose replacement removes it. */
+@SuppressWarnings("ImmutableEnumChecker") // The replacements are stateless.
+enum Mutation {
+  /** Rule 1: the confirmations of both peers substitute for the writer's own fsync. */
+  WRITER_FSYNC("log.StreamWriter", "isDurable", "contains", Mutation::acceptTwoConfirmations),
+  /** Rule 2: a started node reports at once that it has caught up. */
+  CATCH_UP_FIRST(
+      "log.LogNode", "getInventory", "listAwaitedPeers", (code, _) -> pushEmptyList(code.pop())),
+  /** Rule 3: one peer's inventory completes a catch-up. */
+  BOTH_PEERS("log.LogNode", "listAwaitedPeers", "toList", Mutation::ignoreLastAwaitedPeer),
+  /** Rule 4: a catch-up request leaves the peer's earlier confirmations valid. */
+  PEER_EPOCH("log.StreamWriter", "incrementEpoch", "incrementEpoch", (code, _) -> code.pop()),
+  LOG_FILE_FSYNC("log.SegmentFiles", "appendDurably", "sync", (code, _) -> code.pop()),
+  LOG_DIRECTORY_FSYNC("log.SegmentFiles", "createFile", "syncDirectory", (code, _) -> code.pop2()),
+  STATE_FILE_FSYNC("transport.Disk", "writeAtomically", "sync", (code, _) -> code.pop()),
+  SEGMENT_FSYNC("store.file.DataFileWriter", "finishFile", "sync", (code, _) -> code.pop()),
+  /** A replica reports what it has on disk, whether or not a peer has it too. */
+  RELEASE_RULE("replica.ReleaseReporter", "lambda$handle", "intersection", (code, _) -> code.pop()),
+  /** A fold ignores the copies of an event that have been flushed. */
+  DEDUPLICATION(
+      "store.fold.PreparedChunk",
+      "addStoredCopies",
+      "getRowCount",
+      (code, _) -> code.pop().iconst_0());
+
+  private final String className;
+  private final String methodName;
+  private final String calledMethodName;
+  private final BiConsumer<CodeBuilder, InvokeInstruction> replacement;
+
+  Mutation(
+      String className,
+      String methodName,
+      String calledMethodName,
+      BiConsumer<CodeBuilder, InvokeInstruction> replacement) {
+    this.className = MutatingClassLoader.PROJECT_PACKAGE + className;
+    this.methodName = methodName;
+    this.calledMethodName = calledMethodName;
+    this.replacement = replacement;
+  }
+
+  String getClassName() {
+    return className;
+  }
+
+  /** Returns whether call, in the method callerName, is the mutated one. */
+  boolean matchesCall(String callerName, InvokeInstruction call) {
+    return (callerName.equals(methodName) || callerName.startsWith(methodName + "$"))
+        && call.name().equalsString(calledMethodName);
+  }
+
+  /** Emits code that consumes the operands of call and leaves a result of the same type. */
+  void emitReplacement(CodeBuilder code, InvokeInstruction call) {
+    replacement.accept(code, call);
+  }
+
+  private static void acceptTwoConfirmations(CodeBuilder code, InvokeInstruction call) {
+    // contains(stream, offset) | (countConfirmations(offset) >> 1)
+    code.with(call)
+        .aload(0)
+        .lload(1)
+        .invokevirtual(
+            ClassDesc.of(WRITER_FSYNC.className),
+            "countConfirmations",
+            MethodTypeDesc.of(CD_int, CD_long))
+        .iconst_1()
+        .ishr()
+        .ior();
+  }
+
+  private static void ignoreLastAwaitedPeer(CodeBuilder code, InvokeInstruction call) {
+    Label end = code.newLabel();
+    code.with(call)
+        .dup()
+        .invokeinterface(CD_List, "size", MethodTypeDesc.of(CD_int))
+        .iconst_1()
+        .if_icmpne(end);
+    pushEmptyList(code.pop());
+    code.labelBinding(end);
+  }
+
+  private static void pushEmptyList(CodeBuilder code) {
+    code.invokestatic(CD_List, "of", MethodTypeDesc.of(CD_List), true);
+  }
+}
