@@ -135,11 +135,10 @@ final class AntiEntropy {
           Math.max(
               entry.getValue().sinceMs(),
               subscription == null ? 0 : subscription.getBacklogProgressMs());
-      if (nowMs - progressMs
-          >= context.scaleTimeoutMs(
-              subscription == null || subscription.hasProblem()
-                  ? STALL_TIMEOUT_MS
-                  : HEALTHY_STALL_TIMEOUT_MS)) {
+      long healthyMs =
+          Math.max(progressMs, subscription == null ? 0 : subscription.getLastHealthyMs());
+      if (nowMs - healthyMs >= context.scaleTimeoutMs(STALL_TIMEOUT_MS)
+          || nowMs - progressMs >= context.scaleTimeoutMs(HEALTHY_STALL_TIMEOUT_MS)) {
         stalled = stalled.union(entry.getValue().coverage());
       }
     }

@@ -44,6 +44,7 @@ final class GroupSubscription {
   private long firstCheckpointMs = Long.MAX_VALUE;
   private long lastCheckpointMs;
   private long backlogProgressMs;
+  private long lastHealthyMs;
   private long backlogRequestCount;
   private @Nullable String backlogMirror;
   private boolean groupIdle;
@@ -84,9 +85,9 @@ final class GroupSubscription {
     return watermarkMs != null && watermarkMs >= firstCheckpointMs;
   }
 
-  /** Returns whether the mirror reports that it cannot obtain checkpoints or batches. */
-  boolean hasProblem() {
-    return problem != null;
+  /** Returns the last time at which a mirror could obtain checkpoints and batches. */
+  long getLastHealthyMs() {
+    return problem == null ? context.getNowMs() : lastHealthyMs;
   }
 
   /** Returns the last time at which the backlog lane delivered a batch or waited for the fold. */
@@ -146,6 +147,7 @@ final class GroupSubscription {
         getTimeoutMs(FRESH_TIMEOUT_MARGIN_MS),
         response -> {
           if (response == null) {
+            lastHealthyMs = getLastHealthyMs();
             problem = "mirror %s does not answer".formatted(mirror);
             selector.recordFailure(mirror, context.getNowMs() - startMs >= FRESH_TIMEOUT_MARGIN_MS);
             groupIdle = false;
@@ -167,6 +169,7 @@ final class GroupSubscription {
     known = connectivity == Connectivity.UNREACHABLE ? known.union(reported) : reported;
     pending = response.pending();
     groupIdle = response.groupIdle();
+    lastHealthyMs = getLastHealthyMs();
     problem = response.problem();
     addBatches(Lane.FRESH, response.runs(), payload);
     Long checkpointTimeMs = response.checkpointTimeMs();
