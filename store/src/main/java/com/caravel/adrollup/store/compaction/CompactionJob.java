@@ -9,6 +9,8 @@ public record CompactionJob(List<Partition> inputs, Kind kind) {
   public enum Kind {
     /** New segments without cancelled or purged rows, each with its rollups. */
     MERGE_SEGMENTS,
+    /** The same without rollups, because the result will soon be merged again. */
+    MERGE_SEGMENTS_ONLY,
     /** One partition of the same segments, with new rollups. */
     MERGE_ROLLUPS,
     /** One partition of long-term rollups, without segments or purged advertisers. */

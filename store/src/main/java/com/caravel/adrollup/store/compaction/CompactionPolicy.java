@@ -48,6 +48,7 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows) {
     }
     return selectTier(dense, growthFactor, true)
         .or(() -> selectTier(sparse, growthFactor, true))
+        .map(job -> idle ? job : deferRollups(job))
         .or(() -> selectTier(full, growthFactor, false));
   }
 
@@ -65,6 +66,19 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows) {
 
   public boolean needsRollups(Partition partition) {
     return partition.rollups() == null && partition.getRowCount() >= minRollupRows;
+  }
+
+  /**
+   * Leaves the rollups out of a merge whose result is not full, unless most of its rows had them.
+   */
+  private CompactionJob deferRollups(CompactionJob job) {
+    long rowCount = Partition.countRows(job.inputs());
+    long rolledUpCount =
+        Partition.countRows(
+            job.inputs().stream().filter(input -> input.rollups() != null).toList());
+    return 2 * rowCount >= maxSegmentRows || 2 * rolledUpCount > rowCount
+        ? job
+        : new CompactionJob(job.inputs(), CompactionJob.Kind.MERGE_SEGMENTS_ONLY);
   }
 
   private boolean isFull(Partition partition) {

@@ -31,7 +31,7 @@ public record JobRunner(
     try (PartitionWriter writer = new PartitionWriter(directory)) {
       return writer.finishPartitions(
           switch (job.kind()) {
-            case MERGE_SEGMENTS -> mergeSegments(Partition.listSegments(job.inputs()), writer);
+            case MERGE_SEGMENTS, MERGE_SEGMENTS_ONLY -> mergeSegments(job, writer);
             case MERGE_ROLLUPS -> List.of(mergeRollups(job.inputs(), writer));
             case EXPIRE_SEGMENTS -> List.of(expireSegments(job.inputs(), writer));
             case DELETE -> List.of();
@@ -39,8 +39,9 @@ public record JobRunner(
     }
   }
 
-  private List<Partition> mergeSegments(List<Segment> inputs, PartitionWriter writer)
+  private List<Partition> mergeSegments(CompactionJob job, PartitionWriter writer)
       throws IOException {
+    List<Segment> inputs = Partition.listSegments(job.inputs());
     List<RowRun> runs = new ArrayList<>();
     List<RowRun> purgedRuns = new ArrayList<>();
     for (Segment input : inputs) {
@@ -60,7 +61,10 @@ public record JobRunner(
     for (Segment segment : segments) {
       Partition merged =
           new Partition(List.of(segment), null, retention.purgedAdvertisers().size());
-      outputs.add(policy.needsRollups(merged) ? mergeRollups(List.of(merged), writer) : merged);
+      outputs.add(
+          job.kind() == CompactionJob.Kind.MERGE_SEGMENTS && policy.needsRollups(merged)
+              ? mergeRollups(List.of(merged), writer)
+              : merged);
     }
     return outputs;
   }

@@ -12,6 +12,7 @@ import com.caravel.adrollup.store.segment.IdentityFilter;
 import com.caravel.adrollup.store.segment.Segment;
 import com.caravel.adrollup.store.version.StoreView;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -163,13 +164,20 @@ public final class BatchPreparer {
     for (int index = 0; index < selectedCount; index++) {
       scratchWords[index] = filter.readWord(chunk.hashes[selectedRows[index]]);
     }
+    int matchCount = 0;
     for (int index = 0; index < selectedCount; index++) {
       int row = selectedRows[index];
       if (filter.mayContain(chunk.hashes[row], scratchWords[index])
           && chunk.storedRowIndexes[row] != PreparedChunk.DUPLICATE) {
-        segment.findCopies(READ_BUFFERS.get(), chunk.rows, row, chunk.advertisers[row], copies);
-        chunk.addStoredCopies(row, copies, segment.getDictionary());
+        scratchWords[matchCount++] = ((long) chunk.advertiserCodes[row] << Integer.SIZE) | row;
       }
+    }
+    // In a replayed batch, the rows of one advertiser mostly lie in the same blocks.
+    Arrays.sort(scratchWords, 0, matchCount);
+    for (int index = 0; index < matchCount; index++) {
+      int row = (int) scratchWords[index];
+      segment.findCopies(READ_BUFFERS.get(), chunk.rows, row, chunk.advertisers[row], copies);
+      chunk.addStoredCopies(row, copies, segment.getDictionary());
     }
   }
 }

@@ -35,6 +35,9 @@ final class Compactor {
   /** A day is idle once no flush has written to it for this many flush intervals. */
   private static final int IDLE_INTERVAL_COUNT = 2;
 
+  /** A new partition of a busy day gets rollups if it stays unmerged for this many intervals. */
+  private static final int ROLLUP_DELAY_INTERVAL_COUNT = 6;
+
   /** Bounds the memory of concurrent rollup builds. */
   private static final int MAX_RUNNING_JOBS = 4;
 
@@ -46,9 +49,7 @@ final class Compactor {
   /** The days that may need a job, each with the monotonic time from which it counts as idle. */
   private final NavigableMap<Long, Long> idleTimesByDay = new TreeMap<>();
 
-  /**
-   * For recently flushed partitions, the monotonic time until which a merge is expected instead.
-   */
+  /** For new partitions, the monotonic time until which a merge is expected instead. */
   private final Map<Partition, Long> rollupTimesMs = new HashMap<>();
 
   private @Nullable CompletableFuture<Boolean> fullCompaction;
@@ -77,7 +78,7 @@ final class Compactor {
     for (Partition partition : partitions) {
       idleTimesByDay.put(
           partition.getDayStartMs(), state.getMonotonicMs() + IDLE_INTERVAL_COUNT * intervalMs);
-      rollupTimesMs.put(partition, state.getMonotonicMs() + intervalMs);
+      rollupTimesMs.put(partition, getRollupTimeMs());
     }
     startJobs();
   }
@@ -125,7 +126,13 @@ final class Compactor {
                         () -> {
                           Partition.listFiles(outputs).forEach(DataFile::release);
                           completedJobCount.incrementAndGet();
+                          outputs.forEach(output -> rollupTimesMs.put(output, getRollupTimeMs()));
                         }));
+  }
+
+  private long getRollupTimeMs() {
+    return state.getMonotonicMs()
+        + ROLLUP_DELAY_INTERVAL_COUNT * state.getLimits().flushIntervalMs();
   }
 
   private void startJobs() {
@@ -225,7 +232,8 @@ final class Compactor {
                 available.stream()
                     .filter(
                         partition ->
-                            policy.needsRollups(partition) && !rollupTimesMs.containsKey(partition))
+                            policy.needsRollups(partition)
+                                && (settled || !rollupTimesMs.containsKey(partition)))
                     .findFirst()
                     .map(
                         partition ->

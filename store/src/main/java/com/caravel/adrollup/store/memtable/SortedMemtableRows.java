@@ -57,10 +57,18 @@ final class SortedMemtableRows implements SortedRows {
 
   @Override
   public void readRows(int startRow, int count, RowBuffer target) {
-    target.setRowCount(0);
-    for (int row = startRow; row < startRow + count; row++) {
-      target.appendRows(
-          Memtable.getChunk(chunks, references[row]), Memtable.getChunkRow(references[row]), 1);
+    target.setRowCount(count);
+    // This short loop touches both cache lines of each row, so that the cache misses overlap.
+    for (int index = 0; index < count; index++) {
+      int reference = references[startRow + index];
+      RowBuffer chunk = Memtable.getChunk(chunks, reference);
+      int row = Memtable.getChunkRow(reference);
+      target.setWord(index, 0, chunk.getWord(row, 0) ^ chunk.getWord(row, RowBuffer.FIRST_ID_WORD));
+    }
+    for (int index = 0; index < count; index++) {
+      int reference = references[startRow + index];
+      target.setRows(
+          index, Memtable.getChunk(chunks, reference), Memtable.getChunkRow(reference), 1);
     }
   }
 }

@@ -72,14 +72,17 @@ final class CellAggregator {
       }
       key.computeKeys(batchCodes, count, batchInts, batchLongs);
       assignGroups(count);
-      for (int measure = 0; measure < (scan.isRollup() ? MEASURE_COUNT : AMOUNT_COUNT); measure++) {
+      for (int measure = scan.isRollup() ? 0 : 1;
+          measure < (scan.isRollup() ? MEASURE_COUNT : AMOUNT_COUNT);
+          measure++) {
         if (scan.readMeasure(buffers, MEASURES.get(measure), start, count, batchLongs) > 0) {
           addValues(measure, count);
         }
       }
       if (!scan.isRollup()) {
+        scan.readMeasure(buffers, Measure.COST_MICROS, start, count, batchLongs);
         scan.readTypeCodes(buffers, start, count, batchInts);
-        countEvents(count);
+        addCostsAndCounts(count);
       }
     }
     return groupCount <= maxGroupCount;
@@ -144,14 +147,18 @@ final class CellAggregator {
 
   private void addValues(int measure, int count) {
     for (int row = 0; row < count; row++) {
-      int position = batchGroups[row] * MEASURE_COUNT + measure;
-      sums[position] = Math.addExact(sums[position], batchLongs[row]);
+      if (batchLongs[row] != 0) {
+        int position = batchGroups[row] * MEASURE_COUNT + measure;
+        sums[position] = Math.addExact(sums[position], batchLongs[row]);
+      }
     }
   }
 
-  private void countEvents(int count) {
+  private void addCostsAndCounts(int count) {
     for (int row = 0; row < count; row++) {
-      sums[batchGroups[row] * MEASURE_COUNT + AMOUNT_COUNT + batchInts[row]]++;
+      int position = batchGroups[row] * MEASURE_COUNT;
+      sums[position] = Math.addExact(sums[position], batchLongs[row]);
+      sums[position + AMOUNT_COUNT + batchInts[row]]++;
     }
   }
 

@@ -24,25 +24,30 @@ record Cuboid(int dimensionMask, long minEventsPerCell) {
   /** The candidate rollups. Each follows its supersets, from which it can be built. */
   static final List<Cuboid> LATTICE =
       List.of(
-          new Cuboid(getMask(CAMPAIGN) | getMask(PUBLISHER), 3_000_000),
-          new Cuboid(getMask(PUBLISHER) | getMask(COUNTRY), 2_000_000),
-          new Cuboid(AD | CLIENT, 400_000),
-          new Cuboid(AD | getMask(COUNTRY), 300_000),
-          new Cuboid(GEO | CLIENT, 300_000),
-          new Cuboid(getMask(CAMPAIGN) | GEO, 300_000),
-          new Cuboid(INVENTORY, 600_000),
-          new Cuboid(getMask(PUBLISHER), 100_000),
-          new Cuboid(AD | getMask(DEVICE), 30_000),
+          new Cuboid(getMask(CAMPAIGN) | getMask(PUBLISHER), 10_000_000),
+          new Cuboid(getMask(PUBLISHER) | getMask(COUNTRY), 10_000_000),
+          new Cuboid(getMask(PUBLISHER) | getMask(DEVICE), 10_000_000),
+          new Cuboid(GEO | CLIENT, 5_000_000),
+          new Cuboid(AD | getMask(COUNTRY) | getMask(DEVICE), 5_000_000),
+          new Cuboid(AD | CLIENT, 1_000_000),
+          new Cuboid(getMask(CAMPAIGN) | GEO, 1_000_000),
+          new Cuboid(INVENTORY, 1_000_000),
+          new Cuboid(getMask(PUBLISHER), 120_000),
+          new Cuboid(getMask(CAMPAIGN) | getMask(COUNTRY) | getMask(DEVICE), 30_000),
           new Cuboid(getMask(CAMPAIGN) | CLIENT, 30_000),
-          new Cuboid(getMask(CAMPAIGN) | getMask(COUNTRY), 20_000),
-          new Cuboid(getMask(COUNTRY) | CLIENT, 20_000),
-          new Cuboid(AD, 8),
-          new Cuboid(GEO, 4000),
-          new Cuboid(CLIENT, 400),
-          new Cuboid(getMask(CAMPAIGN), 4),
-          new Cuboid(getMask(COUNTRY), 100),
-          new Cuboid(getMask(DEVICE), 16),
-          new Cuboid(0, 3));
+          new Cuboid(GEO, 10_000),
+          new Cuboid(AD, 100),
+          new Cuboid(getMask(COUNTRY) | getMask(DEVICE), 1500),
+          new Cuboid(CLIENT, 1000),
+          new Cuboid(getMask(COUNTRY), 300),
+          new Cuboid(getMask(DEVICE), 30),
+          new Cuboid(getMask(CAMPAIGN), 10),
+          new Cuboid(0, 5));
+
+  /** Returns whether billing reads this rollup, so that small advertisers need it too. */
+  boolean servesBilling() {
+    return DimensionMask.containsAll(getMask(CAMPAIGN), dimensionMask);
+  }
 
   private static int getMask(DimensionGroup group) {
     return DimensionMask.createMask(group.getDimensions());

@@ -33,6 +33,12 @@ import org.jspecify.annotations.Nullable;
 public final class RollupWriter implements Closeable {
   private static final int MIN_REDUCTION_FACTOR = 3;
 
+  /** Raw rows are cheaper to scan than rollup rows, and costlier to roll up. */
+  private static final int MIN_RAW_REDUCTION_FACTOR = 5;
+
+  /** Rollups other than billing's need a parent of this many times minParentRows. */
+  private static final int BREAKDOWN_SIZE_FACTOR = 32;
+
   /** A build ends once its share of the row limit exceeds its share of the input by this much. */
   private static final double ABANDON_MARGIN = 0.15;
 
@@ -94,9 +100,16 @@ public final class RollupWriter implements Closeable {
         Rollup parent =
             Rollup.findSmallest(parents, cuboid.dimensionMask(), Grain.QUARTER_HOUR, grain);
         long parentRowCount = parent == null ? eventCount : parent.rows().getRowCount();
-        if (parentRowCount >= minParentRows) {
+        if (parentRowCount
+            >= (long) minParentRows * (cuboid.servesBilling() ? 1 : BREAKDOWN_SIZE_FACTOR)) {
           List<TableScan> sources = selectSources(inputs, parent, cuboid.dimensionMask(), grain);
-          writeRollup(sectionId, cuboid, grain, sources, parentRowCount / MIN_REDUCTION_FACTOR)
+          writeRollup(
+                  sectionId,
+                  cuboid,
+                  grain,
+                  sources,
+                  parentRowCount
+                      / (parent == null ? MIN_RAW_REDUCTION_FACTOR : MIN_REDUCTION_FACTOR))
               .ifPresent(rollup -> cacheParent(parents, rollup));
         }
       }

@@ -15,46 +15,46 @@ public final class DigestAccumulator {
   /** The row count and the digest of each hour. */
   private final NavigableMap<Long, long[]> sumsByHour = new TreeMap<>();
 
-  private long hourStartMs = Long.MAX_VALUE;
-  private long hourEndMs = Long.MAX_VALUE;
-  private long[] hourSums = new long[2];
-
   public void addDigests(List<HourDigest> digests) {
     digests.forEach(digest -> addSums(digest.hourStartMs(), digest.rowCount(), digest.digest()));
   }
 
-  /** Adds all rows, whose codes belong to dictionary, with a weight of 1 or -1. */
-  public void addRows(RowBuffer rows, long advertiser, Dictionary dictionary, int weight) {
-    MemorySegment adHashes = dictionary.getGroup(DimensionGroup.AD).getTupleHashes();
-    MemorySegment inventoryHashes = dictionary.getGroup(DimensionGroup.INVENTORY).getTupleHashes();
-    MemorySegment geoHashes = dictionary.getGroup(DimensionGroup.GEO).getTupleHashes();
-    MemorySegment clientHashes = dictionary.getGroup(DimensionGroup.CLIENT).getTupleHashes();
-    for (int row = 0; row < rows.getRowCount(); row++) {
-
-      long tupleHash =
-          getTupleHash(adHashes, rows, row, 0)
-              + getTupleHash(inventoryHashes, rows, row, 1)
-              + getTupleHash(geoHashes, rows, row, 2)
-              + getTupleHash(clientHashes, rows, row, 3);
-      long hash = RowBuffer.mixHash(tupleHash, rows.getWord(row, RowBuffer.HEADER_WORD));
-      hash = RowBuffer.mixHash(hash, rows.getWord(row, RowBuffer.COST_WORD));
-      hash = RowBuffer.mixHash(hash, rows.getWord(row, RowBuffer.REVENUE_WORD));
-      hash = RowBuffer.mixHash(hash, rows.computeIdentityHash(row, advertiser));
-      addSums(rows.getTimeMs(row), weight, weight * hash);
+  /**
+   * Adds rows, which ascend in time, with a weight of 1 or -1.
+   *
+   * @param hashes the rows' identity hashes, which are overwritten
+   */
+  public void addRows(RowBuffer rows, long[] hashes, Dictionary dictionary, int weight) {
+    int rowCount = rows.getRowCount();
+    for (DimensionGroup group : DimensionGroup.ALL) {
+      addTupleHashes(rows, dictionary.getGroup(group).getTupleHashes(), group.getIndex(), hashes);
+    }
+    for (int row = 0; row < rowCount; ) {
+      long hourStartMs = Grain.HOUR.getCellStart(rows.getTimeMs(row));
+      long hourEndMs = hourStartMs + Grain.HOUR.getWidthMs();
+      long firstRow = row;
+      long digest = 0;
+      for (; row < rowCount && rows.getTimeMs(row) < hourEndMs; row++) {
+        long hash = RowBuffer.mixHash(hashes[row], rows.getWord(row, RowBuffer.HEADER_WORD));
+        hash = RowBuffer.mixHash(hash, rows.getWord(row, RowBuffer.COST_WORD));
+        digest +=
+            RowBuffer.mixHash(
+                RowBuffer.mixHash(hash, rows.getWord(row, RowBuffer.REVENUE_WORD)), 0);
+      }
+      addSums(hourStartMs, weight * (row - firstRow), weight * digest);
     }
   }
 
   /** Adds all rows of runs, with the weights of their sections. */
   public void addRuns(List<RowRun> runs) {
     RowBuffer block = new RowBuffer(RowRun.getMaxIdWordCount(runs), 0);
+    long[] hashes = new long[Table.BLOCK_ROW_COUNT];
     for (RowRun run : runs) {
       for (int row = run.startRow(); row < run.endRow(); row += block.getRowCount()) {
         run.source().readRows(row, Math.min(Table.BLOCK_ROW_COUNT, run.endRow() - row), block);
+        block.computeIdentityHashes(run.getAdvertiser(), hashes);
         addRows(
-            block,
-            run.getAdvertiser(),
-            run.source().getDictionary(),
-            Sections.getRowWeight(run.sectionId()));
+            block, hashes, run.source().getDictionary(), Sections.getRowWeight(run.sectionId()));
       }
     }
   }
@@ -67,19 +67,20 @@ public final class DigestAccumulator {
         .toList();
   }
 
-  private static long getTupleHash(MemorySegment hashes, RowBuffer rows, int row, int groupIndex) {
-    return Long.rotateLeft(
-        hashes.getAtIndex(LittleEndian.LONG_LAYOUT, rows.getTupleCode(row, groupIndex)),
-        13 * groupIndex);
+  private static void addTupleHashes(
+      RowBuffer rows, MemorySegment tupleHashes, int groupIndex, long[] hashes) {
+    int rowCount = rows.getRowCount();
+    for (int row = 0; row < rowCount; row++) {
+      hashes[row] =
+          RowBuffer.mixHash(
+              hashes[row],
+              tupleHashes.getAtIndex(LittleEndian.LONG_LAYOUT, rows.getTupleCode(row, groupIndex)));
+    }
   }
 
-  private void addSums(long timeMs, long rowCount, long digest) {
-    if (timeMs < hourStartMs || timeMs >= hourEndMs) {
-      hourStartMs = Grain.HOUR.getCellStart(timeMs);
-      hourEndMs = hourStartMs + Grain.HOUR.getWidthMs();
-      hourSums = sumsByHour.computeIfAbsent(hourStartMs, _ -> new long[2]);
-    }
-    hourSums[0] += rowCount;
-    hourSums[1] += digest;
+  private void addSums(long hourStartMs, long rowCount, long digest) {
+    long[] sums = sumsByHour.computeIfAbsent(hourStartMs, _ -> new long[2]);
+    sums[0] += rowCount;
+    sums[1] += digest;
   }
 }

@@ -137,6 +137,13 @@ public final class RowBuffer {
     return mixHash(hash, 0);
   }
 
+  /** Sets target[row] to the identity hash of each row, all of which belong to advertiser. */
+  public void computeIdentityHashes(long advertiser, long[] target) {
+    for (int row = 0; row < rowCount; row++) {
+      target[row] = computeIdentityHash(row, advertiser);
+    }
+  }
+
   public long computeSortKey(int row, long advertiser) {
     return createSortKey(getTimeMs(row), computeIdentityHash(row, advertiser));
   }
@@ -182,7 +189,7 @@ public final class RowBuffer {
     return (int) (getWord(row, HEADER_WORD) & IDENTITY_HEADER_MASK) >>> ID_LENGTH_SHIFT;
   }
 
-  private int getUsedIdWordCount(int row) {
+  public int getUsedIdWordCount(int row) {
     return (getIdLength(row) + Long.BYTES - 1) >>> 3;
   }
 

@@ -5,6 +5,7 @@ import com.caravel.adrollup.store.column.ByteSink;
 import com.caravel.adrollup.store.column.ByteSource;
 import com.caravel.adrollup.store.column.LittleEndian;
 import java.io.IOException;
+import java.util.stream.IntStream;
 
 /**
  * A segment's Bloom filter over identity hashes. It takes 2 bytes per row, and a probe reads one
@@ -19,6 +20,12 @@ public final class IdentityFilter {
   private static final int PARITY = 0xA5;
   private static final int FILTER_BITS = 56;
   private static final int WRITE_BUFFER_BYTES = 1 << 17;
+
+  /** For each 9-bit number, three bytes with one set bit each. */
+  private static final int[] MASKS =
+      IntStream.range(0, 1 << 9)
+          .map(bits -> (1 << (bits & 7)) | (0x100 << ((bits >> 3) & 7)) | (0x10000 << (bits >> 6)))
+          .toArray();
 
   private final ByteSource source;
   private final long offset;
@@ -73,11 +80,9 @@ public final class IdentityFilter {
   }
 
   private static long getMask(long hash) {
-    long mask = 0;
-    for (int byteIndex = 0; byteIndex < FILTER_BITS / Byte.SIZE; byteIndex++) {
-      mask |= (1L << (Byte.SIZE * byteIndex)) << ((hash >>> (3 * byteIndex)) & 7);
-    }
-    return mask;
+    return MASKS[(int) hash & 0x1FF]
+        | ((long) MASKS[(int) (hash >>> 9) & 0x1FF] << 24)
+        | ((1L << 48) << ((hash >>> 18) & 7));
   }
 
   private static int computeParity(long word) {

@@ -116,11 +116,9 @@ public final class SegmentWriter {
     int count = block.getRowCount();
     minTimeMs = Math.min(minTimeMs, block.getTimeMs(0));
     maxTimeMs = Math.max(maxTimeMs, block.getTimeMs(count - 1));
-    for (int row = 0; row < count; row++) {
-      hashes[row] = block.computeIdentityHash(row, advertiser);
-    }
+    block.computeIdentityHashes(advertiser, hashes);
     IdentityFilter.addHashes(filterWords, hashes, count);
-    digests.addRows(block, advertiser, dictionary, Sections.getRowWeight(sectionId));
+    digests.addRows(block, hashes, dictionary, Sections.getRowWeight(sectionId));
   }
 
   private void appendBlock() throws IOException {
