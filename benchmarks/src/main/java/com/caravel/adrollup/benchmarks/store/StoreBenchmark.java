@@ -34,7 +34,6 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -48,7 +47,7 @@ import java.util.stream.IntStream;
 public final class StoreBenchmark {
   private static final long START_MS = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
   private static final int BATCH_ROWS = 2000;
-  private static final int MAX_OUTSTANDING_BATCHES = 64;
+  private static final int MAX_OUTSTANDING_BATCHES = 128;
 
   private final ThreadEventLoop loop;
   private final ShardStore store;
@@ -140,7 +139,7 @@ public final class StoreBenchmark {
   }
 
   private <T> CompletableFuture<T> callOnLoop(Supplier<CompletableFuture<T>> call) {
-    return CompletableFuture.supplyAsync(call, loop).thenCompose(Function.identity());
+    return CompletableFuture.completedFuture(call).thenComposeAsync(Supplier::get, loop);
   }
 
   private static NodeEnvironment createEnvironment(

@@ -16,7 +16,7 @@ import java.util.Optional;
  */
 public record CompactionPolicy(int maxSegmentRows, int minRollupRows) {
   /** While a day receives rows, a merge must be this many times its largest input. */
-  private static final double BUSY_GROWTH_FACTOR = 6;
+  private static final double BUSY_GROWTH_FACTOR = 8;
 
   private static final double IDLE_GROWTH_FACTOR = 1.2;
 
@@ -46,10 +46,10 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows) {
       List<Partition> category = isFull(partition) ? full : isDense(partition) ? dense : sparse;
       (fitsOneSegment ? sparse : category).add(partition);
     }
-    return selectTier(dense, growthFactor, true)
-        .or(() -> selectTier(sparse, growthFactor, true))
+    return selectTier(dense, growthFactor, maxSegmentRows / 2)
+        .or(() -> selectTier(sparse, growthFactor, maxSegmentRows))
         .map(job -> idle ? job : deferRollups(job))
-        .or(() -> selectTier(full, growthFactor, false));
+        .or(() -> selectTier(full, growthFactor, Long.MAX_VALUE));
   }
 
   /**
@@ -108,9 +108,14 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows) {
 
   /**
    * Selects as many of the smallest candidates as possible whose merge grows the largest enough.
+   *
+   * @param triggerRowCount the total of candidates from which any growth is enough, or
+   *     Long.MAX_VALUE to merge only their rollups
    */
   private Optional<CompactionJob> selectTier(
-      List<Partition> candidates, double growthFactor, boolean rewritesSegments) {
+      List<Partition> candidates, double growthFactor, long triggerRowCount) {
+    boolean rewritesSegments = triggerRowCount <= maxSegmentRows;
+    boolean triggered = Partition.countRows(candidates) >= triggerRowCount;
     candidates.sort(Comparator.comparingLong(Partition::getRowCount));
     long totalRowCount = 0;
     long totalWeight = 0;
@@ -123,8 +128,7 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows) {
       if (rewritesSegments && totalRowCount > maxSegmentRows) {
         break;
       }
-      if (totalWeight >= growthFactor * weight
-          || (rewritesSegments && 2 * totalRowCount >= maxSegmentRows)) {
+      if (totalWeight >= growthFactor * weight || triggered) {
         selectedCount = index + 1;
       }
     }

@@ -20,6 +20,7 @@ final class ByteDictionary {
   private static final Hasher64 HASHER = Hashing.wyhashFinal4();
 
   private static final int ENTRY_HEADER_BYTES = 8;
+  private static final int TYPICAL_ENTRY_BYTES = 48;
 
   private final NativeBuffer entries = new NativeBuffer();
   private final NativeBuffer entryWordsByCode = new NativeBuffer();
@@ -68,11 +69,16 @@ final class ByteDictionary {
   void prefetchEntries(long[] hashes, int start, int end, int[] scratch) {
     MemorySegment table = slots.getMemory();
     for (int index = start; index < end; index++) {
-      scratch[index] = (int) readSlot(table, (int) hashes[index]);
+      scratch[index] =
+          (int) table.get(LittleEndian.LONG_LAYOUT, getSlotOffset(table, (int) hashes[index]));
     }
+    VarHandle.acquireFence();
     MemorySegment memory = entries.getMemory();
     for (int index = start; index < end; index++) {
-      scratch[index] = memory.get(LittleEndian.INT_LAYOUT, getEntryOffset(scratch[index]));
+      long offset = getEntryOffset(scratch[index]);
+      long endOffset = Math.min(offset + TYPICAL_ENTRY_BYTES, memory.byteSize()) - 1;
+      scratch[index] =
+          memory.get(ValueLayout.JAVA_BYTE, offset) + memory.get(ValueLayout.JAVA_BYTE, endOffset);
     }
   }
 

@@ -29,7 +29,7 @@ public final class BatchPreparer {
       ThreadLocal.withInitial(ReadBuffers::new);
 
   private final StoreView view;
-  private final List<PreparedChunk> chunks = new ArrayList<>();
+
   private final Map<Long, List<Segment>> segmentsByDay = new HashMap<>();
   private final int[] dayRows;
   private final long[] dayTimesMs;
@@ -44,16 +44,18 @@ public final class BatchPreparer {
     scratchWords = new long[maxChunkRows];
   }
 
-  /** Prepares batches against view, whose version the caller keeps pinned. */
-  public static List<PreparedChunk> prepareBatches(StoreView view, List<EventBatch> batches) {
+  /**
+   * Returns the chunks of each batch, prepared against view, whose version the caller keeps pinned.
+   */
+  public static List<List<PreparedChunk>> prepareBatches(StoreView view, List<EventBatch> batches) {
     int maxRowCount = batches.stream().mapToInt(EventBatch::getRowCount).max().orElse(0);
     BatchPreparer preparer =
         new BatchPreparer(view, Math.min(maxRowCount, Memtable.MAX_CHUNK_ROWS));
-    batches.forEach(preparer::prepareBatch);
-    return preparer.chunks;
+    return batches.stream().map(preparer::prepareBatch).toList();
   }
 
-  private void prepareBatch(EventBatch batch) {
+  private List<PreparedChunk> prepareBatch(EventBatch batch) {
+    List<PreparedChunk> chunks = new ArrayList<>();
     Dictionary dictionary = view.active().getDictionary();
     int[][] storeCodes = new int[DimensionGroup.COUNT][];
     for (DimensionGroup group : DimensionGroup.ALL) {
@@ -77,6 +79,7 @@ public final class BatchPreparer {
       searchSegments(chunk, copies);
       chunks.add(chunk);
     }
+    return chunks;
   }
 
   private void searchMemtable(Memtable memtable, PreparedChunk chunk, RowBuffer copies) {
@@ -169,7 +172,7 @@ public final class BatchPreparer {
       int row = selectedRows[index];
       if (filter.mayContain(chunk.hashes[row], scratchWords[index])
           && chunk.storedRowIndexes[row] != PreparedChunk.DUPLICATE) {
-        scratchWords[matchCount++] = ((long) chunk.advertiserCodes[row] << Integer.SIZE) | row;
+        scratchWords[matchCount++] = ((long) chunk.sectionIds[row] << Integer.SIZE) | row;
       }
     }
     // In a replayed batch, the rows of one advertiser mostly lie in the same blocks.

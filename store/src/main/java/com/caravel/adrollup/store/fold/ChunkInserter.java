@@ -68,17 +68,14 @@ public final class ChunkInserter {
       if (winner < 0 && storedRow != PreparedChunk.ABSENT) {
         winner = firstStoredReference + storedRow;
       }
-      long sortKey = RowBuffer.createSortKey(chunk.rows.getTimeMs(row), chunk.hashes[row]);
+      long sortKey = chunk.sortKeys[row];
       if (winner < 0) {
         addedCount++;
       } else if (!retractIfDisplaced(chunk, row, winner, sortKey)) {
         continue;
       }
       memtable.setReference(slot, chunk.hashes[row], firstReference + row);
-      memtable.addRow(
-          getSection(chunk.advertiserCodes[row], chunk.rows.isVoid(row)),
-          sortKey,
-          firstReference + row);
+      memtable.addRow(chunk.sectionIds[row], sortKey, firstReference + row);
     }
   }
 
@@ -103,16 +100,11 @@ public final class ChunkInserter {
       replacedCount++;
       memtable.addRow(
           Sections.getRetractionSection(
-              getSection(chunk.advertiserCodes[row], winnerRows.isVoid(winnerRow))),
+              Sections.getSection(
+                  Sections.getAdvertiserCode(chunk.sectionIds[row]), winnerRows.isVoid(winnerRow))),
           sortKey,
           winner);
     }
     return displaces;
-  }
-
-  private static int getSection(int advertiserCode, boolean isVoid) {
-    return isVoid
-        ? Sections.getVoidSection(advertiserCode)
-        : Sections.getLiveSection(advertiserCode);
   }
 }

@@ -8,6 +8,7 @@ import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.row.RowBuffer;
 import com.caravel.adrollup.store.row.RowCodec;
+import com.caravel.adrollup.store.row.Sections;
 import java.util.Arrays;
 
 /**
@@ -23,7 +24,9 @@ public final class PreparedChunk {
 
   final RowBuffer rows;
   final long[] advertisers;
-  final int[] advertiserCodes;
+  // The serial stage reads these compact columns instead of the rows, which another core wrote.
+  final int[] sectionIds;
+  final long[] sortKeys;
   final long[] hashes;
 
   /** For each row, the position in storedRows of the best stored body of its identity. */
@@ -37,13 +40,18 @@ public final class PreparedChunk {
     this.dictionary = dictionary;
     rows = RowCodec.encodeRows(batch, startRow, count, storeCodes);
     advertisers = Arrays.copyOfRange(batch.getAdvertisers(), startRow, startRow + count);
-    advertiserCodes = new int[count];
+    sectionIds = new int[count];
+    sortKeys = new long[count];
     hashes = new long[count];
     for (int row = 0; row < count; row++) {
-      advertiserCodes[row] = rows.getTupleCode(row, DimensionGroup.AD.getIndex());
+      sectionIds[row] = rows.getTupleCode(row, DimensionGroup.AD.getIndex());
       hashes[row] = rows.computeIdentityHash(row, advertisers[row]);
+      sortKeys[row] = RowBuffer.createSortKey(rows.getTimeMs(row), hashes[row]);
     }
-    dictionary.projectCodes(Dimension.ADVERTISER, advertiserCodes, count, advertiserCodes);
+    dictionary.projectCodes(Dimension.ADVERTISER, sectionIds, count, sectionIds);
+    for (int row = 0; row < count; row++) {
+      sectionIds[row] = Sections.getSection(sectionIds[row], rows.isVoid(row));
+    }
     storedRowIndexes = new int[count];
     Arrays.fill(storedRowIndexes, ABSENT);
     storedRows = new RowBuffer(rows.getIdWordCount(), 0);

@@ -7,16 +7,21 @@ import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.memtable.Memtable;
 import com.caravel.adrollup.store.memtable.MemtableView;
 import com.caravel.adrollup.store.row.RowRun;
-import com.caravel.adrollup.store.segment.Segment;
 import com.caravel.adrollup.store.segment.SegmentBoundaries;
 import com.caravel.adrollup.store.version.ConflictLog;
 import com.caravel.adrollup.store.version.Partition;
 import com.caravel.adrollup.store.version.Progress;
 import com.caravel.adrollup.store.version.Recovery;
 import com.caravel.adrollup.store.version.StoreView;
+import com.caravel.adrollup.transport.EventLoop;
+import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -26,6 +31,9 @@ import org.slf4j.LoggerFactory;
 /** Writes one memtable at a time to segments and commits them. For the event loop only. */
 final class Flusher {
   private static final Logger LOG = LoggerFactory.getLogger(Flusher.class);
+
+  /** Each further task adds a segment that compaction must merge. */
+  private static final int MAX_TASK_COUNT = 3;
 
   private final StoreState state;
   private final Consumer<List<Partition>> flushListener;
@@ -60,46 +68,72 @@ final class Flusher {
   /**
    * Flushes the frozen memtable.
    *
+   * @param lagging whether folds had to wait for this flush, so that it should use several cores
    * @return false if its segments cannot be written, as on a full disk, so that it must be tried
    *     again
    */
-  CompletableFuture<Boolean> flushMemtable(MemtableView memtable) {
+  CompletableFuture<Boolean> flushMemtable(MemtableView memtable, boolean lagging) {
     if (memtable.getRowCount() == 0) {
       return commitFlush(memtable, List.of());
     }
     // The retention of the previous flush was in force for all rows of this one.
     int purgedCount = state.getView().getDurableRetention().purgedAdvertisers().size();
-    return state
-        .getLoop()
-        .offload(WorkerPool.FOLD, () -> writeSegments(memtable, purgedCount))
+    EventLoop loop = state.getLoop();
+    int taskCount =
+        lagging ? Math.clamp(loop.getParallelism(WorkerPool.FOLD) - 1L, 1, MAX_TASK_COUNT) : 1;
+    List<Partition> partitions = new ArrayList<>();
+    return loop.offload(WorkerPool.FOLD, () -> planTasks(memtable, taskCount, purgedCount))
         .thenCompose(
-            partitions ->
-                partitions.isEmpty()
-                    ? CompletableFuture.completedFuture(false)
-                    : commitFlush(memtable, partitions));
+            tasks ->
+                Futures.collectAll(
+                    tasks.stream()
+                        .map(
+                            task ->
+                                loop.offload(WorkerPool.FOLD, task).thenApply(partitions::addAll))
+                        .toList()))
+        .handle((_, failure) -> failure == null || reportFailure(failure))
+        .thenCompose(
+            written -> written ? commitFlush(memtable, partitions) : discardPartitions(partitions));
   }
 
-  /** Returns the written partitions, or none after a failure. */
-  private List<Partition> writeSegments(MemtableView memtable, int purgedCount) {
-    try (PartitionWriter writer = new PartitionWriter(state.getDirectory())) {
-      if (memtable.getDictionary() != state.getView().active().getDictionary()) {
-        memtable.getDictionary().spillToDisk(state.getDirectory());
-      }
-      List<RowRun> runs = memtable.createRuns(null, Long.MIN_VALUE, Long.MAX_VALUE);
-      List<Segment> segments =
-          writer.writeSegments(
-              memtable.getDictionary(), runs, SegmentBoundaries.findDenseRanges(runs));
-      return writer.finishPartitions(
-          segments.stream()
-              .map(segment -> new Partition(List.of(segment), null, purgedCount))
-              .toList());
-    } catch (IOException e) {
-      LOG.warn(
-          "Cannot flush rowCount={}; folds wait until a retry succeeds: {}",
-          memtable.getRowCount(),
-          e.toString());
-      return List.of();
+  /** Sorts memtable, and returns up to taskCount tasks that each write one time range of it. */
+  private List<Callable<List<Partition>>> planTasks(
+      MemtableView memtable, int taskCount, int purgedCount) throws IOException {
+    Dictionary dictionary = memtable.getDictionary();
+    if (dictionary != state.getView().active().getDictionary()) {
+      dictionary.spillToDisk(state.getDirectory());
     }
+    List<RowRun> runs = memtable.createRuns(null, Long.MIN_VALUE, Long.MAX_VALUE);
+    NavigableSet<Long> boundariesMs = SegmentBoundaries.findDenseRanges(runs);
+    NavigableSet<Long> taskEndsMs =
+        SegmentBoundaries.findQuantiles(
+            runs, (int) Math.ceilDiv(memtable.getRowCount(), taskCount));
+    taskEndsMs.add(Long.MAX_VALUE);
+    List<Callable<List<Partition>>> tasks = new ArrayList<>();
+    for (long toMs : taskEndsMs) {
+      List<RowRun> taskRuns =
+          RowRun.sliceRuns(
+              runs, Objects.requireNonNullElse(taskEndsMs.lower(toMs), Long.MIN_VALUE), toMs);
+      tasks.add(
+          () -> {
+            try (PartitionWriter writer = new PartitionWriter(state.getDirectory())) {
+              return writer.finishPartitions(
+                  writer.writeSegments(dictionary, taskRuns, boundariesMs).stream()
+                      .map(segment -> new Partition(List.of(segment), null, purgedCount))
+                      .toList());
+            }
+          });
+    }
+    return tasks;
+  }
+
+  /** Logs an I/O failure and returns false. Any other failure is rethrown. */
+  private static boolean reportFailure(Throwable failure) {
+    if (Futures.unwrap(failure) instanceof IOException cause) {
+      LOG.warn("Cannot write segments; folds wait until a retry succeeds: {}", cause.toString());
+      return false;
+    }
+    throw new IllegalStateException("A flush failed", failure);
   }
 
   private CompletableFuture<Boolean> commitFlush(

@@ -11,6 +11,7 @@ import com.caravel.adrollup.store.memtable.Memtable;
 import com.caravel.adrollup.store.memtable.MemtableView;
 import com.caravel.adrollup.store.version.Progress;
 import com.caravel.adrollup.store.version.StoreView;
+import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.util.ArrayList;
@@ -25,7 +26,10 @@ final class FoldExecutor {
   private static final Logger LOG = LoggerFactory.getLogger(FoldExecutor.class);
 
   /** Smaller tasks would spend more on waking a worker than they save. */
-  private static final int MIN_TASK_ROWS = 4096;
+  private static final int MIN_TASK_ROWS = 8192;
+
+  /** Each task loads the frequent dictionary entries into another core's cache. */
+  private static final int MAX_TASK_COUNT = 8;
 
   private static final int MAX_LOGGED_CONFLICTS_PER_SECOND = 10;
 
@@ -51,52 +55,75 @@ final class FoldExecutor {
    */
   CompletableFuture<List<FoldResult>> foldRequests(List<FoldRequest> requests) {
     MemtableView active = state.getView().active();
+    List<EventBatch> batches =
+        requests.stream().flatMap(request -> request.batches().stream()).toList();
     CompletableFuture<Outcome> outcome =
-        requests.stream().allMatch(request -> request.batches().isEmpty())
+        batches.isEmpty()
             ? CompletableFuture.completedFuture(
                 new Outcome(
                     active, Collections.nCopies(requests.size(), FoldResult.EMPTY), List.of()))
-            : state
-                .runPinned(
-                    view ->
-                        Futures.collectAll(
-                            requests.stream()
-                                .map(request -> prepareBatches(view, request.batches()))
-                                .toList()))
-                .thenCompose(
-                    chunks ->
-                        state
-                            .getLoop()
-                            .offload(
-                                WorkerPool.FOLD, () -> insertChunks(active.getMemtable(), chunks)));
+            : state.runPinned(view -> foldBatches(view, requests, batches));
     return outcome.thenApply(result -> publishOutcome(requests, result));
   }
 
-  private CompletableFuture<List<PreparedChunk>> prepareBatches(
-      StoreView view, List<EventBatch> batches) {
-    List<CompletableFuture<List<PreparedChunk>>> tasks = new ArrayList<>();
+  private CompletableFuture<Outcome> foldBatches(
+      StoreView view, List<FoldRequest> requests, List<EventBatch> batches) {
+    EventLoop loop = state.getLoop();
+    Memtable memtable = view.active().getMemtable();
+    List<List<EventBatch>> tasks = divideBatches(batches);
+    if (tasks.size() == 1) {
+      return loop.offload(
+          WorkerPool.FOLD,
+          () -> insertChunks(memtable, requests, BatchPreparer.prepareBatches(view, batches)));
+    }
+    return Futures.collectAll(
+            tasks.stream()
+                .map(
+                    task ->
+                        loop.offload(
+                            WorkerPool.FOLD, () -> BatchPreparer.prepareBatches(view, task)))
+                .toList())
+        .thenCompose(
+            results ->
+                loop.offload(
+                    WorkerPool.FOLD,
+                    () ->
+                        insertChunks(
+                            memtable, requests, results.stream().flatMap(List::stream).toList())));
+  }
+
+  private List<List<EventBatch>> divideBatches(List<EventBatch> batches) {
+    int maxTaskCount = Math.min(MAX_TASK_COUNT, state.getLoop().getParallelism(WorkerPool.FOLD));
+    long taskRowCount =
+        Math.max(
+            MIN_TASK_ROWS,
+            batches.stream().mapToLong(EventBatch::getRowCount).sum() / maxTaskCount);
+    List<List<EventBatch>> tasks = new ArrayList<>();
     int start = 0;
     long rowCount = 0;
     for (int index = 0; index < batches.size(); index++) {
       rowCount += batches.get(index).getRowCount();
-      if (rowCount >= MIN_TASK_ROWS || index == batches.size() - 1) {
-        List<EventBatch> taskBatches = batches.subList(start, index + 1);
-        tasks.add(
-            state
-                .getLoop()
-                .offload(WorkerPool.FOLD, () -> BatchPreparer.prepareBatches(view, taskBatches)));
+      if (rowCount >= taskRowCount || index == batches.size() - 1) {
+        tasks.add(batches.subList(start, index + 1));
         start = index + 1;
         rowCount = 0;
       }
     }
-    return Futures.collectAll(tasks)
-        .thenApply(results -> results.stream().flatMap(List::stream).toList());
+    return tasks;
   }
 
   private static Outcome insertChunks(
-      Memtable memtable, List<List<PreparedChunk>> chunksByRequest) {
+      Memtable memtable, List<FoldRequest> requests, List<List<PreparedChunk>> chunksByBatch) {
     ChunkInserter inserter = new ChunkInserter(memtable);
-    List<FoldResult> results = chunksByRequest.stream().map(inserter::insertChunks).toList();
+    List<FoldResult> results = new ArrayList<>();
+    int start = 0;
+    for (FoldRequest request : requests) {
+      int end = start + request.batches().size();
+      results.add(
+          inserter.insertChunks(
+              chunksByBatch.subList(start, end).stream().flatMap(List::stream).toList()));
+      start = end;
+    }
     return new Outcome(memtable.createView(), results, inserter.getConflicts());
   }
 

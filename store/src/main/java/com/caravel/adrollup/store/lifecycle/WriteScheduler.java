@@ -32,6 +32,7 @@ final class WriteScheduler {
   private boolean folding;
   private boolean flushing;
   private boolean flushDue;
+  private boolean lagging;
   private @Nullable Timer flushTimer;
   private @Nullable CompletableFuture<Boolean> pause;
 
@@ -160,7 +161,7 @@ final class WriteScheduler {
           .getLoop()
           .haltOnFailure(
               flusher
-                  .flushMemtable(frozen)
+                  .flushMemtable(frozen, lagging)
                   .thenAccept(
                       succeeded ->
                           state
@@ -169,6 +170,7 @@ final class WriteScheduler {
                                   succeeded ? 0 : FLUSH_RETRY_DELAY_MS,
                                   () -> {
                                     flushing = false;
+                                    lagging = !folding && isMemtableFull();
                                     startWork();
                                   })));
     }

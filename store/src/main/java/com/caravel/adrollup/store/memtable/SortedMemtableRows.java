@@ -4,7 +4,7 @@ import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.row.RowBuffer;
 import com.caravel.adrollup.store.row.SortedRows;
 
-/** Memtable rows of one section, in the order of their sorted keys. */
+/** Memtable rows of one section, in the order of their sorted keys. Thread-safe. */
 final class SortedMemtableRows implements SortedRows {
   private final Dictionary dictionary;
   private final RowBuffer[] chunks;

@@ -20,8 +20,8 @@ public final class Sections {
     return advertiserCode << KIND_BITS;
   }
 
-  public static int getVoidSection(int advertiserCode) {
-    return getLiveSection(advertiserCode) | VOID_BIT;
+  public static int getSection(int advertiserCode, boolean isVoid) {
+    return getLiveSection(advertiserCode) | (isVoid ? VOID_BIT : 0);
   }
 
   /** Returns the section that holds the retractions of the rows of sectionId. */

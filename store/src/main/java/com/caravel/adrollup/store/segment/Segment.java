@@ -149,7 +149,7 @@ public final class Segment {
     int advertiserCode = getDictionary().findValueCode(Dimension.ADVERTISER, advertiser);
     for (int sectionId :
         new int[] {
-          Sections.getLiveSection(advertiserCode), Sections.getVoidSection(advertiserCode)
+          Sections.getLiveSection(advertiserCode), Sections.getSection(advertiserCode, true)
         }) {
       int entry = findSection(buffers, sectionId);
       if (entry >= 0) {
