@@ -12,18 +12,18 @@ import java.util.SplittableRandom;
  * Picks free loopback ports below the kernel's ephemeral range, so that no outgoing connection
  * takes a stopped node's port. Starting at a random port keeps clusters apart.
  */
-final class PortAllocator {
+public final class PortAllocator {
   private static final int MIN_PORT = 10_000;
   private static final int PORT_COUNT = 18_000;
 
   private final Set<Integer> assignedPorts;
   private int nextIndex = new SplittableRandom().nextInt(PORT_COUNT);
 
-  PortAllocator(Collection<Integer> assignedPorts) {
+  public PortAllocator(Collection<Integer> assignedPorts) {
     this.assignedPorts = new HashSet<>(assignedPorts);
   }
 
-  int allocatePort() {
+  public int allocatePort() {
     for (int attempt = 0; attempt < PORT_COUNT; attempt++) {
       int port = MIN_PORT + nextIndex++ % PORT_COUNT;
       if (assignedPorts.add(port) && isFree(port)) {
