@@ -2,21 +2,24 @@ package com.caravel.adrollup.benchmarks.load;
 
 import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.client.ApiClient;
+import com.caravel.adrollup.client.ApiException;
 import com.caravel.adrollup.client.ApiRequest;
 import com.caravel.adrollup.client.ConnectionConfig;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Spreads requests over the nodes of a running cluster, through the public API only. Thread-safe.
@@ -31,16 +34,38 @@ public final class ClusterClient implements EventSink, QueryTarget, AutoCloseabl
   private static final int IDLE_POLL_COUNT = 8;
 
   private final ClusterFile cluster;
-  private final Map<ClusterFile.Node, ApiClient> clients = new LinkedHashMap<>();
+  private final Map<ClusterFile.Node, ApiClient> clients = new ConcurrentHashMap<>();
   private final List<List<ClusterFile.Node>> sites;
-  private final List<ClusterFile.Node> centralNodes;
+  private List<ClusterFile.Node> centralNodes;
+  private @Nullable Path watchedDirectory;
+  private long lastRefreshNanos = System.nanoTime();
 
   public ClusterClient(ClusterFile cluster) throws IOException {
     this.cluster = cluster;
     centralNodes = cluster.getNodes(NodeRole.CENTRAL);
     sites =
         cluster.getNodes(NodeRole.SITE).stream().map(this::getEquivalentNodes).distinct().toList();
-    for (ClusterFile.Node node : cluster.nodes()) {
+    addClients(cluster.nodes());
+  }
+
+  /** Creates a client that follows changes of the central nodes in dataDirectory's cluster.json. */
+  public ClusterClient(Path dataDirectory) throws IOException {
+    this(ClusterFile.read(dataDirectory));
+    watchedDirectory = dataDirectory;
+  }
+
+  private synchronized List<ClusterFile.Node> getCentralNodes() throws IOException {
+    if (watchedDirectory != null
+        && System.nanoTime() - lastRefreshNanos > POLL_INTERVAL.toNanos()) {
+      lastRefreshNanos = System.nanoTime();
+      centralNodes = ClusterFile.read(watchedDirectory).getNodes(NodeRole.CENTRAL);
+      addClients(centralNodes.stream().filter(node -> !clients.containsKey(node)).toList());
+    }
+    return centralNodes;
+  }
+
+  private void addClients(List<ClusterFile.Node> newNodes) throws IOException {
+    for (ClusterFile.Node node : newNodes) {
       List<ClusterFile.Node> nodes = new ArrayList<>(getEquivalentNodes(node));
       Collections.rotate(nodes, -nodes.indexOf(node));
       ConnectionConfig connection =
@@ -65,15 +90,24 @@ public final class ClusterClient implements EventSink, QueryTarget, AutoCloseabl
 
   @Override
   public String executeQuery(JsonNode request) throws IOException, InterruptedException {
-    return selectClient(centralNodes)
-        .sendRequest(ApiRequest.of("POST", "/v1/query").withJsonBody(request))
-        .getText();
+    ApiRequest query = ApiRequest.of("POST", "/v1/query").withJsonBody(request);
+    List<ClusterFile.Node> nodes = getCentralNodes();
+    try {
+      return selectClient(nodes).sendRequest(query).getText();
+    } catch (IOException e) {
+      if (e instanceof ApiException || cluster.nodes().contains(nodes.getLast())) {
+        throw e;
+      }
+      // A split can remove every node that an older client knows.
+      return selectClient(List.of(nodes.getLast())).sendRequest(query).getText();
+    }
   }
 
   /** Reads the metrics of the nodes with the given role, all of which must be up. */
   public ClusterMetrics readMetrics(NodeRole role) throws IOException, InterruptedException {
     List<String> pages = new ArrayList<>();
-    for (ClusterFile.Node node : cluster.getNodes(role)) {
+    for (ClusterFile.Node node :
+        role == NodeRole.CENTRAL ? getCentralNodes() : cluster.getNodes(role)) {
       try (ApiClient client =
           new ApiClient(cluster.createConnection(node::equals, cluster.tokens().admin()))) {
         pages.add(client.sendRequest(ApiRequest.of("GET", "/metrics")).getText());
@@ -136,9 +170,8 @@ public final class ClusterClient implements EventSink, QueryTarget, AutoCloseabl
   }
 
   private List<ClusterFile.Node> getEquivalentNodes(ClusterFile.Node node) {
-    return cluster.getNodes(node.role()).stream()
-        .filter(other -> Objects.equals(other.site(), node.site()))
-        .toList();
+    return (node.role() == NodeRole.CENTRAL ? centralNodes : cluster.getNodes(node.role()))
+        .stream().filter(other -> Objects.equals(other.site(), node.site())).toList();
   }
 
   private ApiClient selectClient(List<ClusterFile.Node> nodes) {

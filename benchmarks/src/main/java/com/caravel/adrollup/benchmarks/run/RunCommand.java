@@ -9,7 +9,6 @@ import com.caravel.adrollup.benchmarks.load.IngestDriver;
 import com.caravel.adrollup.benchmarks.load.QueryDriver;
 import com.caravel.adrollup.benchmarks.load.TimeWindow;
 import com.caravel.adrollup.benchmarks.load.WorkloadOptions;
-import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.client.ApiException;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.topology.NodeRole;
@@ -67,7 +66,7 @@ public final class RunCommand implements Callable<Integer> {
     QueryGenerator queries =
         new QueryGenerator(history.getCatalog(), history.getArrivalTimeMs(0), endMs);
     summary.addLine(workload.toString());
-    try (ClusterClient cluster = new ClusterClient(ClusterFile.read(dataDirectory))) {
+    try (ClusterClient cluster = new ClusterClient(dataDirectory)) {
       if (cluster.readMetrics(NodeRole.CENTRAL).getSum("adrollup_stored_events") > 0) {
         throw new IOException(
             "The cluster in %s must be empty for its answers to be checked"

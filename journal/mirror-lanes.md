@@ -1,0 +1,52 @@
+# Mirror lanes and pacing
+
+**Problem.** A replay of six hours shares one link with fresh events, which must stay visible within
+5 s. Each byte should cross the link once, although every replica of every shard wants a part of it.
+All delays below are maxima in simulated time, with a 250 ms round trip and 180 KB/s of writes.
+
+## Fresh lane: inventory rounds instead of long polls
+
+The first plan was a long poll on each writer's tail. It was dropped before it was built. Inventory
+rounds are needed anyway, four times a second, and they name the new batches. Fetching those costs
+one more round trip, but fetches overlap by themselves, any node can serve them, an idle stream
+costs nothing, and a paused writer needs no special case. Measured: 0.65 to 0.70 s healthy, and
+0.70 s with a site node paused or killed.
+
+The price is a floor of up to 250 ms on a fast link. Idle polling also had a cost that the design
+missed: on real processes a cold request took about 2 ms of CPU at each end. Groups without a write
+for 5 s are now polled every 1.25 s. The first write after a pause then takes up to 1.55 s.
+
+## Backlog lane: a read-through cache
+
+Replicas send the coverage that they lack. The mirror fetches the union and keeps a chunk until no
+active reader lacks it. The alternative, evicting by age, lets the fastest replica push out what the
+slowest still needs, and the link then carries the backlog up to once per replica. With a 4 MiB cache
+and an 18 MB backlog, the link carried 1.00 bytes per saved byte, as it did with 64 MiB.
+
+## Pacing
+
+Separate connections do not help when they share the link's queue. The window follows the delay of
+inventory rounds, as in LEDBAT, but against an absolute limit (600 ms). A minimum-delay estimate
+would drift upward during a half-hour replay, and is wrong after a route change.
+
+| Initial window | Link = 2 x write rate | Link = 4 x write rate |
+|---|---|---|
+| 256 KiB (first guess) | 5.7 s | 2.6 s |
+| 64 KiB | 2.5 s | 1.7 s |
+
+In the second half of each replay the maximum is 1.5 s. So the start was the problem: the window
+doubles before the first delay sample returns. The replay ends within 1.2 times the link's limit.
+
+## Failover
+
+Moving to the next candidate after any failure was wrong. At start-up, one refused connection sent
+replicas to different mirrors, and four shards fetched 1.44 bytes per saved byte over 10 s. One
+retry after a quick failure, together with probes every 500 ms instead of every second, gave 1.00.
+The shorter probe interval also cut the delay behind a mirror that has lost its link from 6.5 s to
+5.0 s. A paused or killed mirror costs 2.4 s.
+
+## Roofline
+
+The largest site sends 450,000 events/s at peak and 1.7 million more during a replay. At an assumed
+40 bytes each that is 86 MB/s, or 22 MB in flight at 250 ms. The backlog window may reach 64 MiB, or
+an eighth of the cache, so the link and TCP's own window limit it first. This was not measured.
