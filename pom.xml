@@ -23,6 +23,7 @@
     <module>query</module>
     <module>export</module>
     <module>metadata</module>
+    <module>reconcile</module>
     <module>dashboard</module>
     <module>server</module>
     <module>client</module>

@@ -18,6 +18,11 @@
     </dependency>
     <dependency>
       <groupId>com.caravel.adrollup</groupId>
+      <artifactId>adrollup-reconcile</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.caravel.adrollup</groupId>
       <artifactId>adrollup-dashboard</artifactId>
       <version>${project.version}</version>
     </dependency>

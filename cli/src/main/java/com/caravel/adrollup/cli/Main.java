@@ -7,6 +7,9 @@ import com.caravel.adrollup.cli.admin.NodeCommand;
 import com.caravel.adrollup.cli.admin.SettingsCommand;
 import com.caravel.adrollup.cli.admin.SiteCommand;
 import com.caravel.adrollup.cli.admin.TokenCommand;
+import com.caravel.adrollup.cli.billing.CorrectCommand;
+import com.caravel.adrollup.cli.billing.ReconcileCommand;
+import com.caravel.adrollup.cli.billing.StatementCommand;
 import com.caravel.adrollup.cli.demo.DemoCommand;
 import com.caravel.adrollup.cli.export.RawCommand;
 import com.caravel.adrollup.cli.export.ReportCommand;
@@ -46,6 +49,9 @@ import picocli.CommandLine.Command;
       QueryCommand.class,
       ReportCommand.class,
       RawCommand.class,
+      ReconcileCommand.class,
+      StatementCommand.class,
+      CorrectCommand.class,
       InitCommand.class,
       NodeCommand.class,
       TokenCommand.class,

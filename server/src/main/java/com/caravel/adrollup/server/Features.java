@@ -3,6 +3,7 @@ package com.caravel.adrollup.server;
 import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.settings.Setting;
 import com.caravel.adrollup.server.auth.AuthSettings;
+import com.caravel.adrollup.server.billing.BillingFeature;
 import com.caravel.adrollup.server.dashboard.DashboardFeature;
 import com.caravel.adrollup.server.events.EventsFeature;
 import com.caravel.adrollup.server.export.ExportFeature;
@@ -32,6 +33,7 @@ public final class Features {
           new MetadataFeature(),
           new DashboardFeature(),
           new QueryFeature(),
+          new BillingFeature(),
           new ExportFeature());
 
   private Features() {}

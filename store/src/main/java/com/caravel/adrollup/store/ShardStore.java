@@ -59,6 +59,9 @@ public interface ShardStore extends AutoCloseable {
   /** Describes the first corrupt or missing file found, or returns null. Thread-safe. */
   @Nullable String getCorruption();
 
+  /** Marks the store as corrupt for a reason that no checksum shows. Thread-safe. */
+  void reportCorruption(String description);
+
   /** Thread-safe. */
   StoreStatus getStatus();
 

@@ -35,6 +35,9 @@ public interface StoreSnapshot extends AutoCloseable {
    */
   List<HourDigest> computeHourDigests();
 
+  /** Lists the rollups of one UTC day whose raw rows have not expired. Call it on a worker. */
+  List<RollupSet> listRollupSets(long dayStartMs);
+
   /**
    * Opens a cursor over the winning bodies that request selects, void ones included. Call it on a
    * worker.

@@ -5,6 +5,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Functions on {@link CompletableFuture}. */
@@ -26,6 +28,12 @@ public final class Futures {
     } catch (Exception e) {
       return CompletableFuture.failedFuture(e);
     }
+  }
+
+  /** Calls action on executor, for a method that only that executor's thread may call. */
+  public static <T> CompletableFuture<T> composeOn(
+      Executor executor, Supplier<CompletableFuture<T>> action) {
+    return CompletableFuture.completedFuture(action).thenComposeAsync(Supplier::get, executor);
   }
 
   /** Calls task now, and returns an action that completes result with the outcome. */

@@ -4,7 +4,6 @@ import com.caravel.adrollup.cli.ConnectionOptions;
 import com.caravel.adrollup.cli.query.ReportPrinter;
 import com.caravel.adrollup.cli.query.ReportRequestOptions;
 import com.caravel.adrollup.client.ApiClient;
-import com.caravel.adrollup.client.ApiRequest;
 import com.caravel.adrollup.model.Json;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -30,7 +29,6 @@ import picocli.CommandLine.Spec;
         "Prints raw events, conflicts or repeated ids as NDJSON, and their completeness to standard error.",
     footer = "%nThe options for grouping, metrics and order do not apply.")
 public final class RawCommand implements Callable<Integer> {
-  private static final int PAGE_SIZE = 5_000;
   private static final List<String> KINDS = List.of("events", "conflicts", "repeated-ids");
 
   @Spec private CommandSpec command;
@@ -77,22 +75,18 @@ public final class RawCommand implements Callable<Integer> {
     PrintWriter errorOutput = command.commandLine().getErr();
     long remainingCount = request.path("limit").asLong(Long.MAX_VALUE);
     String lastStatus = "";
+    RawPages pages = new RawPages(client, listName, request);
     do {
-      request.put("limit", Math.min(remainingCount, PAGE_SIZE));
-      JsonNode page =
-          client
-              .sendRequest(
-                  ApiRequest.of("POST", "/v1/raw/" + listName).withJsonBody(request).asIdempotent())
-              .parseJson();
+      JsonNode page = pages.fetchNextPage(remainingCount);
       if (!page.at("/completeness/status").asText().equals(lastStatus)) {
         lastStatus = page.at("/completeness/status").asText();
         ReportPrinter.printCompleteness(page.path("completeness"), errorOutput);
       }
       printItems(page.path(listName));
       remainingCount -= page.path(listName).size();
-      request.set("cursor", page.get("next_cursor"));
-    } while (remainingCount > 0 && request.hasNonNull("cursor"));
-    if (request.hasNonNull("cursor")) {
+
+    } while (remainingCount > 0 && pages.hasNextPage());
+    if (pages.hasNextPage()) {
       errorOutput.println("The list is truncated by the limit.");
     }
   }

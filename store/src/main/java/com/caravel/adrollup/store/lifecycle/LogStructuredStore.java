@@ -119,6 +119,11 @@ public final class LogStructuredStore implements ShardStore {
   }
 
   @Override
+  public void reportCorruption(String description) {
+    state.reportCorruption(description);
+  }
+
+  @Override
   public @Nullable String getCorruption() {
     return state.getCorruption();
   }

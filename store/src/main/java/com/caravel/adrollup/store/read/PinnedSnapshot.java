@@ -5,6 +5,7 @@ import com.caravel.adrollup.store.Conflict;
 import com.caravel.adrollup.store.ExportRequest;
 import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.Retention;
+import com.caravel.adrollup.store.RollupSet;
 import com.caravel.adrollup.store.RowExport;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.ScanRequest;
@@ -61,6 +62,11 @@ public final class PinnedSnapshot implements StoreSnapshot {
     return digests.getDigests().stream()
         .filter(digest -> digest.hourStartMs() >= getRetention().rawFloorMs())
         .toList();
+  }
+
+  @Override
+  public List<RollupSet> listRollupSets(long dayStartMs) {
+    return RollupSets.listRollupSets(view, dayStartMs);
   }
 
   @Override

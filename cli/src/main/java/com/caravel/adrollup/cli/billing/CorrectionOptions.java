@@ -1,0 +1,49 @@
+package com.caravel.adrollup.cli.billing;
+
+import com.caravel.adrollup.cli.ConnectionOptions;
+import com.caravel.adrollup.cli.local.ClusterFile;
+import com.caravel.adrollup.client.ApiClient;
+import com.caravel.adrollup.client.ConnectionConfig;
+import com.caravel.adrollup.client.EventProducer;
+import com.caravel.adrollup.client.ProducerOptions;
+import com.caravel.adrollup.model.topology.NodeRole;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options that all {@code correct} commands have. */
+final class CorrectionOptions {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  @Mixin private ConnectionOptions connection;
+
+  @Option(
+      names = "--site-url",
+      split = ",",
+      paramLabel = "URL",
+      description =
+          "Site nodes that take the corrections, with a token that has the backfill scope too. Not needed with --data-dir.")
+  private List<URI> siteUrls = new ArrayList<>();
+
+  @Option(names = "--dry-run", description = "Show the amounts, and change nothing.")
+  private boolean dryRun;
+
+  Corrector createCorrector() throws IOException {
+    ConnectionConfig central = connection.createConfig(NodeRole.CENTRAL, ClusterFile.Tokens::admin);
+    return new Corrector(
+        new ApiClient(central, TIMEOUT, TIMEOUT),
+        dryRun ? null : new EventProducer(createSiteConfig(), ProducerOptions.forBulkTransfer()));
+  }
+
+  private ConnectionConfig createSiteConfig() throws IOException {
+    if (siteUrls.isEmpty() && connection.getDataDirectory() == null) {
+      throw new IllegalArgumentException("Corrections are events, so they need --site-url");
+    }
+    ConnectionConfig site = connection.createConfig(NodeRole.SITE, ClusterFile.Tokens::backfill);
+    return siteUrls.isEmpty() ? site : site.withUrls(siteUrls);
+  }
+}

@@ -1,0 +1,111 @@
+package com.caravel.adrollup.cli.billing;
+
+import com.caravel.adrollup.cli.ConnectionOptions;
+import com.caravel.adrollup.cli.query.TimeArguments;
+import com.caravel.adrollup.client.ApiClient;
+import com.caravel.adrollup.client.ApiRequest;
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.reconcile.RunStatus;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The {@code reconcile} command. */
+@Command(
+    name = "reconcile",
+    description = {
+      "Checks site logs, raw rows, rollups and replicas against each other, and repairs them.",
+      "It exits with 1 if a check could not be made or a difference remains."
+    })
+public final class ReconcileCommand implements Callable<Integer> {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  @Spec private CommandSpec command;
+  @Mixin private ConnectionOptions connection;
+
+  @Option(
+      names = "--from",
+      paramLabel = "TIME",
+      defaultValue = "2000-01-01",
+      description = "Inclusive start, in UTC: " + TimeArguments.FORMS + ". Default: all events.")
+  private String from;
+
+  @Option(
+      names = "--to",
+      paramLabel = "TIME",
+      defaultValue = "now",
+      description = "Exclusive end. Default: now.")
+  private String to;
+
+  @Option(names = "--full", description = "Also check what is unchanged since an earlier run.")
+  private boolean full;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ObjectNode request =
+        Json.MAPPER
+            .createObjectNode()
+            .put("full", full)
+            .put("from", TimeArguments.parseTime(command, from, "UTC").toString())
+            .put("to", TimeArguments.parseTime(command, to, "UTC").toString());
+    RunStatus run;
+    try (ApiClient client = connection.createCentralClient()) {
+      run =
+          waitForRun(
+              client,
+              client
+                  .sendRequest(
+                      ApiRequest.of("POST", "/v1/reconciliation")
+                          .withJsonBody(request)
+                          .asIdempotent())
+                  .parseJson()
+                  .path("id")
+                  .asText());
+    }
+    PrintWriter output = command.commandLine().getOut();
+    run.differences()
+        .forEach(difference -> output.println(difference.node() + ": " + difference.detail()));
+    run.errors().forEach(output::println);
+    output.printf(
+        "Differences: %,d%s%n", run.differenceCount(), run.repaired() ? ", all repaired" : "");
+    return run.errors().isEmpty() && (run.differenceCount() == 0 || run.repaired())
+        ? CommandLine.ExitCode.OK
+        : CommandLine.ExitCode.SOFTWARE;
+  }
+
+  /** Prints the progress of a run until it finishes. */
+  public static RunStatus waitForRun(ApiClient client, String id)
+      throws IOException, InterruptedException {
+    RunStatus run;
+    do {
+      Thread.sleep(POLL_INTERVAL);
+      JsonNode match =
+          client
+              .getJson("/v1/reconciliation")
+              .path("runs")
+              .valueStream()
+              .filter(candidate -> candidate.path("id").asText().equals(id))
+              .findFirst()
+              .orElseThrow(
+                  () ->
+                      new IOException(
+                          "The coordinator of run %s has stopped; run the command again"
+                              .formatted(id)));
+      run = Json.MAPPER.treeToValue(match, RunStatus.class);
+      System.err.printf(
+          "\rLog events: %,d. Replicas: %.0f%%, %,d rows",
+          run.logEventCount(), 100 * run.progress(), run.rowCount());
+    } while (run.finishedAt() == null);
+    System.err.println();
+    return run;
+  }
+}

@@ -1,0 +1,151 @@
+package com.caravel.adrollup.cli.billing;
+
+import com.caravel.adrollup.cli.ConnectionOptions;
+import com.caravel.adrollup.cli.query.ReportPrinter;
+import com.caravel.adrollup.cli.query.TextTable;
+import com.caravel.adrollup.cli.query.TimeArguments;
+import com.caravel.adrollup.client.ApiClient;
+import com.caravel.adrollup.client.ApiException;
+import com.caravel.adrollup.client.ApiRequest;
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.reconcile.StatementGate;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** The {@code statement} commands. */
+@Command(name = "statement", description = "Freezes and prints billing statements.")
+public final class StatementCommand {
+  private enum Format {
+    TABLE,
+    JSON,
+    CSV
+  }
+
+  @Spec private CommandSpec command;
+
+  @Option(
+      names = "--format",
+      paramLabel = "table|json|csv",
+      defaultValue = "table",
+      scope = CommandLine.ScopeType.INHERIT,
+      description = "Default: table.")
+  private Format format;
+
+  @Command(name = "create", description = "Freezes a closed period, once it is reconciled.")
+  void createStatement(
+      @Mixin ConnectionOptions connection,
+      @Option(
+              names = "--from",
+              required = true,
+              paramLabel = "TIME",
+              description = "Inclusive start: " + TimeArguments.FORMS + ".")
+          String from,
+      @Option(names = "--to", required = true, paramLabel = "TIME", description = "Exclusive end.")
+          String to,
+      @Option(
+              names = "--time-zone",
+              defaultValue = "UTC",
+              paramLabel = "ZONE",
+              description = "Default: UTC.")
+          String timeZone,
+      @Option(names = "--advertiser", paramLabel = "ID", description = "Default: all advertisers.")
+          @Nullable Long advertiser,
+      @Option(
+              names = "--previous",
+              paramLabel = "ID",
+              description = "The statement whose adjustments this one carries.")
+          @Nullable String previous)
+      throws IOException, InterruptedException {
+    ObjectNode body =
+        Json.MAPPER
+            .createObjectNode()
+            .put("from", TimeArguments.parseTime(command, from, timeZone).toString())
+            .put("to", TimeArguments.parseTime(command, to, timeZone).toString())
+            .put("time_zone", timeZone)
+            .put("advertiser", advertiser)
+            .put("previous", previous);
+    while (true) {
+      try {
+        printResponse(
+            connection, ApiRequest.of("POST", "/v1/statements").withJsonBody(body).asIdempotent());
+        return;
+      } catch (ApiException e) {
+        if (!e.getCode().equals(StatementGate.NOT_RECONCILED)) {
+          throw e;
+        }
+        command.commandLine().getErr().println(e.getMessage());
+        Thread.sleep(Duration.ofSeconds(1));
+      }
+    }
+  }
+
+  @Command(name = "list", description = "Lists all statements, as a table or JSON.")
+  void listStatements(@Mixin ConnectionOptions connection)
+      throws IOException, InterruptedException {
+    if (format == Format.CSV) {
+      throw new ParameterException(
+          command.commandLine(), "--format=csv does not apply to the list");
+    }
+    printResponse(connection, ApiRequest.of("GET", "/v1/statements"));
+  }
+
+  @Command(name = "show", description = "Prints a statement.")
+  void printStatement(@Mixin ConnectionOptions connection, @Parameters(paramLabel = "ID") String id)
+      throws IOException, InterruptedException {
+    printResponse(connection, ApiRequest.of("GET", getPath(id)));
+  }
+
+  @Command(name = "adjustments", description = "Prints what has changed since a statement.")
+  void printAdjustments(
+      @Mixin ConnectionOptions connection, @Parameters(paramLabel = "ID") String id)
+      throws IOException, InterruptedException {
+    printResponse(connection, ApiRequest.of("GET", getPath(id) + "/adjustments"));
+  }
+
+  private void printResponse(ConnectionOptions connection, ApiRequest request)
+      throws IOException, InterruptedException {
+    PrintWriter output = command.commandLine().getOut();
+    try (ApiClient client = connection.createCentralClient()) {
+      switch (format) {
+        case TABLE ->
+            client
+                .sendRequest(request)
+                .parseJson()
+                .forEachEntry((name, value) -> printField(name, value, output));
+        case JSON -> output.println(client.sendRequest(request).getText());
+        case CSV ->
+            output.print(client.sendRequest(request.withHeader("Accept", "text/csv")).getText());
+      }
+    }
+    output.flush();
+  }
+
+  private static void printField(String name, JsonNode value, PrintWriter output) {
+    if (name.equals("completeness")) {
+      ReportPrinter.printCompleteness(value, output);
+    } else if (value.isArray()) {
+      output.printf("%n%s:%n", name);
+      TextTable.printRows(value, output);
+    } else if (!value.isNull()) {
+      output.println(name + ": " + value.asText());
+    }
+  }
+
+  private static String getPath(String id) {
+    return "/v1/statements/" + URLEncoder.encode(id, StandardCharsets.UTF_8);
+  }
+}

@@ -1,0 +1,18 @@
+package com.caravel.adrollup.reconcile;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+
+/** A discrepancy that reconciliation found on one replica. */
+public record Difference(Kind kind, String node, String detail) {
+  /** The comparison that failed. */
+  public enum Kind {
+    @JsonProperty("raw_rows")
+    RAW_ROWS,
+    @JsonProperty("rollup")
+    ROLLUP,
+    @JsonProperty("replica")
+    REPLICA,
+    @JsonProperty("site_log")
+    SITE_LOG
+  }
+}

@@ -1,0 +1,103 @@
+package com.caravel.adrollup.reconcile;
+
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.query.TimeRange;
+import com.caravel.adrollup.store.HourDigest;
+import com.caravel.adrollup.transport.Access;
+import com.caravel.adrollup.transport.Endpoint;
+import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.Lane;
+import com.caravel.adrollup.transport.Message;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The requests through which a run's coordinator and replicas work together. */
+final class ReconcileProtocol {
+  /**
+   * Starts a replica's pass, or polls it if the replica already has passId.
+   *
+   * @param recountBeforeMs later hours of range are only compared with the peers
+   * @param full whether to repeat the checks that earlier passes completed
+   * @param logsAudited whether the run's log audit succeeded, without which no hour counts as
+   *     reconciled
+   * @param peersAreSound whether the peers passed their raw row checks, so that their files may
+   *     replace this replica's
+   */
+  record PassRequest(
+      long passId,
+      TimeRange range,
+      long recountBeforeMs,
+      boolean full,
+      boolean logsAudited,
+      boolean peersAreSound) {}
+
+  record PassStatus(
+      boolean finished,
+      double progress,
+      long rowCount,
+      List<Difference> differences,
+      @Nullable String error) {}
+
+  /** Hour digests, and the coverage of the snapshot that has them. */
+  record Digests(Coverage coverage, List<HourDigest> hours) {}
+
+  /** Refused until the replica contains requiredCoverage. */
+  record DigestRequest(TimeRange range, Coverage requiredCoverage) {}
+
+  /**
+   * Unites the batch in the payload with the store. Refused until the replica contains
+   * requiredCoverage.
+   */
+  record UnionRequest(Coverage requiredCoverage) {}
+
+  static final Endpoint<PassRequest, PassStatus> PASS =
+      new Endpoint<>("reconcile.pass", PassRequest.class, PassStatus.class, Access.CENTRAL);
+  static final Endpoint<DigestRequest, Digests> DIGESTS =
+      new Endpoint<>("reconcile.digests", DigestRequest.class, Digests.class, Access.CENTRAL);
+
+  /** Returns the number of rows that the replica lacked. */
+  static final Endpoint<UnionRequest, Long> UNION =
+      new Endpoint<>("reconcile.union", UnionRequest.class, Long.class, Access.CENTRAL);
+
+  static final Endpoint<TimeRange, Boolean> IS_RECONCILED =
+      new Endpoint<>("reconcile.check", TimeRange.class, Boolean.class, Access.CENTRAL);
+
+  static final long TIMEOUT_MS = 20_000;
+  static final long POLL_INTERVAL_MS = 200;
+
+  private static final String REPLICA_BEHIND = "replica_behind";
+
+  private ReconcileProtocol() {}
+
+  static void checkCoverage(Coverage actual, Coverage required) {
+    if (!actual.containsAll(required)) {
+      throw ServiceException.unavailable(
+          REPLICA_BEHIND,
+          "The replica lacks %d batches".formatted(required.difference(actual).getBatchCount()),
+          POLL_INTERVAL_MS);
+    }
+  }
+
+  /**
+   * Calls a replica and blocks, repeating the call for up to {@link #TIMEOUT_MS} while it is
+   * behind.
+   */
+  static <Q, R> R callReplica(
+      NodeEnvironment environment, String nodeName, Endpoint<Q, R> endpoint, Message<Q> request)
+      throws InterruptedException {
+    for (long waitedMs = 0; ; waitedMs += POLL_INTERVAL_MS) {
+      try {
+        return Futures.await(
+                environment.rpc().call(nodeName, Lane.BACKLOG, endpoint, request, TIMEOUT_MS))
+            .body();
+      } catch (ServiceException e) {
+        if (!e.getCode().equals(REPLICA_BEHIND) || waitedMs >= TIMEOUT_MS) {
+          throw e;
+        }
+        Thread.sleep(POLL_INTERVAL_MS);
+      }
+    }
+  }
+}

@@ -1,0 +1,19 @@
+package com.caravel.adrollup.reconcile;
+
+import com.caravel.adrollup.model.settings.Setting;
+import java.time.Duration;
+import java.util.List;
+
+/** The settings of reconciliation and scrubbing. */
+public final class ReconcileSettings {
+  public static final Setting<Duration> RECONCILE_INTERVAL =
+      Setting.ofDuration("reconcile_interval", "1h", "Time between automatic reconciliation runs.");
+  public static final Setting<Duration> SCRUB_INTERVAL =
+      Setting.ofDuration(
+          "store_scrub_interval",
+          "24h",
+          "Time between verifications of every checksum of a replica.");
+  public static final List<Setting<?>> ALL = List.of(RECONCILE_INTERVAL, SCRUB_INTERVAL);
+
+  private ReconcileSettings() {}
+}

@@ -1,0 +1,207 @@
+package com.caravel.adrollup.reconcile;
+
+import com.caravel.adrollup.metadata.DocumentId;
+import com.caravel.adrollup.metadata.DocumentStore;
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.query.TimeRange;
+import com.caravel.adrollup.model.settings.CommonSettings;
+import com.caravel.adrollup.model.settings.Setting;
+import com.caravel.adrollup.replica.Replica;
+import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Starts reconciliation runs, by schedule and on request, and scrubs this node's store. Any central
+ * node can coordinate a run; concurrent runs only repeat work. Thread-safe; methods block.
+ */
+public final class Reconciler implements AutoCloseable {
+  public static final TimeRange ALL_TIME = new TimeRange(0, Long.MAX_VALUE);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(Reconciler.class);
+  private static final String DOCUMENT_KIND = "reconciliation";
+  private static final long PUBLISH_INTERVAL_MS = 5_000;
+  private static final long ABANDONED_RUN_AGE_MS = 60_000;
+
+  private final NodeEnvironment environment;
+  private final Replica replica;
+  private final DocumentStore documents;
+  private final ReplicaReconciler replicaReconciler;
+  private final CountDownLatch closed = new CountDownLatch(1);
+  private volatile @Nullable RunState localRun;
+  private volatile @Nullable RunStatus lastFinishedRun;
+  private volatile long lastSuccessTimeMs;
+  private long publishedVersion;
+
+  public Reconciler(NodeEnvironment environment, Replica replica, DocumentStore documents)
+      throws IOException {
+    this.environment = environment;
+    this.replica = replica;
+    this.documents = documents;
+    replicaReconciler = new ReplicaReconciler(environment, replica);
+  }
+
+  /** Starts the schedules. */
+  public void start() {
+    Thread.ofVirtual()
+        .name("reconcile-schedule")
+        .start(() -> runPeriodically(ReconcileSettings.RECONCILE_INTERVAL, this::startRunIfDue));
+    Thread.ofVirtual()
+        .name("scrub-schedule")
+        .start(
+            () ->
+                runPeriodically(
+                    ReconcileSettings.SCRUB_INTERVAL,
+                    () ->
+                        Futures.await(
+                            Futures.composeOn(
+                                environment.loop(), () -> replica.getStore().scrub()))));
+  }
+
+  /** Starts a run, unless this node is coordinating one, in which case it returns null. */
+  public synchronized @Nullable RunStatus startRun(
+      TimeRange range, long recountBeforeMs, boolean full)
+      throws IOException, InterruptedException {
+    RunState current = localRun;
+    if (current != null && current.getStatus().finishedAt() == null) {
+      return null;
+    }
+    RunState run = new RunState(environment);
+    publishStatus(run);
+    localRun = run;
+    Thread worker =
+        Thread.ofVirtual()
+            .name("reconcile-run")
+            .start(
+                () ->
+                    new ReconciliationRun(environment, replica, documents, run)
+                        .reconcileRange(range, recountBeforeMs, full));
+    Thread.ofVirtual().name("reconcile-status").start(() -> publishUntilFinished(worker));
+    return run.getStatus();
+  }
+
+  /** Returns the latest run of each coordinator, newest first. */
+  public List<RunStatus> listRuns() throws IOException, InterruptedException {
+    Map<String, RunStatus> runsByCoordinator = new HashMap<>();
+    for (DocumentId id : documents.listDocuments(DOCUMENT_KIND)) {
+      byte[] content = documents.getDocument(DOCUMENT_KIND, id.name());
+      if (content != null) {
+        runsByCoordinator.put(id.name(), Json.fromBytes(ByteBuffer.wrap(content), RunStatus.class));
+      }
+    }
+    Optional.ofNullable(localRun)
+        .ifPresent(run -> runsByCoordinator.put(environment.nodeName(), run.getStatus()));
+    long nowMs = environment.clock().getWallTimeMs();
+    List<RunStatus> runs =
+        runsByCoordinator.values().stream()
+            .filter(
+                run ->
+                    run.finishedAt() != null
+                        || nowMs - run.updatedAt().epochMs() < ABANDONED_RUN_AGE_MS)
+            .sorted(Comparator.comparingLong(run -> -run.startedAt().epochMs()))
+            .toList();
+    runs.reversed().forEach(this::recordOutcome);
+    return runs;
+  }
+
+  /** Returns the differences of the last finished run that this node knows of. Does not block. */
+  public long getLastDifferenceCount() {
+    RunStatus run = lastFinishedRun;
+    return run == null ? 0 : run.differenceCount();
+  }
+
+  /**
+   * Returns the end of the last run without errors that this node knows of, or 0. Does not block.
+   */
+  public long getLastSuccessTimeMs() {
+    return lastSuccessTimeMs;
+  }
+
+  @Override
+  public void close() {
+    closed.countDown();
+    replicaReconciler.close();
+  }
+
+  private void recordOutcome(RunStatus run) {
+    if (run.finishedAt() != null) {
+      lastFinishedRun = run;
+      if (run.errors().isEmpty()) {
+        lastSuccessTimeMs = run.finishedAt().epochMs();
+      }
+    }
+  }
+
+  /** Open hours keep changing, so a scheduled run compares them but recounts only closed ones. */
+  private boolean startRunIfDue() throws IOException, InterruptedException {
+    long nowMs = environment.clock().getWallTimeMs();
+    long intervalMs = environment.settings().getMillis(ReconcileSettings.RECONCILE_INTERVAL);
+    return listRuns().stream()
+            .allMatch(
+                run ->
+                    run.finishedAt() != null
+                        && Math.abs(nowMs - run.startedAt().epochMs()) >= intervalMs)
+        && startRun(
+                ALL_TIME,
+                nowMs
+                    - environment
+                        .settings()
+                        .get(CommonSettings.MAX_LATENESS)
+                        .plusHours(2)
+                        .toMillis(),
+                false)
+            != null;
+  }
+
+  /**
+   * Runs action at intervals that are up to 10% longer than the setting, so that nodes take turns.
+   */
+  private void runPeriodically(Setting<Duration> interval, Callable<?> action) {
+    while (closed.getCount() > 0) {
+      try {
+        long delayMs = Math.max(1_000, environment.settings().getMillis(interval));
+        if (!closed.await(
+            delayMs + environment.random().nextLong(delayMs / 10), TimeUnit.MILLISECONDS)) {
+          action.call();
+        }
+      } catch (Exception e) {
+        LOGGER.warn("The work scheduled by {} failed", interval.key(), e);
+      }
+    }
+  }
+
+  private void publishUntilFinished(Thread worker) {
+    boolean finished = false;
+    while (!finished && closed.getCount() > 0) {
+      try {
+        finished = worker.join(Duration.ofMillis(PUBLISH_INTERVAL_MS));
+        publishStatus(Objects.requireNonNull(localRun));
+      } catch (IOException | InterruptedException | ServiceException e) {
+        LOGGER.warn("Cannot publish the reconciliation status: {}", e.toString());
+      }
+    }
+  }
+
+  private synchronized void publishStatus(RunState run) throws IOException, InterruptedException {
+    RunStatus status = run.getStatus();
+    recordOutcome(status);
+    publishedVersion = Math.max(publishedVersion + 1, status.updatedAt().epochMs());
+    documents.putDocument(
+        DOCUMENT_KIND, environment.nodeName(), publishedVersion, Json.toBytes(status));
+  }
+}

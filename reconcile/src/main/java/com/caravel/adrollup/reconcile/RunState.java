@@ -1,0 +1,95 @@
+package com.caravel.adrollup.reconcile;
+
+import com.caravel.adrollup.query.result.Timestamp;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Collects the results of one run's threads. Thread-safe. */
+final class RunState {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RunState.class);
+  private static final int MAX_LISTED_DIFFERENCE_COUNT = 1_000;
+
+  private final NodeEnvironment environment;
+  private final String id;
+  private final Timestamp startedAt;
+  private final Set<Difference> differences = new LinkedHashSet<>();
+  private final Set<String> errors = new LinkedHashSet<>();
+  private final Map<String, Double> progressByReplica = new HashMap<>();
+  private @Nullable Timestamp finishedAt;
+  private long logEventCount;
+  private long rowCount;
+  private long differenceCount;
+  private boolean repaired;
+
+  RunState(NodeEnvironment environment) {
+    this.environment = environment;
+    id = HexFormat.of().toHexDigits(environment.random().nextLong());
+    startedAt = getCurrentTime();
+  }
+
+  synchronized void addDifference(Difference difference) {
+    if (!differences.contains(difference)) {
+      LOGGER.error(
+          "Reconciliation found a difference on node={}: {}",
+          difference.node(),
+          difference.detail());
+      if (differenceCount++ < MAX_LISTED_DIFFERENCE_COUNT) {
+        differences.add(difference);
+      }
+    }
+  }
+
+  synchronized void addError(String error) {
+    LOGGER.warn("Reconciliation is incomplete: {}", error);
+    errors.add(error);
+  }
+
+  synchronized void addLogEvents(long eventCount) {
+    logEventCount += eventCount;
+  }
+
+  synchronized void recordPassStatus(String replica, ReconcileProtocol.PassStatus status) {
+    progressByReplica.merge(replica, status.progress(), Math::max);
+    if (status.finished()) {
+      rowCount += status.rowCount();
+      status.differences().forEach(this::addDifference);
+    }
+  }
+
+  synchronized void finishRun(boolean lastPassWasClean) {
+    repaired = lastPassWasClean && differenceCount > 0;
+    finishedAt = getCurrentTime();
+  }
+
+  synchronized RunStatus getStatus() {
+    double progress =
+        finishedAt != null
+            ? 1
+            : progressByReplica.values().stream().mapToDouble(share -> share).average().orElse(0);
+    return new RunStatus(
+        id,
+        environment.nodeName(),
+        startedAt,
+        finishedAt,
+        getCurrentTime(),
+        progress,
+        logEventCount,
+        rowCount,
+        differenceCount,
+        List.copyOf(differences),
+        repaired,
+        List.copyOf(errors));
+  }
+
+  private Timestamp getCurrentTime() {
+    return new Timestamp(environment.clock().getWallTimeMs());
+  }
+}

@@ -1,0 +1,73 @@
+package com.caravel.adrollup.reconcile;
+
+import com.caravel.adrollup.model.query.TimeRange;
+import com.caravel.adrollup.store.HourDigest;
+import com.caravel.adrollup.store.RollupSet;
+import com.caravel.adrollup.store.StoreSnapshot;
+import com.caravel.adrollup.transport.StateFile;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * What a replica's passes have found correct. A late event changes its hour's digest, and
+ * compaction writes a new rollup file, so neither stays verified.
+ */
+record VerifiedContents(Set<HourDigest> hours, Set<String> rollupFiles) {
+  static final VerifiedContents EMPTY = new VerifiedContents(Set.of(), Set.of());
+  static final StateFile<VerifiedContents> FILE =
+      new StateFile<>("reconciled", 1, VerifiedContents.class);
+
+  private static final long HOUR_MS = Duration.ofHours(1).toMillis();
+
+  boolean containsRange(StoreSnapshot snapshot, TimeRange range) {
+    List<HourDigest> storedHours = listHours(snapshot, range);
+    return hours.containsAll(storedHours)
+        && groupByDay(storedHours).keySet().stream()
+            .flatMap(day -> listRollupSets(snapshot, day, range).stream())
+            .allMatch(set -> rollupFiles.contains(set.fileName()));
+  }
+
+  /** Returns the digests of the hours that overlap range. */
+  static List<HourDigest> listHours(StoreSnapshot snapshot, TimeRange range) {
+    return snapshot.computeHourDigests().stream()
+        .filter(
+            hour ->
+                hour.hourStartMs() < range.toMs() && hour.hourStartMs() + HOUR_MS > range.fromMs())
+        .toList();
+  }
+
+  /** Returns the day's rollups whose raw rows may overlap range. */
+  static List<RollupSet> listRollupSets(StoreSnapshot snapshot, long dayStartMs, TimeRange range) {
+    return snapshot.listRollupSets(dayStartMs).stream()
+        .filter(
+            set ->
+                set.rawScans().stream()
+                    .anyMatch(
+                        scan ->
+                            scan.getMinTimeMs() < range.toMs()
+                                && scan.getMaxTimeMs() >= range.fromMs()))
+        .toList();
+  }
+
+  static Map<Long, List<HourDigest>> groupByDay(List<HourDigest> hours) {
+    return hours.stream()
+        .collect(
+            Collectors.groupingBy(
+                hour ->
+                    Instant.ofEpochMilli(hour.hourStartMs())
+                        .truncatedTo(ChronoUnit.DAYS)
+                        .toEpochMilli(),
+                TreeMap::new,
+                Collectors.toList()));
+  }
+
+  static TimeRange getHourRange(long hourStartMs) {
+    return new TimeRange(hourStartMs, hourStartMs + HOUR_MS);
+  }
+}

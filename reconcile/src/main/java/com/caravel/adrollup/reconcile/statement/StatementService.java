@@ -1,0 +1,181 @@
+package com.caravel.adrollup.reconcile.statement;
+
+import com.caravel.adrollup.metadata.DocumentId;
+import com.caravel.adrollup.metadata.DocumentStore;
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.error.ErrorCategory;
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.query.CompletenessRequirement;
+import com.caravel.adrollup.model.query.DimensionKey;
+import com.caravel.adrollup.model.query.ReportOptions;
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.model.query.TimeRange;
+import com.caravel.adrollup.query.QueryService;
+import com.caravel.adrollup.query.result.Completeness;
+import com.caravel.adrollup.query.result.Report;
+import com.caravel.adrollup.query.result.Timestamp;
+import com.caravel.adrollup.reconcile.StatementGate;
+import com.caravel.adrollup.transport.Clock;
+import com.caravel.adrollup.transport.Futures;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Freezes statements and computes their adjustments. Thread-safe; methods block. */
+public final class StatementService {
+  public static final String DOCUMENT_KIND = "statement";
+
+  /** What has changed since a statement, in its period and the earlier ones of its chain. */
+  public record Adjustments(List<StatementRow> rows, Completeness completeness) {}
+
+  private final QueryService queries;
+  private final DocumentStore documents;
+  private final StatementGate gate;
+  private final Clock clock;
+  private final Supplier<LongPredicate> purgedAdvertisers;
+  private final Map<String, StatementPeriod> periodsById = new ConcurrentHashMap<>();
+
+  public StatementService(
+      QueryService queries,
+      DocumentStore documents,
+      StatementGate gate,
+      Clock clock,
+      Supplier<LongPredicate> purgedAdvertisers) {
+    this.queries = queries;
+    this.documents = documents;
+    this.gate = gate;
+    this.clock = clock;
+    this.purgedAdvertisers = purgedAdvertisers;
+  }
+
+  /**
+   * Freezes period, with every event acknowledged before this call, and returns the statement's id.
+   *
+   * @throws ServiceException UNAVAILABLE until the period is closed and reconciled
+   */
+  public String createStatement(StatementPeriod period) throws IOException, InterruptedException {
+    long requestTimeMs = clock.getWallTimeMs();
+    if (period.previous() != null) {
+      period.checkFollows(getStatement(period.previous()).period());
+    }
+    TimeRange range = new TimeRange(period.from().epochMs(), period.to().epochMs());
+    CompletenessRequirement closed = new CompletenessRequirement(false, true, requestTimeMs);
+    Report report = queryTotals(range, period.advertiser(), closed);
+    gate.checkReconciled(range);
+    // Reconciliation may have repaired what the first query read.
+    if (!toRows(report).equals(toRows(queryTotals(range, period.advertiser(), closed)))) {
+      throw StatementGate.createError("its totals changed during reconciliation");
+    }
+    List<StatementRow> adjustments =
+        period.previous() == null
+            ? List.of()
+            : computeAdjustments(period.previous(), requestTimeMs).rows();
+    byte[] content =
+        Json.toBytes(
+            new Statement(
+                Statement.FORMAT_VERSION,
+                period,
+                toRows(report),
+                adjustments,
+                report.completeness().dataLoss()));
+    String id = DocumentId.computeDigest(content);
+    documents.putDocument(DOCUMENT_KIND, id, 0, content);
+    return id;
+  }
+
+  public Statement getStatement(String id) throws IOException, InterruptedException {
+    byte[] content = id.matches("[0-9a-f]{64}") ? documents.getDocument(DOCUMENT_KIND, id) : null;
+    if (content == null) {
+      throw new ServiceException(
+          ErrorCategory.NOT_FOUND, "statement_not_found", "No statement has id=%s".formatted(id));
+    }
+    return Json.fromBytes(ByteBuffer.wrap(content), Statement.class);
+  }
+
+  /** Returns every statement's id and period, by the period's start. */
+  public List<Map.Entry<String, StatementPeriod>> listStatements()
+      throws IOException, InterruptedException {
+    for (DocumentId document : documents.listDocuments(DOCUMENT_KIND)) {
+      if (!periodsById.containsKey(document.name())) {
+        periodsById.put(document.name(), getStatement(document.name()).period());
+      }
+    }
+    return new TreeMap<>(periodsById)
+        .entrySet().stream()
+            .sorted(Comparator.comparingLong(entry -> entry.getValue().from().epochMs()))
+            .toList();
+  }
+
+  /** Returns the present totals of the chain that ends with id, minus everything that it bills. */
+  public Adjustments computeAdjustments(String id, @Nullable Long minWatermarkMs)
+      throws IOException, InterruptedException {
+    List<StatementRow> billed = new ArrayList<>();
+    List<TimeRange> ranges = new ArrayList<>();
+    StatementPeriod period;
+    String nextId = id;
+    do {
+      Statement statement = getStatement(nextId);
+      billed.addAll(statement.rows());
+      billed.addAll(statement.adjustments());
+      period = statement.period();
+      boolean isAdjacent = !ranges.isEmpty() && ranges.getLast().fromMs() == period.to().epochMs();
+      ranges.add(
+          new TimeRange(
+              period.from().epochMs(),
+              isAdjacent ? ranges.removeLast().toMs() : period.to().epochMs()));
+      nextId = period.previous();
+    } while (nextId != null);
+
+    Report first =
+        queryTotals(
+            ranges.removeFirst(),
+            period.advertiser(),
+            new CompletenessRequirement(false, false, minWatermarkMs));
+    List<StatementRow> current = new ArrayList<>(toRows(first));
+    Timestamp watermark = first.completeness().watermark();
+    for (TimeRange range : ranges) {
+      current.addAll(
+          toRows(
+              queryTotals(
+                  range,
+                  period.advertiser(),
+                  new CompletenessRequirement(
+                      false, false, watermark == null ? null : watermark.epochMs()))));
+    }
+    // A purge deletes an advertiser's events, but is no refund.
+    LongPredicate isPurged = purgedAdvertisers.get();
+    return new Adjustments(
+        StatementRow.computeDifferences(current, billed).stream()
+            .filter(row -> !isPurged.test(row.advertiser()))
+            .toList(),
+        first.completeness());
+  }
+
+  private Report queryTotals(
+      TimeRange range, @Nullable Long advertiser, CompletenessRequirement requirement)
+      throws InterruptedException {
+    return Futures.await(
+        queries.execute(
+            ReportQuery.builder(range.fromMs(), range.toMs())
+                .advertiser(advertiser)
+                .groupBy(
+                    List.of(
+                        new DimensionKey(Dimension.ADVERTISER),
+                        new DimensionKey(Dimension.CAMPAIGN)))
+                .options(new ReportOptions(requirement, false, null, false))
+                .build()));
+  }
+
+  private static List<StatementRow> toRows(Report report) {
+    return report.rows().stream().map(StatementRow::of).toList();
+  }
+}

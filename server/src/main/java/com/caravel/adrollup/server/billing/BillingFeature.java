@@ -1,0 +1,103 @@
+package com.caravel.adrollup.server.billing;
+
+import com.caravel.adrollup.metadata.DocumentStore;
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.model.query.ReportQueryParser;
+import com.caravel.adrollup.model.query.RequestValue;
+import com.caravel.adrollup.model.query.TimeRange;
+import com.caravel.adrollup.model.settings.Setting;
+import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.query.QueryService;
+import com.caravel.adrollup.reconcile.ReconcileSettings;
+import com.caravel.adrollup.reconcile.Reconciler;
+import com.caravel.adrollup.reconcile.RunStatus;
+import com.caravel.adrollup.reconcile.StatementGate;
+import com.caravel.adrollup.reconcile.statement.StatementService;
+import com.caravel.adrollup.replica.Replica;
+import com.caravel.adrollup.server.auth.Scope;
+import com.caravel.adrollup.server.http.Exchange;
+import com.caravel.adrollup.server.node.Feature;
+import com.caravel.adrollup.server.node.NodeContext;
+import com.caravel.adrollup.store.StoreSnapshot;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+
+/** Adds reconciliation and statements to central nodes. */
+public final class BillingFeature implements Feature {
+  private static final long RETRY_AFTER_MS = 2_000;
+
+  @Override
+  public List<Setting<?>> getSettings() {
+    return ReconcileSettings.ALL;
+  }
+
+  @Override
+  public void install(NodeContext node) throws IOException {
+    if (node.getRole() != NodeRole.CENTRAL) {
+      return;
+    }
+    NodeEnvironment environment = node.getEnvironment();
+    Replica replica = node.getComponent(Replica.class);
+    DocumentStore documents = node.getComponent(DocumentStore.class);
+    Reconciler reconciler = new Reconciler(environment, replica, documents);
+    reconciler.start();
+    node.addResource(reconciler);
+    node.getRouter()
+        .addRoute(
+            "POST", "/v1/reconciliation", Scope.ADMIN, exchange -> startRun(exchange, reconciler));
+    node.getRouter()
+        .addRoute(
+            "GET",
+            "/v1/reconciliation",
+            Scope.BILLING,
+            exchange -> exchange.sendJson(200, Map.of("runs", reconciler.listRuns())));
+    node.getMetrics()
+        .addSource(
+            sink -> {
+              sink.addGauge(
+                  "adrollup_reconciliation_differences",
+                  "Differences that the last reconciliation run found.",
+                  reconciler.getLastDifferenceCount());
+              if (reconciler.getLastSuccessTimeMs() > 0) {
+                sink.addGauge(
+                    "adrollup_reconciliation_last_success_timestamp_seconds",
+                    "End of the last complete reconciliation run.",
+                    reconciler.getLastSuccessTimeMs() / 1000.0);
+              }
+            });
+    StatementService statements =
+        new StatementService(
+            node.getComponent(QueryService.class),
+            documents,
+            new StatementGate(environment, reconciler),
+            environment.clock(),
+            () -> {
+              try (StoreSnapshot snapshot = replica.pinSnapshot()) {
+                return snapshot.getRetention()::isPurged;
+              }
+            });
+    new StatementRoutes(statements).addRoutes(node.getRouter());
+  }
+
+  private static void startRun(Exchange exchange, Reconciler reconciler)
+      throws IOException, InterruptedException {
+    RequestValue request =
+        RequestValue.parseBody(ByteBuffer.wrap(exchange.readBody(Exchange.MAX_JSON_BYTES)));
+    request.checkFields(List.of("from", "to", "time_zone", "full"));
+    TimeRange range = Reconciler.ALL_TIME;
+    if (request.getField("from").isPresent() || request.getField("to").isPresent()) {
+      ReportQuery selection = ReportQueryParser.parseSelection(request, List.of("full"));
+      range = new TimeRange(selection.fromMs(), selection.toMs());
+    }
+    RunStatus run = reconciler.startRun(range, range.toMs(), request.getField("full").asFlag());
+    if (run == null) {
+      throw ServiceException.unavailable(
+          "reconciliation_running", "This node is already coordinating a run", RETRY_AFTER_MS);
+    }
+    exchange.sendJson(202, run);
+  }
+}

@@ -1,0 +1,150 @@
+paths:
+  /v1/reconciliation:
+    post:
+      operationId: startReconciliation
+      summary: Starts a reconciliation run, which this node coordinates.
+      security: [{token: [admin]}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                from: {$ref: "#/components/schemas/RequestTime"}
+                to: {$ref: "#/components/schemas/RequestTime"}
+                time_zone: {type: string}
+                full: {type: boolean}
+      responses:
+        "202":
+          description: The run.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ReconciliationRun"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: listReconciliationRuns
+      summary: Lists each coordinator's latest run, newest first.
+      security: [{token: [billing]}]
+      responses:
+        "200":
+          description: The runs.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [runs]
+                properties:
+                  runs: {type: array, items: {$ref: "#/components/schemas/ReconciliationRun"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/statements:
+    post:
+      operationId: createStatement
+      summary: Freezes a closed, reconciled period.
+      security: [{token: [billing]}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/StatementPeriod"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Statement"}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: listStatements
+      summary: Lists the id and period of every statement.
+      security: [{token: [billing]}]
+      responses:
+        "200":
+          description: The statements.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [statements]
+                properties:
+                  statements: {type: array, items: {$ref: "#/components/schemas/StatementSummary"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/statements/{id}:
+    get:
+      operationId: getStatement
+      summary: Returns a statement, which never changes.
+      security: [{token: [billing]}]
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200": {$ref: "#/components/responses/Statement"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/statements/{id}/adjustments:
+    get:
+      operationId: getAdjustments
+      summary: Returns what has changed since a statement, in its whole chain.
+      security: [{token: [billing]}]
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - {name: min_watermark, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: The changes.
+          content:
+            text/csv: {schema: {type: string}}
+            application/json:
+              schema:
+                type: object
+                required: [rows, completeness]
+                properties:
+                  rows: {$ref: "#/components/schemas/StatementRows"}
+                  completeness: {$ref: "#/components/schemas/Completeness"}
+        default: {$ref: "#/components/responses/Problem"}
+components:
+  responses:
+    Statement:
+      description: The statement.
+      content:
+        text/csv: {schema: {type: string}}
+        application/json:
+          schema:
+            $ref: "#/components/schemas/StatementSummary"
+            required: [rows, adjustments]
+            properties:
+              rows: {$ref: "#/components/schemas/StatementRows"}
+              adjustments: {$ref: "#/components/schemas/StatementRows"}
+              data_loss: {type: array, items: {type: object}}
+  schemas:
+    StatementPeriod:
+      type: object
+      required: [from, to]
+      properties:
+        from: {$ref: "#/components/schemas/RequestTime"}
+        to: {$ref: "#/components/schemas/RequestTime"}
+        time_zone: {type: string}
+        advertiser: {type: [integer, string, "null"]}
+        previous: {type: [string, "null"]}
+    StatementSummary:
+      $ref: "#/components/schemas/StatementPeriod"
+      required: [id]
+      properties: {id: {type: string}}
+    StatementRows:
+      type: array
+      items:
+        type: object
+        required: [advertiser, campaign, impressions, clicks, conversions, cost_micros, revenue_micros]
+        additionalProperties: {type: integer}
+    ReconciliationRun:
+      type: object
+      required: [id, coordinator, started_at, finished_at, difference_count, differences, errors]
+      properties:
+        id: {type: string}
+        coordinator: {type: string}
+        started_at: {type: string, format: date-time}
+        updated_at: {type: string, format: date-time}
+        finished_at: {type: [string, "null"], format: date-time}
+        progress: {type: number}
+        log_event_count: {type: integer}
+        row_count: {type: integer}
+        difference_count: {type: integer}
+        repaired: {type: boolean}
+        errors: {type: array, items: {type: string}}
+        differences:
+          type: array
+          items:
+            type: object
+            properties:
+              kind: {enum: [raw_rows, rollup, replica, site_log]}
+              node: {type: string}
+              detail: {type: string}
