@@ -1,0 +1,61 @@
+package com.caravel.adrollup.testing.history.check;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The violations in a history, and counts of what was checked. */
+public final class Findings {
+  private static final int MAX_EXAMPLES_PER_TYPE = 5;
+
+  /** The ways in which a history can break a promise. */
+  public enum Violation {
+    /** An answer lacks events that were acknowledged before its watermarks. */
+    MISSING_EVENTS,
+    /** An answer has more events than were sent, or a body that had been displaced. */
+    EXCESS_EVENTS,
+    /** The counts are possible, but the sums are not those of the events. */
+    WRONG_SUMS,
+    WRONG_COMPLETENESS,
+    /** An unexpected status or acknowledgement, or a refusal without a retry hint. */
+    INVALID_RESPONSE,
+    /** A replica's final rollups, raw rows or event count differ from the recount. */
+    DIVERGED_REPLICA,
+    /** The history lacks the entries that a pass requires. */
+    INCOMPLETE_HISTORY
+  }
+
+  private final Map<Violation, Integer> violationCounts = new EnumMap<>(Violation.class);
+  private final List<String> examples = new ArrayList<>();
+  private final Map<String, Long> counts = new TreeMap<>();
+
+  public Set<Violation> getViolations() {
+    return violationCounts.keySet();
+  }
+
+  public long getCount(String name) {
+    return counts.getOrDefault(name, 0L);
+  }
+
+  /** Returns the counts, examples of each violation and the verdict. */
+  public String formatReport() {
+    List<String> lines = new ArrayList<>();
+    counts.forEach((name, count) -> lines.add("%,14d  %s".formatted(count, name)));
+    lines.addAll(examples);
+    lines.add(violationCounts.isEmpty() ? "PASSED" : "FAILED " + violationCounts);
+    return String.join("\n", lines);
+  }
+
+  void addViolation(Violation violation, String detail) {
+    if (violationCounts.merge(violation, 1, Integer::sum) <= MAX_EXAMPLES_PER_TYPE) {
+      examples.add(violation + ": " + detail);
+    }
+  }
+
+  void addCount(String name, long count) {
+    counts.merge(name, count, Long::sum);
+  }
+}

@@ -1,0 +1,116 @@
+package com.caravel.adrollup.testing.history.check;
+
+import com.caravel.adrollup.testing.history.check.Findings.Violation;
+import com.caravel.adrollup.testing.history.record.Grouping;
+import com.caravel.adrollup.testing.history.record.HistoryEntry;
+import com.caravel.adrollup.testing.history.record.HistoryFile;
+import com.caravel.adrollup.testing.history.record.Response;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Checks a recorded history against the public contract. It shares no logic with the product. */
+public final class HistoryChecker {
+  static final String REQUIRED_ROWS = "rows that a watermark required during the load";
+
+  private final Findings findings = new Findings();
+  private final WriteIndex writes;
+  private final FinalStateChecker finalState;
+  private HistoryEntry.@Nullable Header header;
+  private List<String> finalReplicas = List.of();
+
+  private HistoryChecker(WriteIndex writes) {
+    this.writes = writes;
+    this.finalState = new FinalStateChecker(writes, findings);
+  }
+
+  public static Findings checkHistory(Path historyPath) throws IOException {
+    HistoryChecker checker = new HistoryChecker(WriteIndex.readHistory(historyPath));
+    HistoryFile.readEntries(historyPath, checker::checkEntry);
+    checker.checkHistoryIsComplete();
+    return checker.findings;
+  }
+
+  private void checkEntry(HistoryEntry entry) {
+    switch (entry) {
+      case HistoryEntry.Header first -> header = first;
+      case HistoryEntry.Write write ->
+          write
+              .parts()
+              .forEach(
+                  part ->
+                      findings.addCount("events sent as " + part.variant(), part.getEventCount()));
+      case HistoryEntry.WriteResult result -> checkWriteResult(result);
+      case HistoryEntry.Read read -> checkRead(read);
+      case HistoryEntry.Action action -> findings.addCount("actions: " + action.name(), 1);
+      case HistoryEntry.ReplicaCount count -> finalState.checkCount(count);
+      case HistoryEntry.End end -> finalReplicas = end.replicas();
+    }
+  }
+
+  private void checkWriteResult(HistoryEntry.WriteResult result) {
+    if (!result.response().isSuccessful()) {
+      checkFailure("writes", result.response());
+      return;
+    }
+    findings.addCount("writes acknowledged", 1);
+    int eventCount = writes.getAttempt(result.writeId()).eventCount;
+    if (result.response().parseBody().path("accepted").asInt(-1) != eventCount) {
+      findings.addViolation(
+          Violation.INVALID_RESPONSE, "%s, expected accepted=%d".formatted(result, eventCount));
+    }
+  }
+
+  private void checkRead(HistoryEntry.Read read) {
+    if (!read.response().isSuccessful()) {
+      checkFailure("reads", read.response());
+      return;
+    }
+    Answer answer = Answer.parseRead(read);
+    if (answer.rowCount() != answer.rows().size()) {
+      findings.addViolation(Violation.EXCESS_EVENTS, answer.describeRead() + " repeats a key");
+    }
+    new CompletenessChecker(answer, findings)
+        .checkCompleteness(Objects.requireNonNull(header, "The history has no header"));
+    if (read.query().grouping() == Grouping.CREATIVE) {
+      new RowChecker(answer, findings).checkRows(writes);
+    }
+    if (read.isolated()) {
+      finalState.checkAnswer(answer);
+    }
+  }
+
+  /** Every request is valid, so the only permitted failure with a response is a refusal. */
+  private void checkFailure(String requestKind, Response response) {
+    if (response.status() == Response.NO_RESPONSE) {
+      findings.addCount(requestKind + " without a response", 1);
+      return;
+    }
+    JsonNode problem = response.parseBody();
+    String code = problem.path("code").asText();
+    findings.addCount("%s refused with %d %s".formatted(requestKind, response.status(), code), 1);
+    boolean hasRetryHint = response.retryAfter() != null && response.retryAfter().matches("[0-9]+");
+    if ((response.status() != 429 && response.status() != 503)
+        || !hasRetryHint
+        || code.isEmpty()
+        || problem.path("detail").asText().isEmpty()) {
+      findings.addViolation(
+          Violation.INVALID_RESPONSE,
+          response + ", expected 429 or 503 with Retry-After, code and detail");
+    }
+  }
+
+  private void checkHistoryIsComplete() {
+    if (finalReplicas.isEmpty()) {
+      findings.addViolation(Violation.INCOMPLETE_HISTORY, "the run did not reach its end");
+    } else {
+      finalState.checkReplicasWereRead(finalReplicas);
+    }
+    if (findings.getCount(REQUIRED_ROWS) == 0) {
+      findings.addViolation(Violation.INCOMPLETE_HISTORY, "there are no " + REQUIRED_ROWS);
+    }
+  }
+}

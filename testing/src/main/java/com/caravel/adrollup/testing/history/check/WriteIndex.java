@@ -1,0 +1,116 @@
+package com.caravel.adrollup.testing.history.check;
+
+import com.caravel.adrollup.testing.history.record.Block;
+import com.caravel.adrollup.testing.history.record.Grouping;
+import com.caravel.adrollup.testing.history.record.HistoryEntry;
+import com.caravel.adrollup.testing.history.record.HistoryFile;
+import com.caravel.adrollup.testing.history.record.Part;
+import com.caravel.adrollup.testing.history.record.Variant;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The writes of a history, by block and slice. */
+public final class WriteIndex {
+  private final NavigableMap<Integer, List<SliceHistory>> slicesByBlock = new TreeMap<>();
+  private final NavigableMap<Long, SliceHistory.Attempt> attempts = new TreeMap<>();
+
+  private WriteIndex() {}
+
+  public static WriteIndex readHistory(Path historyPath) throws IOException {
+    WriteIndex index = new WriteIndex();
+    HistoryFile.readEntries(historyPath, index::addEntry);
+    return index;
+  }
+
+  public int getNextBlockId() {
+    return slicesByBlock.isEmpty() ? 0 : slicesByBlock.lastKey() + 1;
+  }
+
+  public long getNextWriteId() {
+    return attempts.isEmpty() ? 0 : attempts.lastKey() + 1;
+  }
+
+  /** Returns what was sent but never acknowledged, one slice per part. */
+  public List<Part> findUnacknowledgedParts() {
+    List<Part> parts = new ArrayList<>();
+    for (List<SliceHistory> slices : getBlocks()) {
+      for (SliceHistory slice : slices) {
+        for (Variant variant : slice.findUnacknowledgedVariants()) {
+          parts.add(new Part(slice.block, variant, 1 << slice.index));
+        }
+      }
+    }
+    return parts;
+  }
+
+  /** Returns the slices of each block. */
+  Collection<List<SliceHistory>> getBlocks() {
+    return slicesByBlock.values();
+  }
+
+  SliceHistory.Attempt getAttempt(long writeId) {
+    return Objects.requireNonNull(attempts.get(writeId), "Unknown writeId");
+  }
+
+  /** Returns the rows of a report on all events, once everything that was sent is saved. */
+  Map<String, Sums> recountEvents(Grouping grouping) {
+    Map<Long, Sums> sumsByKey =
+        List.copyOf(getBlocks()).parallelStream()
+            .flatMap(List::stream)
+            .flatMap(slice -> listCountedEvents(slice, grouping))
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Sums::plus));
+    Map<String, Sums> rows = new HashMap<>();
+    sumsByKey.forEach((key, sums) -> rows.put(grouping.formatKey(key), sums));
+    return rows;
+  }
+
+  private static Stream<Map.Entry<Long, Sums>> listCountedEvents(
+      SliceHistory slice, Grouping grouping) {
+    Block block = slice.block;
+    Variant winner = slice.getWinner();
+    return IntStream.range(0, winner == Variant.VOID ? 0 : block.sliceSize())
+        .map(offset -> slice.index * block.sliceSize() + offset)
+        .mapToObj(
+            index ->
+                Map.entry(
+                    grouping.getKey(block, index, winner), Sums.ofEvent(block, index, winner)));
+  }
+
+  private void addEntry(HistoryEntry entry) {
+    if (entry instanceof HistoryEntry.Write write) {
+      addWrite(write);
+    } else if (entry instanceof HistoryEntry.WriteResult result
+        && result.response().isSuccessful()) {
+      getAttempt(result.writeId()).acknowledgedTimeMs = result.response().timeMs();
+    }
+  }
+
+  private void addWrite(HistoryEntry.Write write) {
+    int eventCount = write.parts().stream().mapToInt(Part::getEventCount).sum();
+    var attempt = new SliceHistory.Attempt(write.site(), write.timeMs(), eventCount);
+    attempts.put(write.id(), attempt);
+    for (Part part : write.parts()) {
+      List<SliceHistory> slices =
+          slicesByBlock.computeIfAbsent(
+              part.block().id(),
+              _ ->
+                  IntStream.range(0, Block.SLICE_COUNT)
+                      .mapToObj(index -> new SliceHistory(part.block(), index))
+                      .toList());
+      for (int slice : part.getSlices()) {
+        slices.get(slice).addCopy(part.variant(), attempt);
+      }
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package com.caravel.adrollup.testing.history.record;
+
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * A set of events that is a pure function of these components, so that a history need not store
+ * events. A block has its own creative, and is therefore one row of a report by creative.
+ *
+ * <p>Its events form {@link #SLICE_COUNT} slices, which are the unit of sending. Each event has a
+ * pseudo-random 32-bit cost, so a lost event and a duplicated one cannot cancel in the cost sum.
+ *
+ * @param timeMs the event time of slice 0
+ * @param timeStepMs how much older each further slice is; at least 1
+ */
+public record Block(int id, long seed, int sliceSize, long timeMs, long timeStepMs) {
+  public static final int SLICE_COUNT = 8;
+  public static final int BLOCKS_PER_CAMPAIGN = 16;
+
+  /** Leaves room in a variant's bit field for every event to be counted four times. */
+  public static final int MAX_SLICE_SIZE = 250;
+
+  public static final long LARGE_ADVERTISER = Long.MAX_VALUE - 24;
+
+  private static final List<String> TYPES = List.of("impression", "click", "conversion");
+
+  /** Returns the large advertiser for 30% of blocks, else one of 2,999 by a Zipf distribution. */
+  public long getAdvertiser() {
+    long hash = hashEvent(-1);
+    return hash % 10 < 3 ? LARGE_ADVERTISER : mixBits(sampleZipf(hash >> 8, 3000));
+  }
+
+  public long getSliceTimeMs(int slice) {
+    return timeMs - slice * timeStepMs;
+  }
+
+  /** Returns 0 for an impression, 1 for a click and 2 for a conversion. */
+  public int getTypeIndex(int eventIndex) {
+    long permille = (hashEvent(eventIndex) >> 32) % 1000;
+    return permille < 980 ? 0 : permille < 997 ? 1 : 2;
+  }
+
+  public long getCost(int eventIndex, Variant variant) {
+    return (hashEvent(eventIndex) & 0xffffffffL) + variant.getCostOffset();
+  }
+
+  public int getPublisher(int eventIndex) {
+    return sampleZipf(hashEvent(eventIndex) >> 40, 100_000);
+  }
+
+  public int getCountry(int eventIndex) {
+    return sampleZipf(hashEvent(eventIndex) >> 20, 200);
+  }
+
+  /** Returns a value that differs by variant, so that a correction moves the event's group. */
+  public int getDevice(int eventIndex, Variant variant) {
+    return (int) (hashEvent(eventIndex) % 5 + variant.getRank()) % 5;
+  }
+
+  /** Appends the events of slice as NDJSON. */
+  void appendSlice(int slice, Variant variant, StringBuilder output) {
+    String sharedFields =
+        "\",\"event_time\":%s,\"advertiser\":%s,\"campaign\":%s,\"creative\":%s,\"revenue_micros\":%s"
+            .formatted(
+                getSliceTimeMs(slice),
+                getAdvertiser(),
+                id / BLOCKS_PER_CAMPAIGN,
+                id,
+                variant.getRevenue());
+    for (int index = slice * sliceSize; index < (slice + 1) * sliceSize; index++) {
+      long hash = hashEvent(index);
+      int publisher = getPublisher(index);
+      output.append("{\"event_id\":\"").append(getEventId(index)).append(sharedFields);
+      output.append(",\"type\":\"").append(TYPES.get(getTypeIndex(index)));
+      output.append("\",\"publisher\":\"publisher-").append(publisher);
+      output.append("\",\"placement\":\"placement-").append(publisher * 5L + (hash >> 3) % 5);
+      output.append("\",\"country\":\"country-").append(getCountry(index));
+      output.append("\",\"region\":\"region-").append((hash >> 6) % 20);
+      output.append("\",\"device\":\"device-").append(getDevice(index, variant));
+      output.append("\",\"os\":\"os-").append((hash >> 9) % 3);
+      output.append("\",\"browser\":\"browser-").append((hash >> 12) % 4);
+      output.append("\",\"cost_micros\":").append(getCost(index, variant));
+      if (variant.getRevision() > 0) {
+        output.append(",\"revision\":").append(variant.getRevision());
+        output.append(",\"void\":").append(variant == Variant.VOID);
+      }
+      output.append("}\n");
+    }
+  }
+
+  /** Every fourth block repeats its ids in each slice, where only the event time differs. */
+  private String getEventId(int eventIndex) {
+    return id % 4 == 0
+        ? "event " + id + "/" + eventIndex % sliceSize
+        : new UUID(hashEvent(eventIndex), ((long) id << 32) | eventIndex).toString();
+  }
+
+  private long hashEvent(int eventIndex) {
+    return mixBits(seed + eventIndex * 0x9e3779b97f4a7c15L);
+  }
+
+  /** Returns a rank in [1, bound) whose probability is about inversely proportional to it. */
+  private static int sampleZipf(long bits, int bound) {
+    return (int) StrictMath.pow(bound, (bits & 0xfffff) / (double) (1 << 20));
+  }
+
+  /** Returns 63 bits of the SplitMix64 finalizer. */
+  private static long mixBits(long value) {
+    long mixed = (value ^ (value >>> 30)) * 0xbf58476d1ce4e5b9L;
+    mixed = (mixed ^ (mixed >>> 27)) * 0x94d049bb133111ebL;
+    return (mixed ^ (mixed >>> 31)) >>> 1;
+  }
+}

@@ -1,0 +1,64 @@
+package com.caravel.adrollup.testing.history.record;
+
+import com.caravel.adrollup.model.Json;
+import java.io.BufferedReader;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.function.Consumer;
+
+/** An append-only file with one {@link HistoryEntry} per line, as JSON. Thread-safe. */
+public final class HistoryFile implements Closeable {
+  private final RandomAccessFile file;
+
+  /** Opens or creates path, and removes a last line that a crash left incomplete. */
+  public HistoryFile(Path path) throws IOException {
+    file = new RandomAccessFile(path.toFile(), "rw");
+    long length = file.length();
+    for (; length > 0; length--) {
+      file.seek(length - 1);
+      if (file.read() == '\n') {
+        break;
+      }
+    }
+    file.setLength(length);
+    file.seek(length);
+  }
+
+  /** Passes each entry of path to consumer, in order. */
+  public static void readEntries(Path path, Consumer<HistoryEntry> consumer) throws IOException {
+    try (BufferedReader reader = Files.newBufferedReader(path)) {
+      for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+        consumer.accept(Json.MAPPER.readValue(line, HistoryEntry.class));
+      }
+    }
+  }
+
+  /** Appends entry. A write is synced, so that the cluster never has events that the file lacks. */
+  public void appendEntry(HistoryEntry entry) throws IOException {
+    byte[] json = Json.toBytes(entry);
+    byte[] line = Arrays.copyOf(json, json.length + 1);
+    line[json.length] = '\n';
+    synchronized (this) {
+      file.write(line);
+    }
+    if (entry instanceof HistoryEntry.Write) {
+      file.getFD().sync();
+    }
+  }
+
+  /** Appends an action, and prints it as progress. */
+  public void appendAction(String name, String detail) throws IOException {
+    long timeMs = System.currentTimeMillis();
+    System.err.printf("%tT.%<tL %s: %s%n", timeMs, name, detail);
+    appendEntry(new HistoryEntry.Action(timeMs, name, detail));
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+}

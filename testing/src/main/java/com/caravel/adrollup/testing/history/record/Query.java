@@ -1,0 +1,62 @@
+package com.caravel.adrollup.testing.history.record;
+
+import com.caravel.adrollup.model.Json;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A report request. It selects whole slices.
+ *
+ * @param campaigns the campaigns to select, or an empty list for all
+ */
+public record Query(
+    Grouping grouping,
+    long fromMs,
+    long toMs,
+    @Nullable Long advertiser,
+    List<Integer> campaigns,
+    boolean rawSource,
+    boolean requireComplete,
+    @Nullable Long minWatermarkMs) {
+  public static final long MIN_TIME_MS = Instant.parse("2020-01-01T00:00:00Z").toEpochMilli();
+  public static final long MAX_TIME_MS = Instant.parse("2100-01-01T00:00:00Z").toEpochMilli();
+
+  /** Returns a query of all events. */
+  public static Query selectAll(Grouping grouping, boolean rawSource, long minWatermarkMs) {
+    return new Query(
+        grouping, MIN_TIME_MS, MAX_TIME_MS, null, List.of(), rawSource, false, minWatermarkMs);
+  }
+
+  public boolean selectsBlock(Block block) {
+    return (campaigns.isEmpty() || campaigns.contains(block.id() / Block.BLOCKS_PER_CAMPAIGN))
+        && (advertiser == null || advertiser == block.getAdvertiser());
+  }
+
+  public boolean selectsTime(long timeMs) {
+    return fromMs <= timeMs && timeMs < toMs;
+  }
+
+  /** Returns the body for {@code POST /v1/query}. */
+  public String toRequestBody() {
+    ObjectNode body = Json.MAPPER.createObjectNode();
+    body.put("from", Instant.ofEpochMilli(fromMs).toString());
+    body.put("to", Instant.ofEpochMilli(toMs).toString());
+    body.put("advertiser", advertiser).put("require_complete", requireComplete);
+    body.putArray("group_by").add(grouping.getFieldName());
+    if (!campaigns.isEmpty()) {
+      ObjectNode filter = body.putArray("filters").addObject();
+      ArrayNode values = filter.put("dimension", "campaign").put("op", "in").putArray("values");
+      campaigns.forEach(values::add);
+    }
+    if (rawSource) {
+      body.put("source", "raw");
+    }
+    if (minWatermarkMs != null) {
+      body.put("min_watermark", Instant.ofEpochMilli(minWatermarkMs).toString());
+    }
+    return body.toString();
+  }
+}

@@ -1,0 +1,89 @@
+package com.caravel.adrollup.testing.history.run;
+
+import com.caravel.adrollup.cli.local.ClusterFile;
+import com.caravel.adrollup.testing.history.record.Grouping;
+import com.caravel.adrollup.testing.history.record.HistoryEntry;
+import com.caravel.adrollup.testing.history.record.HistoryFile;
+import com.caravel.adrollup.testing.history.record.Query;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/**
+ * Reads the final state of every replica. A client cannot choose a replica, so the other two of
+ * each shard are paused meanwhile.
+ */
+final class FinalReads {
+  private static final int REPLICAS_PER_SHARD = 3;
+  private static final Pattern STORED_EVENTS =
+      Pattern.compile("^adrollup_stored_events(?:[{].*[}])? (.+)$", Pattern.MULTILINE);
+
+  private final ClusterDriver cluster;
+  private final RecordingClient client;
+  private final HistoryFile history;
+
+  FinalReads(ClusterDriver cluster, RecordingClient client, HistoryFile history) {
+    this.cluster = cluster;
+    this.client = client;
+    this.history = history;
+  }
+
+  /** Must be called after the last write has been acknowledged. */
+  void readAllReplicas() throws IOException, InterruptedException {
+    long minWatermarkMs = System.currentTimeMillis() + 1;
+    List<ClusterFile.Node> nodes = cluster.listCentralNodes();
+    Collection<List<ClusterFile.Node>> shards =
+        nodes.stream()
+            .collect(Collectors.groupingBy(node -> Objects.requireNonNull(node.shard())))
+            .values();
+    for (int replicaIndex = 0; replicaIndex < REPLICAS_PER_SHARD; replicaIndex++) {
+      List<ClusterFile.Node> running = new ArrayList<>();
+      for (List<ClusterFile.Node> shard : shards) {
+        running.add(shard.get(replicaIndex));
+      }
+      List<ClusterFile.Node> paused =
+          nodes.stream().filter(node -> !running.contains(node)).toList();
+      cluster.sendSignal("STOP", paused);
+      try {
+        long storedEventCount = 0;
+        for (ClusterFile.Node node : running) {
+          readReplica(node, minWatermarkMs);
+          storedEventCount += fetchStoredEventCount(node);
+        }
+        history.appendEntry(
+            new HistoryEntry.ReplicaCount(ClusterDriver.getNames(running), storedEventCount));
+      } finally {
+        cluster.sendSignal("CONT", paused);
+      }
+    }
+    history.appendEntry(new HistoryEntry.End(ClusterDriver.getNames(nodes)));
+  }
+
+  private void readReplica(ClusterFile.Node node, long minWatermarkMs)
+      throws IOException, InterruptedException {
+    history.appendAction("read one replica", node.name());
+    for (Grouping grouping : Grouping.values()) {
+      for (boolean rawSource : new boolean[] {false, true}) {
+        Query query = Query.selectAll(grouping, rawSource, minWatermarkMs);
+        Polling.waitUntil(
+            node.name() + " answers " + query,
+            () -> client.readReport(node, query, true).isSuccessful());
+      }
+    }
+  }
+
+  private long fetchStoredEventCount(ClusterFile.Node node)
+      throws IOException, InterruptedException {
+    Matcher metric = STORED_EVENTS.matcher(client.fetchPath(node, "/metrics").body());
+    if (!metric.find()) {
+      throw new IOException(node.name() + " does not report adrollup_stored_events");
+    }
+    return new BigDecimal(metric.group(1)).longValueExact();
+  }
+}

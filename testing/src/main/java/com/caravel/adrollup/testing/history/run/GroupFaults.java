@@ -1,0 +1,111 @@
+package com.caravel.adrollup.testing.history.run;
+
+import com.caravel.adrollup.cli.local.ClusterFile;
+import com.caravel.adrollup.testing.history.record.HistoryFile;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+
+/**
+ * Injects faults into one site group or shard. A fault starts only when all three nodes are ready,
+ * so at most one disk of the group is damaged at a time.
+ */
+final class GroupFaults {
+  enum FaultKind {
+    KILL_ONE,
+    KILL_SEVERAL,
+    PAUSE,
+    EMPTY_DISK,
+    OLD_DISK,
+    CUT_LINK
+  }
+
+  private final ClusterDriver cluster;
+  private final RecordingClient client;
+  private final HistoryFile history;
+  private final Duration maxLag;
+  private final Random random;
+
+  GroupFaults(
+      ClusterDriver cluster,
+      RecordingClient client,
+      HistoryFile history,
+      Duration maxLag,
+      long seed) {
+    this.cluster = cluster;
+    this.client = client;
+    this.history = history;
+    this.maxLag = maxLag;
+    this.random = new Random(seed);
+  }
+
+  /** Returns once the group has recovered from the fault. Thread-safe for different groups. */
+  void injectFault(FaultKind kind, List<ClusterFile.Node> group)
+      throws IOException, InterruptedException {
+    cluster.waitUntilReady(group, client);
+    List<ClusterFile.Node> shuffled = new ArrayList<>(group);
+    Collections.shuffle(shuffled, random);
+    List<ClusterFile.Node> targets =
+        shuffled.subList(0, kind == FaultKind.KILL_SEVERAL ? random.nextInt(2, 4) : 1);
+    ClusterFile.Node node = targets.getFirst();
+    if (!cluster.containsNode(node)) {
+      return;
+    }
+    String names = ClusterDriver.getNames(targets).toString();
+    history.appendAction(node.role().name() + " " + kind, names);
+    switch (kind) {
+      case KILL_ONE, KILL_SEVERAL -> restartNodes(targets, this::sleepRandomly);
+      case PAUSE -> {
+        cluster.sendSignal("STOP", targets);
+        sleepRandomly();
+        cluster.sendSignal("CONT", targets);
+      }
+      case EMPTY_DISK ->
+          restartNodes(
+              targets,
+              () -> ClusterDriver.runProgram("find", node.dataDir(), "-mindepth", "1", "-delete"));
+      case OLD_DISK -> restoreOldDisk(node);
+      case CUT_LINK -> cutLink(Objects.requireNonNull(node.site()));
+    }
+    cluster.waitUntilReady(group, client);
+    history.appendAction("recovered", names);
+  }
+
+  private void restoreOldDisk(ClusterFile.Node node) throws IOException, InterruptedException {
+    String copyDirectory = node.dataDir() + ".old";
+    ClusterDriver.runProgram("rm", "-rf", copyDirectory);
+    restartNodes(
+        List.of(node), () -> ClusterDriver.runProgram("cp", "-Rp", node.dataDir(), copyDirectory));
+    cluster.waitUntilReady(List.of(node), client);
+    sleepRandomly();
+    restartNodes(
+        List.of(node),
+        () -> {
+          ClusterDriver.runProgram("rm", "-rf", node.dataDir());
+          ClusterDriver.runProgram("mv", copyDirectory, node.dataDir());
+        });
+  }
+
+  /** Cuts the link for longer than max_lag, so that answers must become partial. */
+  private void cutLink(String site) throws IOException, InterruptedException {
+    cluster.setLinkCut(site, true);
+    Thread.sleep(maxLag);
+    sleepRandomly();
+    cluster.setLinkCut(site, false);
+  }
+
+  private void restartNodes(List<ClusterFile.Node> nodes, TaskGroup.Task whileDown)
+      throws IOException, InterruptedException {
+    cluster.killNodes(nodes);
+    whileDown.run();
+    cluster.startNodes(nodes);
+  }
+
+  private void sleepRandomly() throws InterruptedException {
+    Thread.sleep(random.nextLong(maxLag.toMillis() / 4, maxLag.toMillis() * 3 / 2));
+  }
+}

@@ -1,0 +1,92 @@
+package com.caravel.adrollup.testing.history.run;
+
+import com.caravel.adrollup.cli.local.ClusterFile;
+import com.caravel.adrollup.testing.history.record.Block;
+import com.caravel.adrollup.testing.history.record.Grouping;
+import com.caravel.adrollup.testing.history.record.Query;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * Requests reports by creative at a fixed rate. Most select the blocks that were written around a
+ * site's watermark, where an overstated watermark shows as missing events.
+ */
+final class ReadLoad {
+  private static final int MAX_REQUESTS_IN_FLIGHT = 512;
+  private static final int CAMPAIGNS_PER_QUERY = 24;
+  private static final long MAX_AGE_MS = Duration.ofDays(2).toMillis();
+
+  private final ClusterDriver cluster;
+  private final RecordingClient client;
+  private final WriteLoad writes;
+  private final Random random;
+  private volatile long sampledWatermarkMs;
+
+  ReadLoad(ClusterDriver cluster, RecordingClient client, WriteLoad writes, long seed) {
+    this.cluster = cluster;
+    this.client = client;
+    this.writes = writes;
+    this.random = new Random(seed);
+  }
+
+  void sendQueries(int queriesPerSecond, BooleanSupplier isActive)
+      throws IOException, InterruptedException {
+    try (TaskGroup requests = new TaskGroup(MAX_REQUESTS_IN_FLIGHT)) {
+      for (long dueNanos = System.nanoTime();
+          isActive.getAsBoolean();
+          dueNanos += 1_000_000_000L / queriesPerSecond) {
+        TimeUnit.NANOSECONDS.sleep(dueNanos - System.nanoTime());
+        requests.startTask(this::sendQuery);
+      }
+    }
+  }
+
+  private void sendQuery() throws IOException, InterruptedException {
+    List<ClusterFile.Node> nodes = cluster.listCentralNodes();
+    ClusterFile.Node node = nodes.get(random.nextInt(nodes.size()));
+    JsonNode sites =
+        client.readReport(node, createQuery(), false).parseBody().at("/completeness/sites");
+    if (!sites.isEmpty()) {
+      JsonNode watermark = sites.path(random.nextInt(sites.size())).path("watermark");
+      if (watermark.isTextual()) {
+        sampledWatermarkMs = Instant.parse(watermark.asText()).toEpochMilli();
+      }
+    }
+  }
+
+  private Query createQuery() {
+    long nowMs = System.currentTimeMillis();
+    boolean bounded = random.nextInt(4) == 0;
+    long toMs = bounded ? nowMs - sampleDurationMs() : Query.MAX_TIME_MS;
+    return new Query(
+        Grouping.CREATIVE,
+        bounded && random.nextBoolean() ? toMs - sampleDurationMs() : Query.MIN_TIME_MS,
+        toMs,
+        random.nextInt(4) == 0 ? Block.LARGE_ADVERTISER : null,
+        random.nextInt(50) == 0 ? List.of() : selectCampaigns(nowMs),
+        random.nextInt(4) == 0,
+        bounded && random.nextInt(4) == 0,
+        random.nextInt(20) == 0 ? nowMs : null);
+  }
+
+  private List<Integer> selectCampaigns(long nowMs) {
+    int blockId =
+        random.nextInt(4) == 0
+            ? random.nextInt(writes.findBlockId(nowMs) + 1)
+            : writes.findBlockId(sampledWatermarkMs);
+    int first = Math.max(0, blockId / Block.BLOCKS_PER_CAMPAIGN - CAMPAIGNS_PER_QUERY / 2);
+    return IntStream.range(first, first + CAMPAIGNS_PER_QUERY).boxed().toList();
+  }
+
+  /** Returns a log-uniform duration between 1 ms and 48 hours. */
+  private long sampleDurationMs() {
+    return (long) Math.pow((double) MAX_AGE_MS, random.nextDouble());
+  }
+}

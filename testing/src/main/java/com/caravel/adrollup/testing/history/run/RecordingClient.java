@@ -1,0 +1,108 @@
+package com.caravel.adrollup.testing.history.run;
+
+import com.caravel.adrollup.cli.local.ClusterFile;
+import com.caravel.adrollup.server.config.TlsContexts;
+import com.caravel.adrollup.testing.history.record.HistoryEntry;
+import com.caravel.adrollup.testing.history.record.HistoryFile;
+import com.caravel.adrollup.testing.history.record.Part;
+import com.caravel.adrollup.testing.history.record.Query;
+import com.caravel.adrollup.testing.history.record.Response;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Sends single HTTP requests, without retries, and records writes and reads. Thread-safe. */
+final class RecordingClient implements AutoCloseable {
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(70);
+
+  private final HistoryFile history;
+  private final ClusterFile.Tokens tokens;
+  private final HttpClient httpClient;
+  private final AtomicLong nextWriteId;
+
+  RecordingClient(ClusterFile cluster, HistoryFile history, long firstWriteId) throws IOException {
+    this.history = history;
+    this.tokens = cluster.tokens();
+    this.nextWriteId = new AtomicLong(firstWriteId);
+    HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+    if (cluster.caFile() != null) {
+      builder.sslContext(TlsContexts.createClientContext(Path.of(cluster.caFile())));
+    }
+    this.httpClient = builder.build();
+  }
+
+  Response writeEvents(ClusterFile.Node node, List<Part> parts, Duration timeout)
+      throws IOException, InterruptedException {
+    StringBuilder body = new StringBuilder();
+    parts.forEach(part -> part.appendEvents(body));
+    boolean hasCorrection = parts.stream().anyMatch(part -> part.variant().getRevision() > 0);
+    HttpRequest.Builder request =
+        createRequest(node, "/v1/events", hasCorrection ? tokens.backfill() : tokens.ingest())
+            .header("Content-Type", "application/x-ndjson")
+            .POST(HttpRequest.BodyPublishers.ofString(body.toString()));
+    long writeId = nextWriteId.getAndIncrement();
+    String site = Objects.requireNonNull(node.site());
+    history.appendEntry(
+        new HistoryEntry.Write(writeId, System.currentTimeMillis(), site, node.name(), parts));
+    Response response = sendRequest(request, timeout);
+    history.appendEntry(new HistoryEntry.WriteResult(writeId, response));
+    return response;
+  }
+
+  Response readReport(ClusterFile.Node node, Query query, boolean isolated)
+      throws IOException, InterruptedException {
+    HttpRequest.Builder request =
+        createRequest(node, "/v1/query", tokens.admin())
+            .header("Content-Type", "application/json")
+            .POST(HttpRequest.BodyPublishers.ofString(query.toRequestBody()));
+    long timeMs = System.currentTimeMillis();
+    Response response = sendRequest(request, READ_TIMEOUT);
+    history.appendEntry(new HistoryEntry.Read(timeMs, node.name(), isolated, query, response));
+    return response;
+  }
+
+  /** Sends a GET request, which is not recorded. */
+  Response fetchPath(ClusterFile.Node node, String path) throws InterruptedException {
+    return sendRequest(createRequest(node, path, tokens.admin()), READ_TIMEOUT);
+  }
+
+  @Override
+  public void close() {
+    httpClient.shutdownNow();
+  }
+
+  private static HttpRequest.Builder createRequest(
+      ClusterFile.Node node, String path, String token) {
+    return HttpRequest.newBuilder(URI.create(node.url() + path))
+        .header("Authorization", "Bearer " + token);
+  }
+
+  private Response sendRequest(HttpRequest.Builder request, Duration timeout)
+      throws InterruptedException {
+    Future<HttpResponse<String>> pending =
+        httpClient.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
+    try {
+      HttpResponse<String> response = pending.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+      return new Response(
+          System.currentTimeMillis(),
+          response.statusCode(),
+          response.headers().firstValue("Retry-After").orElse(null),
+          response.body());
+    } catch (ExecutionException | TimeoutException e) {
+      return new Response(System.currentTimeMillis(), Response.NO_RESPONSE, null, e.toString());
+    } finally {
+      pending.cancel(true);
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package com.caravel.adrollup.testing.history.run;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The command-line options of a run. */
+public final class RunOptions {
+  @Option(
+      names = "--data-dir",
+      required = true,
+      description = "A new directory for the cluster, whose disks the run damages.")
+  Path dataDirectory = Path.of("");
+
+  @Option(
+      names = "--resume",
+      description = "Continue an interrupted run's cluster and history, as after a power loss.")
+  boolean resume;
+
+  @Option(
+      names = "--duration",
+      description = "Minimum duration of the load, which also outlasts the faults. Default: 60s.")
+  Duration duration = Duration.ofMinutes(1);
+
+  @Option(names = "--event-rate", description = "New events per second. Default: 2000.")
+  int eventsPerSecond = 2000;
+
+  @Option(names = "--query-rate", description = "Queries per second. Default: 10.")
+  int queriesPerSecond = 10;
+
+  @Option(
+      names = "--max-lag",
+      description = "The cluster's max_lag, which also scales the faults' length. Default: 15s.")
+  Duration maxLag = Duration.ofSeconds(15);
+
+  @Option(
+      names = "--fault-interval",
+      description = "Mean time between faults in each site group and shard. Default: 5s.")
+  Duration faultInterval = Duration.ofSeconds(5);
+
+  @Option(names = "--no-faults", description = "Inject no faults, for use with external ones.")
+  boolean faultsDisabled;
+
+  @Option(
+      names = "--command",
+      description =
+          "Space-separated adrollup arguments, such as 'topology split-shard 0'. Each command"
+              + " starts after a quarter of --duration and is repeated until it succeeds.")
+  List<String> commands = new ArrayList<>();
+
+  @Option(names = "--seed", description = "Seeds the events, queries and faults. Default: random.")
+  long seed = new Random().nextLong();
+
+  @Parameters(
+      paramLabel = "UP_OPTION",
+      description = "After --, options for 'adrollup local up', such as --shards 2 --tls.")
+  List<String> clusterArguments = new ArrayList<>();
+}

@@ -1,0 +1,131 @@
+package com.caravel.adrollup.testing.history.run;
+
+import com.caravel.adrollup.cli.local.ClusterFile;
+import com.caravel.adrollup.testing.history.record.Block;
+import com.caravel.adrollup.testing.history.record.Part;
+import com.caravel.adrollup.testing.history.record.Variant;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Gatherers;
+
+/**
+ * Sends new blocks at a fixed rate. Retries, repeats, conflicts, revisions and voids travel in the
+ * requests of later blocks, and so reach other nodes and sites in other batches.
+ */
+final class WriteLoad {
+  private static final int MIN_REQUESTS_PER_SECOND = 20;
+  private static final int MAX_REQUESTS_IN_FLIGHT = 1024;
+  private static final int MAX_RETRIED_PARTS_PER_REQUEST = 4;
+  private static final int FINAL_PARTS_PER_REQUEST = 32;
+  private static final List<Integer> SITE_WEIGHTS = List.of(15, 9, 8, 7, 6, 5);
+  private static final long MAX_TIME_STEP_MS = Duration.ofDays(2).toMillis() / Block.SLICE_COUNT;
+
+  private final RecordingClient client;
+  private final Random random;
+  private final List<ClusterFile.Node> weightedNodes = new ArrayList<>();
+  private final List<Block> blocks = new ArrayList<>();
+  private final NavigableMap<Long, Integer> blockIdsByTime = new ConcurrentSkipListMap<>();
+
+  // A part that does not fit stays unacknowledged until the end of the run.
+  private final Queue<Part> retryQueue = new ArrayBlockingQueue<>(4096);
+
+  WriteLoad(RecordingClient client, List<ClusterFile.Node> siteNodes, long seed) {
+    this.client = client;
+    this.random = new Random(seed);
+    var sites = siteNodes.stream().map(ClusterFile.Node::site).distinct().toList();
+    for (ClusterFile.Node node : siteNodes) {
+      int weight = SITE_WEIGHTS.get(sites.indexOf(node.site()) % SITE_WEIGHTS.size());
+      weightedNodes.addAll(Collections.nCopies(weight, node));
+    }
+  }
+
+  /** Returns the id of the last block that was created by timeMs, or 0. Thread-safe. */
+  int findBlockId(long timeMs) {
+    Map.Entry<Long, Integer> entry = blockIdsByTime.floorEntry(timeMs);
+    return entry == null ? 0 : entry.getValue();
+  }
+
+  void sendBlocks(int firstBlockId, int eventsPerSecond, BooleanSupplier isActive)
+      throws IOException, InterruptedException {
+    int sliceSize =
+        Math.clamp(
+            eventsPerSecond / MIN_REQUESTS_PER_SECOND / Block.SLICE_COUNT, 1, Block.MAX_SLICE_SIZE);
+    long intervalNanos = 1_000_000_000L * sliceSize * Block.SLICE_COUNT / eventsPerSecond;
+    long startNanos = System.nanoTime();
+    try (TaskGroup requests = new TaskGroup(MAX_REQUESTS_IN_FLIGHT)) {
+      while (isActive.getAsBoolean()) {
+        TimeUnit.NANOSECONDS.sleep(startNanos + blocks.size() * intervalNanos - System.nanoTime());
+        List<Part> parts = composeRequest(createBlock(firstBlockId + blocks.size(), sliceSize));
+        requests.startTask(() -> sendOnce(parts));
+      }
+    }
+  }
+
+  void sendUntilAcknowledged(List<Part> parts) throws IOException, InterruptedException {
+    try (TaskGroup requests = new TaskGroup(16)) {
+      for (List<Part> batch :
+          parts.stream().gather(Gatherers.windowFixed(FINAL_PARTS_PER_REQUEST)).toList()) {
+        Polling.Condition isAcknowledged =
+            () -> client.writeEvents(selectNode(), batch, Duration.ofSeconds(30)).isSuccessful();
+        requests.startTask(() -> Polling.waitUntil("a write succeeds", isAcknowledged));
+      }
+    }
+  }
+
+  /** Creates a block that is late, by up to 48 hours, with a probability of 4%. */
+  private Block createBlock(int id, int sliceSize) {
+    long nowMs = System.currentTimeMillis();
+    long timeStepMs = random.nextLong(1, random.nextInt(25) == 0 ? MAX_TIME_STEP_MS : 100);
+    Block block = new Block(id, random.nextLong(), sliceSize, nowMs - timeStepMs, timeStepMs);
+    blocks.add(block);
+    blockIdsByTime.put(nowMs, id);
+    return block;
+  }
+
+  private List<Part> composeRequest(Block block) {
+    List<Part> parts = new ArrayList<>();
+    parts.add(new Part(block, Variant.ORIGINAL, Part.ALL_SLICES));
+    // A log-uniform age also selects blocks that are in this request or still in flight.
+    Block earlier = blocks.get(blocks.size() - (int) Math.pow(blocks.size(), random.nextDouble()));
+    while (random.nextInt(6) == 0) {
+      Variant variant = Variant.ALL.get(random.nextInt(Variant.ALL.size()));
+      parts.add(new Part(earlier, variant, 1 + random.nextInt(Part.ALL_SLICES)));
+    }
+    for (int count = 0; count < MAX_RETRIED_PARTS_PER_REQUEST && !retryQueue.isEmpty(); count++) {
+      parts.add(retryQueue.remove());
+    }
+    Collections.shuffle(parts, random);
+    return parts;
+  }
+
+  /** One request in 50 is abandoned early, and one failed request in 10 is not retried. */
+  private void sendOnce(List<Part> parts) throws IOException, InterruptedException {
+    Duration timeout = Duration.ofMillis(random.nextInt(50) == 0 ? random.nextInt(1, 20) : 5000);
+    if (client.writeEvents(selectNode(), parts, timeout).isSuccessful()
+        || random.nextInt(10) == 0) {
+      return;
+    }
+    int splitMask = random.nextInt(Part.ALL_SLICES);
+    for (int mask : new int[] {splitMask, ~splitMask}) {
+      parts.stream()
+          .map(part -> part.selectSlices(mask))
+          .filter(part -> part.sliceMask() != 0)
+          .forEach(retryQueue::offer);
+    }
+  }
+
+  private ClusterFile.Node selectNode() {
+    return weightedNodes.get(random.nextInt(weightedNodes.size()));
+  }
+}
