@@ -53,6 +53,8 @@ public final class Fuzzer {
         Objects.requireNonNull(
                 TARGETS.get(arguments[0]), "Expected one of the targets " + TARGETS.keySet())
             .get();
+    // Loads and instruments the classes before the time limit for one input applies.
+    selectedTarget.createSeeds().forEach(selectedTarget::checkInput);
   }
 
   public static void fuzzerTestOneInput(byte[] input) {

@@ -26,7 +26,7 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /** Writes to a local cluster continuously, and checks reports against what was sent and saved. */
-final class CheckedLoad {
+public final class CheckedLoad {
   private static final int BATCH_EVENTS = 200;
   private static final int COST_MICROS = 3;
   private static final Duration WRITE_INTERVAL = Duration.ofMillis(100);
@@ -39,18 +39,19 @@ final class CheckedLoad {
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final List<Future<Long>> tasks = new ArrayList<>();
 
-  CheckedLoad(IngestCluster cluster, Path directory) {
+  public CheckedLoad(IngestCluster cluster, Path directory) {
     this.cluster = cluster;
     this.directory = directory;
   }
 
-  void start(String nodeName) {
-    tasks.add(executor.submit(() -> sendBatches(nodeName, Long.MAX_VALUE)));
+  /** Writes to the first of nodeNames that answers. */
+  public void start(String... nodeNames) {
+    tasks.add(executor.submit(() -> sendBatches(List.of(nodeNames), Long.MAX_VALUE)));
     tasks.add(executor.submit(this::checkReports));
   }
 
   /** Stops the load, rethrows its first failure, and checks the final totals. */
-  void stopAndVerify() throws IOException, InterruptedException, ExecutionException {
+  public void stopAndVerify() throws IOException, InterruptedException, ExecutionException {
     executor.shutdown();
     for (Future<Long> task : tasks) {
       assertThat(task.get()).isPositive();
@@ -60,10 +61,16 @@ final class CheckedLoad {
 
   /** Sends up to maxCount batches to nodeName, and returns how many it sent. */
   long sendBatches(String nodeName, long maxCount) throws IOException, InterruptedException {
+    return sendBatches(List.of(nodeName), maxCount);
+  }
+
+  private long sendBatches(List<String> nodeNames, long maxCount)
+      throws IOException, InterruptedException {
     ClusterFile file = ClusterFile.read(directory);
     ConnectionConfig config =
         ConnectionConfig.of(
-                List.of(URI.create(file.getNode(nodeName).url())), file.tokens().ingest())
+                nodeNames.stream().map(name -> URI.create(file.getNode(name).url())).toList(),
+                file.tokens().ingest())
             .withTrustFile(Path.of(file.caFile()));
     long batchCount = 0;
     try (ApiClient client = new ApiClient(config, TIMEOUT, TIMEOUT)) {
