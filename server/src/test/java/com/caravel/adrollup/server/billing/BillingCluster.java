@@ -1,0 +1,75 @@
+package com.caravel.adrollup.server.billing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.server.TestCluster;
+import com.caravel.adrollup.server.auth.Scope;
+import com.caravel.adrollup.server.setup.ClusterInitializer;
+import com.caravel.adrollup.store.StoreSettings;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** A running cluster, with the requests that the billing tests share. */
+final class BillingCluster implements AutoCloseable {
+  static final long MARCH_MS = Instant.parse("2026-03-01T00:00:00Z").toEpochMilli();
+
+  final TestCluster nodes;
+
+  BillingCluster(Path root) throws Exception {
+    nodes = new TestCluster(root, "http");
+    new ClusterInitializer(nodes.getDirectory())
+        .updateSettings(Map.of(StoreSettings.ROLLUP_MIN_ROWS.key(), "1"));
+    nodes.startAllNodes();
+  }
+
+  static Event createEvent(int index, long timeMs, long costMicros) {
+    return Event.builder("event-" + index, timeMs, EventType.CLICK, TestCluster.ADVERTISER)
+        .setCampaign(index & 1)
+        .setCostMicros(costMicros)
+        .build();
+  }
+
+  void sendEvents(List<Event> events) throws Exception {
+    assertThat(sendRequest("east-1", Scope.BACKFILL, "/v1/events", events).statusCode())
+        .isEqualTo(200);
+  }
+
+  HttpResponse<String> sendRequest(String node, Scope scope, String path, @Nullable Object body)
+      throws Exception {
+    HttpRequest.Builder request =
+        nodes
+            .createRequest(node, path, nodes.createToken(scope))
+            .header("Content-Type", "application/json");
+    return nodes.sendRequest(
+        body == null
+            ? request
+            : request.POST(HttpRequest.BodyPublishers.ofByteArray(Json.toBytes(body))));
+  }
+
+  /** Repeats a request while it is refused, and returns its successful answer. */
+  JsonNode fetchJson(String node, String path, @Nullable Object body) throws Exception {
+    AtomicReference<HttpResponse<String>> response = new AtomicReference<>();
+    TestCluster.waitUntil(
+        () -> {
+          response.set(sendRequest(node, Scope.ADMIN, path, body));
+          return response.get().statusCode() != 503;
+        });
+    assertThat(response.get().statusCode()).as("%s", response.get().body()).isIn(200, 202);
+    return Json.MAPPER.readTree(response.get().body());
+  }
+
+  @Override
+  public void close() {
+    nodes.close();
+  }
+}
