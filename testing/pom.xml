@@ -10,6 +10,10 @@
   <artifactId>adrollup-testing</artifactId>
   <description>Whole-system simulation, history check and process tests</description>
 
+  <properties>
+    <distribution.directory>testing</distribution.directory>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.caravel.adrollup</groupId>
@@ -28,4 +32,12 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+      </plugin>
+    </plugins>
+  </build>
 </project>
