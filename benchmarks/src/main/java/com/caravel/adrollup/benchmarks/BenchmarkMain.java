@@ -1,5 +1,6 @@
 package com.caravel.adrollup.benchmarks;
 
+import com.caravel.adrollup.benchmarks.compare.CompareCommand;
 import com.caravel.adrollup.benchmarks.kafka.CompareKafkaCommand;
 import com.caravel.adrollup.benchmarks.run.RunCommand;
 import com.caravel.adrollup.cli.Main;
@@ -14,6 +15,7 @@ import picocli.CommandLine.Command;
     scope = CommandLine.ScopeType.INHERIT,
     subcommands = {
       RunCommand.class,
+      CompareCommand.class,
       CompareKafkaCommand.class,
     })
 public final class BenchmarkMain {

@@ -6,6 +6,7 @@ import com.caravel.adrollup.client.ApiException;
 import com.caravel.adrollup.client.ApiRequest;
 import com.caravel.adrollup.client.ConnectionConfig;
 import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.workload.DeliveryPlan;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.URI;
@@ -86,6 +87,24 @@ public final class ClusterClient implements EventSink, QueryTarget, AutoCloseabl
   /** Sends events of any age. */
   public void sendBackfill(int siteIndex, byte[] ndjson) throws IOException, InterruptedException {
     postEvents(siteIndex, ndjson, cluster.tokens().backfill());
+  }
+
+  /** Backfills batches [startIndex, endIndex) of plan, repeating each for up to timeout. */
+  public void sendHistory(DeliveryPlan plan, long startIndex, long endIndex, Duration timeout)
+      throws IOException, InterruptedException {
+    ClosedLoop.executeAll(
+        endIndex - startIndex,
+        Runtime.getRuntime().availableProcessors(),
+        offset -> {
+          long index = startIndex + offset;
+          IngestDriver.sendWithRetries(
+              this::sendBackfill, plan.getSiteIndex(index), plan.toNdjson(index), timeout);
+        });
+  }
+
+  /** Returns whether the answer to a generated query is marked partial, without parsing it. */
+  public static boolean isPartial(String answer) {
+    return answer.contains("\"status\":\"partial\"");
   }
 
   @Override

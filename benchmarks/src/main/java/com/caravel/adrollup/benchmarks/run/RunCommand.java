@@ -1,7 +1,6 @@
 package com.caravel.adrollup.benchmarks.run;
 
 import com.caravel.adrollup.benchmarks.load.AnswerChecker;
-import com.caravel.adrollup.benchmarks.load.ClosedLoop;
 import com.caravel.adrollup.benchmarks.load.ClusterClient;
 import com.caravel.adrollup.benchmarks.load.ClusterMetrics;
 import com.caravel.adrollup.benchmarks.load.FreshnessDriver;
@@ -96,12 +95,7 @@ public final class RunCommand implements Callable<Integer> {
     printProgress("Loading history");
     RunSummary.Usage before = RunSummary.Usage.read(cluster);
     DeliveryPlan plan = new DeliveryPlan(history, HISTORY_BATCH_SIZE);
-    ClosedLoop.executeAll(
-        plan.getBatchCount(),
-        Runtime.getRuntime().availableProcessors(),
-        index ->
-            IngestDriver.sendWithRetries(
-                cluster::sendBackfill, plan.getSiteIndex(index), plan.toNdjson(index), TIMEOUT));
+    cluster.sendHistory(plan, 0, plan.getBatchCount(), TIMEOUT);
     double savedSeconds = before.getAgeSeconds();
     cluster.waitUntilVisible(TIMEOUT);
     double visibleSeconds = before.getAgeSeconds();
@@ -161,7 +155,7 @@ public final class RunCommand implements Callable<Integer> {
   }
 
   private void recordAnswer(QueryDriver.Sample sample, String json) {
-    if (json.contains("\"status\":\"partial\"")) {
+    if (ClusterClient.isPartial(json)) {
       partialAnswerCount.increment();
     }
     if (sample.index() % getCheckStride() == 0
