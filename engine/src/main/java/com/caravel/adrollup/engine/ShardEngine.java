@@ -29,6 +29,7 @@ import java.util.function.Supplier;
 public final class ShardEngine {
   private final EventLoop loop;
   private final MorselScheduler scheduler;
+  private final ShardPlanner planner = new ShardPlanner();
   private final Resources resources;
   private final ReportGatherer gatherer;
 
@@ -51,7 +52,8 @@ public final class ShardEngine {
 
   /** Selects the rows that {@code query} reads, from which its cost is known. */
   public CompletableFuture<ShardPlan> planQuery(ReportQuery query, StoreSnapshot snapshot) {
-    return runTask(() -> new ShardPlan(query, snapshot));
+    return completeOnLoop(
+        planner.planQuery(query, snapshot, scheduler.createJob(new Cancellation())));
   }
 
   /** Runs a short {@code task} on the query pool, ahead of the tasks of running queries. */

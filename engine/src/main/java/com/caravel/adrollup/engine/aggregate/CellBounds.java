@@ -59,6 +59,16 @@ final class CellBounds {
     arrays.releaseArrays();
   }
 
+  int getCellCount() {
+    return cellCount;
+  }
+
+  /** Returns the number of cells whose bound exceeds {@code factor} times the mean. */
+  long countOutliers(double factor) {
+    double threshold = factor * Arrays.stream(totals).average().orElseThrow();
+    return Arrays.stream(totals).filter(bound -> bound > threshold).count();
+  }
+
   long getBound(int cell) {
     return totals[cell];
   }

@@ -42,11 +42,13 @@ final class Cells {
     return flags[cell] != 0;
   }
 
-  /**
-   * Writes the positions of the members among {@code cells[0, count)}, and returns their number.
-   */
-  int findMembers(int[] cells, int count, int[] positions) {
-    return Kernels.selectByTable(flags, cells, count, positions);
+  /** Sets {@code matches[i]} to 1 if {@code cells[i]} is a member, or else to 0. */
+  void findMembers(int[] cells, int count, int[] matches) {
+    Kernels.gatherBytes(flags, cells, count, matches);
+  }
+
+  int getCellCount() {
+    return flags.length;
   }
 
   /** Returns one of {@code partCount} disjoint subsets of nearly equal size. */

@@ -8,10 +8,12 @@ import java.util.Arrays;
  */
 final class GroupTable {
   private final LongIndex index = new LongIndex();
+  private final ArrayPool pool;
   private final int stride;
   private long[] sums = new long[0];
 
-  GroupTable(SumLayout layout) {
+  GroupTable(SumLayout layout, ArrayPool pool) {
+    this.pool = pool;
     stride = layout.stride;
   }
 
@@ -49,9 +51,18 @@ final class GroupTable {
     index.clear();
   }
 
+  /** Returns the array of sums to the pool. */
+  void releaseMemory() {
+    pool.releaseArray(sums);
+  }
+
   private void ensureSumCapacity() {
     if (size() * stride > sums.length) {
-      sums = Arrays.copyOf(sums, Math.max(size() * stride, 2 * sums.length));
+      long[] grown =
+          pool.acquireArray(ArrayPool.roundLength(Math.max(size() * stride, 2 * sums.length)));
+      System.arraycopy(sums, 0, grown, 0, sums.length);
+      releaseMemory();
+      sums = grown;
     }
   }
 }

@@ -3,8 +3,6 @@ package com.caravel.adrollup.engine.aggregate;
 import com.caravel.adrollup.engine.result.LongIndex;
 import com.caravel.adrollup.engine.scan.RowBatch;
 import com.caravel.adrollup.engine.schedule.Job;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * the table reduces too little, rows bypass it. Each partition is then aggregated on its own.
  */
 final class HashAggregator implements Aggregator {
-  private static final int MAX_PARTITION_COUNT = 1024;
+  private static final int MAX_PARTITION_COUNT = 1 << SpillRun.MAX_PARTITION_BITS;
   private static final int MIN_ROWS_PER_GROUP = 3;
   private static final int BYPASSED_TABLE_FILLS = 32;
 
@@ -39,6 +37,7 @@ final class HashAggregator implements Aggregator {
   private final long maxRunCount;
   private final long requiredBytes;
   private final List<SpillRun> runs = new ArrayList<>();
+  private long spilledRecordCount;
   private volatile boolean exceedsLimit;
 
   /** Creates an aggregator for about {@code recordCount} spilled records at most. */
@@ -97,19 +96,27 @@ final class HashAggregator implements Aggregator {
                 job.runStage(
                     partitionCount,
                     Math.min(workers.length, collector.getWorkerCount()),
-                    (workerIndex, partition) -> {
-                      GroupTable table = getWorker(workerIndex).table;
-                      aggregatePartition(partition, table);
-                      collector.offerGroups(
-                          workerIndex, table::getKey, table.getSums(), 0, table.size());
-                      table.clear();
-                    }));
+                    (workerIndex, partition) ->
+                        getWorker(workerIndex)
+                            .getPartitionAggregator()
+                            .aggregatePartition(
+                                runs,
+                                partition,
+                                table ->
+                                    collector.offerGroups(
+                                        workerIndex,
+                                        table::getKey,
+                                        table.getSums(),
+                                        0,
+                                        table.size()))));
   }
 
   @Override
   public synchronized void releaseMemory() {
     runs.forEach(run -> resources.pages.releasePage(run.page));
     runs.clear();
+    Arrays.stream(workers).filter(Objects::nonNull).forEach(Worker::releaseMemory);
+    Arrays.fill(workers, null);
   }
 
   private Worker getWorker(int workerIndex) {
@@ -121,11 +128,13 @@ final class HashAggregator implements Aggregator {
     return worker;
   }
 
-  private void addRun(long[] keys, long[] increments, int count) {
+  private void addRun(long[] keys, long[] increments, int count, long[] scratch) {
     SpillRun run =
-        new SpillRun(resources.pages.acquirePage(), keys, increments, count, partitionCount);
+        new SpillRun(
+            resources.pages.acquirePage(), keys, increments, count, scratch, partitionCount);
     synchronized (this) {
       runs.add(run);
+      spilledRecordCount += count;
       exceedsLimit = runs.size() > maxRunCount;
     }
   }
@@ -136,47 +145,10 @@ final class HashAggregator implements Aggregator {
     }
   }
 
-  private void aggregatePartition(int partition, GroupTable table) {
-    long[] records = new long[2 * RowBatch.MAX_CAPACITY];
-    long[] keys = new long[RowBatch.MAX_CAPACITY];
-    int[] groups = new int[RowBatch.MAX_CAPACITY];
-    int bufferedCount = 0;
-    for (SpillRun run : runs) {
-      int start = run.getStart(partition);
-      while (start < run.getEnd(partition)) {
-        int count = Math.min(run.getEnd(partition) - start, keys.length - bufferedCount);
-        MemorySegment.copy(
-            run.page,
-            ValueLayout.JAVA_LONG_UNALIGNED,
-            (long) start * SpillRun.RECORD_BYTES,
-            records,
-            2 * bufferedCount,
-            2 * count);
-        start += count;
-        bufferedCount += count;
-        if (bufferedCount == keys.length) {
-          addRecords(records, bufferedCount, keys, groups, table);
-          bufferedCount = 0;
-        }
-      }
-    }
-    addRecords(records, bufferedCount, keys, groups, table);
-  }
-
-  private void addRecords(long[] records, int count, long[] keys, int[] groups, GroupTable table) {
-    for (int record = 0; record < count; record++) {
-      keys[record] = records[2 * record];
-    }
-    long[] sums = table.findGroups(keys, count, groups);
-    int stride = layout.stride;
-    for (int record = 0; record < count; record++) {
-      SpillRun.applyIncrement(records[2 * record + 1], sums, groups[record] * stride);
-    }
-  }
-
   private final class Worker {
-    final GroupTable table = new GroupTable(layout);
+    final GroupTable table = new GroupTable(layout, resources.arrays);
     @Nullable SpillWriter writer;
+    private @Nullable PartitionAggregator partitionAggregator;
     private long tableRowCount;
     private long remainingBypassRowCount;
 
@@ -202,7 +174,24 @@ final class HashAggregator implements Aggregator {
     void spillAll() {
       spillTable();
       getWriter().flush();
-      writer = null;
+    }
+
+    PartitionAggregator getPartitionAggregator() {
+      if (partitionAggregator == null) {
+        partitionAggregator =
+            new PartitionAggregator(layout, resources, spilledRecordCount / partitionCount);
+      }
+      return partitionAggregator;
+    }
+
+    void releaseMemory() {
+      table.releaseMemory();
+      if (writer != null) {
+        writer.releaseMemory();
+      }
+      if (partitionAggregator != null) {
+        partitionAggregator.releaseMemory();
+      }
     }
 
     private void spillTable() {
@@ -213,7 +202,9 @@ final class HashAggregator implements Aggregator {
 
     private SpillWriter getWriter() {
       if (writer == null) {
-        writer = new SpillWriter(layout, tuning.runRecordCount(), HashAggregator.this::addRun);
+        writer =
+            new SpillWriter(
+                layout, resources.arrays, tuning.runRecordCount(), HashAggregator.this::addRun);
       }
       return writer;
     }

@@ -28,6 +28,7 @@ final class ScanPass {
   private final List<RowPredicate> predicates;
   private final @Nullable Worker[] workers;
   private int sampleDivisor = 1;
+  private int cellCount;
   private @Nullable CellBounds bounds;
   private @Nullable Cells cells;
   private @Nullable Aggregator aggregator;
@@ -48,6 +49,7 @@ final class ScanPass {
 
   ScanPass computeBounds(CellBounds target) {
     bounds = target;
+    cellCount = target.getCellCount();
     return this;
   }
 
@@ -56,6 +58,9 @@ final class ScanPass {
    */
   ScanPass aggregateCells(@Nullable Cells selectedCells, Aggregator target) {
     cells = selectedCells;
+    if (selectedCells != null) {
+      cellCount = selectedCells.getCellCount();
+    }
     aggregator = target;
     return this;
   }
@@ -121,7 +126,7 @@ final class ScanPass {
     private final int workerIndex;
     private final long[] keys = new long[batch.getCapacity()];
     private final int[] scratch = new int[batch.getCapacity()];
-    private final int[] positions = new int[batch.getCapacity()];
+    private final int[] matches = new int[batch.getCapacity()];
 
     Worker(int workerIndex) {
       this.workerIndex = workerIndex;
@@ -129,22 +134,23 @@ final class ScanPass {
 
     void processBatch() {
       for (RowPredicate predicate : predicates) {
-        batch.retainPositions(positions, predicate.findMatches(batch, positions));
+        predicate.evaluateRows(batch, matches);
+        batch.retainRows(matches);
         if (batch.getSelectedCount() == 0) {
           return;
         }
       }
       context.encoder.encodeKeys(batch, scratch, keys);
-      if (bounds != null || cells != null) {
-        Cells.computeCells(keys, batch.getSelectedCount(), context.cellCount, scratch);
+      if (cellCount > 0) {
+        Cells.computeCells(keys, batch.getSelectedCount(), cellCount, scratch);
       }
       if (bounds != null) {
         bounds.addBatch(workerIndex, batch, scratch);
       }
       if (cells != null) {
-        batch.retainPositions(
-            positions, cells.findMembers(scratch, batch.getSelectedCount(), positions));
-        Kernels.gatherLongs(keys, positions, batch.getSelectedCount(), keys);
+        cells.findMembers(scratch, batch.getSelectedCount(), matches);
+        batch.retainRows(matches);
+        Kernels.gatherLongs(keys, matches, batch.getSelectedCount(), keys);
       }
       if (aggregator != null && batch.getSelectedCount() > 0) {
         aggregator.addBatch(workerIndex, batch, keys, scratch);

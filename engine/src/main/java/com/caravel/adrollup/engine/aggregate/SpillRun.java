@@ -14,6 +14,7 @@ import java.lang.foreign.ValueLayout;
  */
 final class SpillRun {
   static final int RECORD_BYTES = 2 * Long.BYTES;
+  static final int MAX_PARTITION_BITS = 9;
   static final int TAG_BITS = 4;
   static final int AMOUNT_SHIFT = 20;
   static final long MAX_COUNT = 0xFFFF;
@@ -22,7 +23,13 @@ final class SpillRun {
   private final int[] partitionEnds;
 
   /** Sorts {@code count} records into {@code page}. {@code partitionCount} is a power of two. */
-  SpillRun(MemorySegment page, long[] keys, long[] increments, int count, int partitionCount) {
+  SpillRun(
+      MemorySegment page,
+      long[] keys,
+      long[] increments,
+      int count,
+      long[] scratch,
+      int partitionCount) {
     this.page = page;
     partitionEnds = new int[partitionCount];
     countRecords(keys, count, partitionEnds);
@@ -32,7 +39,19 @@ final class SpillRun {
       partitionEnds[partition] = start;
       start += recordCount;
     }
-    scatterRecords(keys, increments, count, partitionEnds, page);
+    scatterRecords(keys, increments, count, partitionEnds, scratch);
+    MemorySegment.copy(scratch, 0, page, ValueLayout.JAVA_LONG, 0, 2 * count);
+  }
+
+  /** Copies records as pairs of longs. Positions and {@code count} are in records. */
+  void copyRecords(int start, int count, long[] target, int targetStart) {
+    MemorySegment.copy(
+        page,
+        ValueLayout.JAVA_LONG,
+        (long) start * RECORD_BYTES,
+        target,
+        2 * targetStart,
+        2 * count);
   }
 
   int getStart(int partition) {
@@ -61,17 +80,16 @@ final class SpillRun {
   }
 
   private static void scatterRecords(
-      long[] keys, long[] increments, int count, int[] positions, MemorySegment page) {
+      long[] keys, long[] increments, int count, int[] positions, long[] target) {
     for (int record = 0; record < count; record++) {
-      long offset =
-          (long) RECORD_BYTES * positions[hashKey(keys[record]) & (positions.length - 1)]++;
-      page.set(ValueLayout.JAVA_LONG_UNALIGNED, offset, keys[record]);
-      page.set(ValueLayout.JAVA_LONG_UNALIGNED, offset + Long.BYTES, increments[record]);
+      int offset = 2 * positions[hashKey(keys[record]) & (positions.length - 1)]++;
+      target[offset] = keys[record];
+      target[offset + 1] = increments[record];
     }
   }
 
-  /** Returns 12 bits that are independent of the hashes of {@link Cells} and {@link LongIndex}. */
-  private static int hashKey(long key) {
-    return (int) ((key * 0xC2B2AE3D27D4EB4FL) >>> 52);
+  /** Returns 16 bits that are independent of the hashes of {@link Cells} and {@link LongIndex}. */
+  static int hashKey(long key) {
+    return (int) ((key * 0xC2B2AE3D27D4EB4FL) >>> 48);
   }
 }

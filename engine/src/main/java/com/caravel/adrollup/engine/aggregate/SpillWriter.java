@@ -1,6 +1,7 @@
 package com.caravel.adrollup.engine.aggregate;
 
 import com.caravel.adrollup.engine.scan.RowBatch;
+import java.util.List;
 
 /** One worker's buffer of the records that {@link SpillRun} defines. Not thread-safe. */
 final class SpillWriter {
@@ -9,21 +10,29 @@ final class SpillWriter {
   /** Receives full buffers. */
   @FunctionalInterface
   interface Sink {
-    void addRun(long[] keys, long[] increments, int count);
+    void addRun(long[] keys, long[] increments, int count, long[] scratch);
   }
 
   private final SumLayout layout;
   private final Sink sink;
   private final long[] keys;
   private final long[] increments;
+  private final long[] scratch;
+  private final ArrayPool pool;
   private final long[] batchIncrements = new long[RowBatch.MAX_CAPACITY];
   private int size;
 
-  SpillWriter(SumLayout layout, int capacity, Sink sink) {
+  SpillWriter(SumLayout layout, ArrayPool pool, int capacity, Sink sink) {
     this.layout = layout;
     this.sink = sink;
-    keys = new long[capacity];
-    increments = new long[capacity];
+    this.pool = pool;
+    keys = pool.acquireArray(capacity);
+    increments = pool.acquireArray(capacity);
+    scratch = pool.acquireArray(2 * capacity);
+  }
+
+  void releaseMemory() {
+    List.of(keys, increments, scratch).forEach(pool::releaseArray);
   }
 
   /** Writes a batch for which {@link SumLayout#addsPlainEvents} holds. */
@@ -80,7 +89,7 @@ final class SpillWriter {
 
   void flush() {
     if (size > 0) {
-      sink.addRun(keys, increments, size);
+      sink.addRun(keys, increments, size, scratch);
       size = 0;
     }
   }

@@ -15,11 +15,20 @@ import org.jspecify.annotations.Nullable;
  */
 final class SumPruning {
   private static final int SAMPLE_DIVISOR = 16;
-  private static final int CANDIDATE_CELLS_PER_ROW = 3;
+  private static final int CANDIDATE_CELLS_PER_ROW = 2;
   private static final int EXTRA_CANDIDATE_CELLS = 32;
 
   /** Pruning is not attempted if the candidates would be more than this share of the cells. */
   private static final double MAX_CANDIDATE_SHARE = 0.25;
+
+  /** The bounds of this many cells fit in the L2 cache. */
+  private static final int CACHED_CELL_COUNT = 1 << 16;
+
+  /**
+   * A cell whose bound is this multiple of the mean probably has a group that exceeds typical
+   * cells.
+   */
+  private static final double OUTLIER_FACTOR = 5;
 
   private final QueryContext context;
 
@@ -60,20 +69,26 @@ final class SumPruning {
    * bounds all others. Another pass follows only if some other cell's bound reaches the N-th sum.
    */
   CompletableFuture<?> collectTopGroups(Metric metric) {
-    return computeBounds(metric, SAMPLE_DIVISOR)
+    return computeBounds(metric, SAMPLE_DIVISOR, Math.min(CACHED_CELL_COUNT, context.cellCount))
+        .thenCompose(
+            sample ->
+                sample.getCellCount() == context.cellCount
+                        || sample.countOutliers(OUTLIER_FACTOR) > context.query.limit()
+                    ? CompletableFuture.completedFuture(sample)
+                    : computeBounds(metric, SAMPLE_DIVISOR, context.cellCount))
         .thenCompose(
             sample ->
                 context.job.runTask(() -> sample.selectHighest((int) getCandidateCellCount())))
         .thenCompose(
             candidates -> {
-              CellBounds bounds = createBounds(metric);
+              CellBounds bounds = createBounds(metric, candidates.getCellCount());
               ScanPass pass =
                   new ScanPass(context, context.predicates)
                       .computeBounds(bounds)
                       .aggregateCells(
                           candidates,
                           context.createAggregator(
-                              4.0 * getCandidateCellCount() / context.cellCount));
+                              4.0 * getCandidateCellCount() / candidates.getCellCount()));
               return context
                   .runWithinMemory(pass)
                   .thenCompose(
@@ -90,7 +105,7 @@ final class SumPruning {
   /** Collects the groups of the cells whose bound satisfies {@code condition}. */
   CompletableFuture<?> collectGroupsAboveMinimum(MetricCondition condition) {
     CompiledCondition minimum = new CompiledCondition(condition);
-    return computeBounds(condition.metric(), 1)
+    return computeBounds(condition.metric(), 1, context.cellCount)
         .thenCompose(
             bounds ->
                 context.collectGroups(
@@ -108,12 +123,13 @@ final class SumPruning {
                 Math.max(0, limit - 1) * context.layout.stride + context.layout.getColumn(metric)]
             : Long.MIN_VALUE;
     return new Cells(
-        context.cellCount,
+        bounds.getCellCount(),
         cell -> bounds.getBound(cell) >= threshold && !candidates.contains(cell));
   }
 
-  private CompletableFuture<CellBounds> computeBounds(Metric metric, int sampleDivisor) {
-    CellBounds bounds = createBounds(metric);
+  private CompletableFuture<CellBounds> computeBounds(
+      Metric metric, int sampleDivisor, int cellCount) {
+    CellBounds bounds = createBounds(metric, cellCount);
     return new ScanPass(context, context.predicates)
         .sampleRows(sampleDivisor)
         .computeBounds(bounds)
@@ -121,8 +137,8 @@ final class SumPruning {
         .thenApply(_ -> bounds);
   }
 
-  private CellBounds createBounds(Metric metric) {
-    return new CellBounds(metric, context.resources.arrays, context.cellCount, context.workerCount);
+  private CellBounds createBounds(Metric metric, int cellCount) {
+    return new CellBounds(metric, context.resources.arrays, cellCount, context.workerCount);
   }
 
   private long getCandidateCellCount() {

@@ -7,7 +7,8 @@ package com.caravel.adrollup.engine.aggregate;
  * @param morselUnits the work units, about rows, of one task
  * @param maxDenseKeySpace the largest key space that is aggregated in arrays indexed by key
  * @param localGroupCount the number of groups at which a thread spills its hash table
- * @param runRecordCount the number of records that a thread sorts into partitions at a time
+ * @param runRecordCount the number of records that a thread sorts into partitions at a time; a
+ *     power of two
  * @param minPruningRowCount the smallest scan, and key space, for which a top-N is pruned
  */
 public record Tuning(

@@ -53,24 +53,34 @@ final class CodePredicate implements RowPredicate {
   }
 
   @Override
-  public int findMatches(RowBatch batch, int[] positions) {
+  public void evaluateRows(RowBatch batch, int[] matches) {
     int[] codes = codeReader.apply(batch);
     int count = batch.getSelectedCount();
-    if (lazyEvaluator != null) {
-      for (int row = findUnknownRow(codes, 0, count);
-          row < count;
-          row = findUnknownRow(codes, row + 1, count)) {
-        results[codes[row]] = (byte) (lazyEvaluator.test(codes[row]) ? 1 : 0);
-      }
+    Kernels.gatherBytes(results, codes, count, matches);
+    if (lazyEvaluator != null && hasUnknown(matches, count)) {
+      resolveUnknown(lazyEvaluator, codes, count, matches);
     }
-    return Kernels.selectByTable(results, codes, count, positions);
   }
 
-  private int findUnknownRow(int[] codes, int startRow, int count) {
-    int row = startRow;
-    while (row < count && results[codes[row]] != UNKNOWN) {
-      row++;
+  private static boolean hasUnknown(int[] matches, int count) {
+    int bits = 0;
+    for (int row = 0; row < count; row++) {
+      bits |= matches[row];
     }
-    return row;
+    return (bits & UNKNOWN) != 0;
+  }
+
+  private void resolveUnknown(IntPredicate evaluator, int[] codes, int count, int[] matches) {
+    for (int row = 0; row < count; row++) {
+      if (matches[row] == UNKNOWN) {
+        int code = codes[row];
+        byte result = results[code];
+        if (result == UNKNOWN) {
+          result = (byte) (evaluator.test(code) ? 1 : 0);
+          results[code] = result;
+        }
+        matches[row] = result;
+      }
+    }
   }
 }

@@ -37,24 +37,20 @@ public final class KeyPredicates {
     // 0 means not yet computed. Racing threads write the same value.
     int[][] hashesByCode =
         fields.stream().map(field -> new int[field.getCodeCount()]).toArray(int[][]::new);
-    return (batch, positions) -> {
+    return (batch, matches) -> {
       int count = batch.getSelectedCount();
-      Arrays.fill(positions, 0, count, 0);
+      Arrays.fill(matches, 0, count, 0);
       for (int keyIndex = 0; keyIndex < fields.size(); keyIndex++) {
         addHashTerms(
             batch,
             fields.get(keyIndex),
             hashesByCode[keyIndex],
             GroupHash.getMultiplier(keyIndex),
-            positions);
+            matches);
       }
-      int matchCount = 0;
       for (int row = 0; row < count; row++) {
-        if (predicate.acceptsHash(GroupHash.finishHash(positions[row]))) {
-          positions[matchCount++] = row;
-        }
+        matches[row] = predicate.acceptsHash(GroupHash.finishHash(matches[row])) ? 1 : 0;
       }
-      return matchCount;
     };
   }
 

@@ -7,6 +7,7 @@ import com.caravel.adrollup.store.Measure;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.StoreDictionary;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -37,9 +38,10 @@ public final class RowBatch {
   private final int[][] decodedCodes = new int[FIRST_MEASURE_COLUMN][];
   private final int[][] selectedCodes = new int[FIRST_MEASURE_COLUMN][];
   private final long[][] decodedMeasures = new long[MEASURES.size() + 1][];
-  private final long[][] selectedMeasures = new long[MEASURES.size()][];
+  private final long[][] selectedMeasures = new long[MEASURES.size() + 1][];
   private final int[] derivedCodes;
   private final int[] selection;
+  private final List<int[]> idleScratchArrays = new ArrayList<>();
 
   private @Nullable Scan scan;
   private int startRow;
@@ -76,8 +78,22 @@ public final class RowBatch {
     return Objects.requireNonNull(scan);
   }
 
-  /** Keeps the selected rows at the ascending {@code positions[0, count)} of the selection. */
-  public void retainPositions(int[] positions, int count) {
+  /** Returns an array for a nested predicate's intermediate results. */
+  int[] acquireScratch() {
+    return idleScratchArrays.isEmpty() ? new int[capacity] : idleScratchArrays.removeLast();
+  }
+
+  void releaseScratch(int[] scratch) {
+    idleScratchArrays.add(scratch);
+  }
+
+  /**
+   * Keeps the i-th selected row if {@code flags[i]} is 1 rather than 0, and replaces the flags with
+   * the kept values of i.
+   */
+  public void retainRows(int[] flags) {
+    int count = Kernels.convertFlagsToPositions(flags, selectedCount);
+    int[] positions = flags;
     if (selectedCount == rowCount) {
       System.arraycopy(positions, 0, selection, 0, count);
     } else if (count < selectedCount) {
@@ -104,7 +120,7 @@ public final class RowBatch {
         }
       }
     }
-    return selectCodes(decodedCodes[column], getBuffer(selectedCodes, column));
+    return selectCodes(column);
   }
 
   /** Reads the event types of raw rows. */
@@ -112,7 +128,7 @@ public final class RowBatch {
     if (markDecoded(TYPE_COLUMN)) {
       getScan().readTypeCodes(buffers, startRow, rowCount, getBuffer(decodedCodes, TYPE_COLUMN));
     }
-    return selectCodes(decodedCodes[TYPE_COLUMN], getBuffer(selectedCodes, TYPE_COLUMN));
+    return selectCodes(TYPE_COLUMN);
   }
 
   /** Reads value codes. All dimensions and the time share one result array. */
@@ -138,7 +154,7 @@ public final class RowBatch {
     }
     long[] timesMs = getBuffer(decodedMeasures, MEASURES.size());
     source.readTimesMs(buffers, startRow, rowCount, timesMs);
-    timeIndex.encodeTimes(selectValues(timesMs, timesMs), selectedCount, derivedCodes);
+    timeIndex.encodeTimes(selectValues(MEASURES.size()), selectedCount, derivedCodes);
     return derivedCodes;
   }
 
@@ -155,7 +171,7 @@ public final class RowBatch {
                   getBuffer(decodedMeasures, sumIndex));
       magnitudeBound += Math.scalb((double) selectedCount, bitCount);
     }
-    return selectValues(decodedMeasures[sumIndex], getBuffer(selectedMeasures, sumIndex));
+    return selectValues(sumIndex);
   }
 
   private boolean markDecoded(int column) {
@@ -164,20 +180,22 @@ public final class RowBatch {
     return isFirstRead;
   }
 
-  private int[] selectCodes(int[] codes, int[] target) {
+  private int[] selectCodes(int column) {
     if (selectedCount == rowCount) {
-      return codes;
+      return decodedCodes[column];
     }
-    Kernels.gatherInts(codes, selection, selectedCount, target);
-    return target;
+    Kernels.gatherInts(
+        decodedCodes[column], selection, selectedCount, getBuffer(selectedCodes, column));
+    return selectedCodes[column];
   }
 
-  private long[] selectValues(long[] values, long[] target) {
+  private long[] selectValues(int column) {
     if (selectedCount == rowCount) {
-      return values;
+      return decodedMeasures[column];
     }
-    Kernels.gatherLongs(values, selection, selectedCount, target);
-    return target;
+    Kernels.gatherLongs(
+        decodedMeasures[column], selection, selectedCount, getBuffer(selectedMeasures, column));
+    return selectedMeasures[column];
   }
 
   private int[] getBuffer(int[][] columns, int column) {

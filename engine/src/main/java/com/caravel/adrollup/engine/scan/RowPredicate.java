@@ -7,11 +7,9 @@ import java.util.List;
 @FunctionalInterface
 public interface RowPredicate {
   /**
-   * Writes the ascending positions, within the selection of {@code batch}, of the rows that match.
-   *
-   * @return the number of matches
+   * Sets {@code matches[i]} to 1 if the i-th selected row of {@code batch} matches, or else to 0.
    */
-  int findMatches(RowBatch batch, int[] positions);
+  void evaluateRows(RowBatch batch, int[] matches);
 
   static RowPredicate allOf(List<RowPredicate> operands) {
     return requireMatches(operands, operands.size());
@@ -26,17 +24,21 @@ public interface RowPredicate {
     if (operands.size() == 1) {
       return operands.getFirst();
     }
-    byte[] acceptedCounts = new byte[operands.size() + 1];
-    Arrays.fill(acceptedCounts, minCount, acceptedCounts.length, (byte) 1);
-    return (batch, positions) -> {
-      int[] matchCounts = new int[batch.getSelectedCount()];
+    return (batch, matches) -> {
+      int count = batch.getSelectedCount();
+      int[] operandMatches = batch.acquireScratch();
+      // An element becomes negative with its minCount-th match.
+      Arrays.fill(matches, 0, count, minCount - 1);
       for (RowPredicate operand : operands) {
-        int count = operand.findMatches(batch, positions);
-        for (int index = 0; index < count; index++) {
-          matchCounts[positions[index]]++;
+        operand.evaluateRows(batch, operandMatches);
+        for (int row = 0; row < count; row++) {
+          matches[row] -= operandMatches[row];
         }
       }
-      return Kernels.selectByTable(acceptedCounts, matchCounts, matchCounts.length, positions);
+      for (int row = 0; row < count; row++) {
+        matches[row] >>>= Integer.SIZE - 1;
+      }
+      batch.releaseScratch(operandMatches);
     };
   }
 }

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.engine.scan;
 
+import com.caravel.adrollup.engine.result.ScanStats;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.StoreDictionary;
 import java.util.Arrays;
@@ -10,24 +11,32 @@ import java.util.List;
  * adds a fixed overhead, so equal intervals (morsels) take similar time. Immutable.
  */
 public final class ScanSet {
-  private static final int SCAN_OVERHEAD_UNITS = 256;
+  private static final int SCAN_OVERHEAD_UNITS = 512;
 
   private final StoreDictionary dictionary;
   private final List<Scan> scans;
   private final TimeIndex timeIndex;
   private final long[] startUnits;
+  private final long rollupRowCount;
 
-  public ScanSet(List<Scan> scans, TimeIndex timeIndex) {
+  public ScanSet(List<Scan> scans, TimeIndex timeIndex, DictionaryCache dictionaries) {
     List<StoreDictionary> generations = scans.stream().map(Scan::getDictionary).distinct().toList();
     dictionary =
-        generations.size() == 1 ? generations.getFirst() : new CombinedDictionary(generations);
+        generations.size() == 1
+            ? dictionaries.createView(generations.getFirst())
+            : new CombinedDictionary(generations);
     this.scans = scans;
     this.timeIndex = timeIndex;
+    rollupRowCount = scans.stream().filter(Scan::isRollup).mapToLong(Scan::getRowCount).sum();
     startUnits = new long[scans.size() + 1];
     for (int index = 0; index < scans.size(); index++) {
       startUnits[index + 1] =
           startUnits[index] + scans.get(index).getRowCount() + SCAN_OVERHEAD_UNITS;
     }
+  }
+
+  public ScanStats getStats() {
+    return new ScanStats(getRowCount() - rollupRowCount, rollupRowCount);
   }
 
   public long getWorkUnits() {

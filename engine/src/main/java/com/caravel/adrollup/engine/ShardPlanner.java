@@ -1,0 +1,72 @@
+package com.caravel.adrollup.engine;
+
+import com.caravel.adrollup.engine.scan.BucketCache;
+import com.caravel.adrollup.engine.scan.DictionaryCache;
+import com.caravel.adrollup.engine.scan.ScanSet;
+import com.caravel.adrollup.engine.scan.TimeIndex;
+import com.caravel.adrollup.engine.schedule.Job;
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.store.Scan;
+import com.caravel.adrollup.store.ScanRequest;
+import com.caravel.adrollup.store.StoreSnapshot;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntToLongFunction;
+
+/** Asks a snapshot for the scans of a query. Thread-safe. */
+final class ShardPlanner {
+  private static final long DAY_MS = Duration.ofDays(1).toMillis();
+  private static final int MAX_TASK_COUNT = 1024;
+
+  private final DictionaryCache dictionaries = new DictionaryCache();
+
+  /**
+   * Plans a query of one advertiser in one task. A query of all advertisers has thousands of scans
+   * a day, so its range is split at UTC midnights, which no rollup cell crosses.
+   */
+  CompletableFuture<ShardPlan> planQuery(ReportQuery query, StoreSnapshot snapshot, Job job) {
+    long firstDay = Math.floorDiv(query.fromMs(), DAY_MS);
+    long dayCount = Math.ceilDiv(query.toMs(), DAY_MS) - firstDay;
+    int taskCount = query.advertiser() == null ? Math.clamp(dayCount, 1, MAX_TASK_COUNT) : 1;
+    IntToLongFunction startMs =
+        task ->
+            task == 0
+                ? query.fromMs()
+                : task == taskCount
+                    ? query.toMs()
+                    : (firstDay + dayCount * task / taskCount) * DAY_MS;
+    BucketCache firstBuckets = new BucketCache(query);
+    List<List<Scan>> scansByTask = new ArrayList<>(Collections.nCopies(taskCount, List.of()));
+    return job.runStage(
+            taskCount,
+            taskCount,
+            (_, task) -> {
+              BucketCache buckets = task == 0 ? firstBuckets : new BucketCache(query);
+              scansByTask.set(
+                  task,
+                  snapshot.planScans(
+                      new ScanRequest(
+                          query.advertiser(),
+                          startMs.applyAsLong(task),
+                          startMs.applyAsLong(task + 1),
+                          query.getRequiredDimensions(),
+                          query.getTimeGrains().isEmpty()
+                              ? ScanRequest.SINGLE_BUCKET
+                              : timeMs -> buckets.findBucket(timeMs).endMs(),
+                          query.rawOnly())));
+            })
+        .thenCompose(
+            _ ->
+                job.runTask(
+                    () -> {
+                      List<Scan> scans = new ArrayList<>();
+                      scansByTask.forEach(scans::addAll);
+                      return new ShardPlan(
+                          query,
+                          new ScanSet(scans, new TimeIndex(firstBuckets, scans), dictionaries));
+                    }));
+  }
+}

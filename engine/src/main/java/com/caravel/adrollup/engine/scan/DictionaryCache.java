@@ -1,0 +1,175 @@
+package com.caravel.adrollup.engine.scan;
+
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.store.StoreDictionary;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Objects;
+import java.util.WeakHashMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Heap arrays derived from the store's off-heap dictionaries and shared by all queries, because a
+ * lookup in an array costs a fraction of one in a memory segment. Codes never change their meaning,
+ * so the arrays only grow. Thread-safe.
+ */
+public final class DictionaryCache {
+  /** Larger groups are read from the store, which bounds the cache at 60 MB per dimension. */
+  private static final int MAX_TUPLE_COUNT = 1 << 22;
+
+  private final Map<StoreDictionary, Map<Dimension, Tables>> tablesByDictionary =
+      Collections.synchronizedMap(new WeakHashMap<>());
+
+  /** Returns a view of the codes that {@code dictionary} has now. */
+  View createView(StoreDictionary dictionary) {
+    return new View(
+        dictionary, tablesByDictionary.computeIfAbsent(dictionary, _ -> new ConcurrentHashMap<>()));
+  }
+
+  /** The arrays of one dimension. A successor may share them and fill in later elements. */
+  private static final class Tables {
+    static final Tables EMPTY = new Tables(0, new int[0], new AtomicLongArray(0));
+
+    final int tupleCount;
+    final int[] valueCodesByTuple;
+
+    /** The first 8 bytes of each string, big-endian, or 0 if not yet read. */
+    final AtomicLongArray prefixesByValue;
+
+    Tables(int tupleCount, int[] valueCodesByTuple, AtomicLongArray prefixesByValue) {
+      this.tupleCount = tupleCount;
+      this.valueCodesByTuple = valueCodesByTuple;
+      this.prefixesByValue = prefixesByValue;
+    }
+
+    Tables extendTo(int newTupleCount, StoreDictionary source, Dimension dimension) {
+      if (newTupleCount <= tupleCount) {
+        return this;
+      }
+      Tables extended =
+          newTupleCount <= valueCodesByTuple.length
+              ? new Tables(newTupleCount, valueCodesByTuple, prefixesByValue)
+              : new Tables(
+                  newTupleCount,
+                  Arrays.copyOf(valueCodesByTuple, newTupleCount * 5 / 4),
+                  new AtomicLongArray(
+                      dimension.isNumeric() ? 0 : source.getValueCount(dimension) * 5 / 4));
+      int[] codes = IntStream.range(tupleCount, newTupleCount).toArray();
+      source.projectCodes(dimension, codes, codes.length, codes);
+      System.arraycopy(codes, 0, extended.valueCodesByTuple, tupleCount, codes.length);
+      return extended;
+    }
+  }
+
+  /** One query's dictionary. */
+  static final class View implements StoreDictionary {
+    private static final int MAX_DIMENSIONS_PER_GROUP = 4;
+
+    private final StoreDictionary source;
+    private final Map<Dimension, Tables> sharedTables;
+    private final int[] tupleCounts;
+
+    /**
+     * Filled on first use. Racing threads are safe because all fields of the elements are final.
+     */
+    private final @Nullable Tables[] tables =
+        new Tables[DimensionGroup.COUNT * MAX_DIMENSIONS_PER_GROUP];
+
+    private View(StoreDictionary source, Map<Dimension, Tables> sharedTables) {
+      this.source = source;
+      this.sharedTables = sharedTables;
+      tupleCounts = DimensionGroup.ALL.stream().mapToInt(source::getTupleCount).toArray();
+    }
+
+    /** Returns a number whose unsigned order is that of the strings, where two numbers differ. */
+    long getPrefix(Dimension dimension, int valueCode) {
+      AtomicLongArray prefixes = getTables(dimension).prefixesByValue;
+      boolean isCached = valueCode < prefixes.length();
+      long prefix = isCached ? prefixes.getOpaque(valueCode) : 0;
+      if (prefix == 0) {
+        prefix =
+            ByteBuffer.wrap(Arrays.copyOf(getUtf8(dimension, valueCode), Long.BYTES)).getLong() | 1;
+        if (isCached) {
+          prefixes.setOpaque(valueCode, prefix);
+        }
+      }
+      return prefix;
+    }
+
+    @Override
+    public int getTupleCount(DimensionGroup group) {
+      return tupleCounts[group.getIndex()];
+    }
+
+    @Override
+    public int getValueCount(Dimension dimension) {
+      return source.getValueCount(dimension);
+    }
+
+    @Override
+    public int getValueCode(Dimension dimension, int tupleCode) {
+      Tables cached = getTables(dimension);
+      return tupleCode < cached.tupleCount
+          ? cached.valueCodesByTuple[tupleCode]
+          : source.getValueCode(dimension, tupleCode);
+    }
+
+    @Override
+    public void projectCodes(Dimension dimension, int[] tupleCodes, int count, int[] valueCodes) {
+      Tables cached = getTables(dimension);
+      if (cached.tupleCount == 0) {
+        source.projectCodes(dimension, tupleCodes, count, valueCodes);
+      } else {
+        Kernels.gatherInts(cached.valueCodesByTuple, tupleCodes, count, valueCodes);
+      }
+    }
+
+    @Override
+    public int findValueCode(Dimension dimension, long value) {
+      return source.findValueCode(dimension, value);
+    }
+
+    @Override
+    public int findValueCode(Dimension dimension, String value) {
+      return source.findValueCode(dimension, value);
+    }
+
+    @Override
+    public long getLong(Dimension dimension, int valueCode) {
+      return source.getLong(dimension, valueCode);
+    }
+
+    @Override
+    public byte[] getUtf8(Dimension dimension, int valueCode) {
+      return source.getUtf8(dimension, valueCode);
+    }
+
+    private Tables getTables(Dimension dimension) {
+      int index =
+          dimension.getGroup().getIndex() * MAX_DIMENSIONS_PER_GROUP + dimension.getIndexInGroup();
+      Tables cached = tables[index];
+      if (cached == null) {
+        cached = loadTables(dimension);
+        tables[index] = cached;
+      }
+      return cached;
+    }
+
+    private Tables loadTables(Dimension dimension) {
+      int tupleCount = getTupleCount(dimension.getGroup());
+      return tupleCount > MAX_TUPLE_COUNT
+          ? Tables.EMPTY
+          : sharedTables.compute(
+              dimension,
+              (_, previous) ->
+                  Objects.requireNonNullElse(previous, Tables.EMPTY)
+                      .extendTo(tupleCount, source, dimension));
+    }
+  }
+}
