@@ -1,0 +1,163 @@
+package com.caravel.adrollup.benchmarks.scenario;
+
+import com.caravel.adrollup.benchmarks.load.ClosedLoop;
+import com.caravel.adrollup.benchmarks.load.QueryDriver;
+import com.caravel.adrollup.benchmarks.load.QueryTarget;
+import com.caravel.adrollup.benchmarks.load.TimeWindow;
+import com.caravel.adrollup.benchmarks.load.Timing;
+import com.caravel.adrollup.cli.local.ClusterFile;
+import com.caravel.adrollup.client.ApiException;
+import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.workload.DeliveryPlan;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+
+/** More queries, events and connections than the cluster can serve. */
+final class OverloadScenarios {
+  private static final int OVERLOAD_FACTOR = 5;
+  private static final int SATURATING_THREAD_COUNT = 2 * Runtime.getRuntime().availableProcessors();
+  private static final int STALLED_CONNECTIONS_PER_NODE = 100;
+  private static final int REPEATED_BATCH_SIZE = 5_000;
+
+  /** The successes per second of a closed loop, and the timings of its refusals. */
+  private record Throughput(double successRate, List<Timing> refusals) {}
+
+  private OverloadScenarios() {}
+
+  /** Measures the query capacity in a closed loop, then offers five times that in an open loop. */
+  static Supplier<String> overloadQueries(ScenarioLoad load)
+      throws IOException, InterruptedException, TimeoutException {
+    load.setLoad(1, 0);
+    double capacity =
+        runClosedLoop(
+                load,
+                SATURATING_THREAD_COUNT,
+                index -> load.executeQuery(load.queries.getQuery(index).request()))
+            .successRate();
+    Queue<Timing> refusals = new ConcurrentLinkedQueue<>();
+    QueryTarget target =
+        request -> {
+          long startNanos = System.nanoTime();
+          try {
+            return load.executeQuery(request);
+          } catch (ApiException e) {
+            refusals.add(Timing.measureSince(startNanos));
+            throw e;
+          }
+        };
+    try (QueryDriver overload = new QueryDriver(target, load.queries::getQuery, (_, _) -> {})) {
+      overload.setRate(OVERLOAD_FACTOR * capacity);
+      TimeWindow window = load.runPhase();
+      overload.drainQueries(ScenarioLoad.TIMEOUT);
+      load.setLoad(1, 1);
+      List<QueryDriver.Sample> samples = overload.getSamples();
+      long answerCount =
+          samples.stream()
+              .filter(
+                  sample -> sample.error() == null && sample.timing().getEndMs() <= window.endMs())
+              .count();
+      int seconds = load.workload.durationSeconds;
+      return () ->
+          "capacity %.0f/s; sent %d/s, answered %d/s; %s"
+              .formatted(
+                  capacity,
+                  samples.size() / seconds,
+                  answerCount / seconds,
+                  describeRefusals(List.copyOf(refusals)));
+    }
+  }
+
+  /**
+   * Repeats a batch of the history from enough clients to saturate the sites, then five times as
+   * many.
+   */
+  static Supplier<String> overloadIngest(ScenarioLoad load)
+      throws IOException, InterruptedException, TimeoutException {
+    byte[] batch = new DeliveryPlan(load.history, REPEATED_BATCH_SIZE).toNdjson(0);
+    ClosedLoop.Operation operation =
+        index -> load.getClient().sendBackfill((int) (index % DeliveryPlan.SITES.size()), batch);
+    load.setLoad(0, 1);
+    Throughput capacity = runClosedLoop(load, SATURATING_THREAD_COUNT, operation);
+    Throughput overload = runClosedLoop(load, OVERLOAD_FACTOR * SATURATING_THREAD_COUNT, operation);
+    load.waitForWatermark();
+    load.setLoad(1, 1);
+    return () ->
+        "accepted %,.0f events/s at capacity and %,.0f overloaded; %s"
+            .formatted(
+                capacity.successRate() * REPEATED_BATCH_SIZE,
+                overload.successRate() * REPEATED_BATCH_SIZE,
+                describeRefusals(overload.refusals()));
+  }
+
+  /** Holds connections to every node that have sent only the start of a request body. */
+  static Supplier<String> stallClients(ScenarioLoad load) throws IOException, InterruptedException {
+    ClusterFile cluster = load.cluster.readClusterFile();
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      for (ClusterFile.Node node : cluster.nodes()) {
+        URI url = URI.create(node.url());
+        boolean isSite = node.role() == NodeRole.SITE;
+        String request =
+            "POST %s HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\nContent-Type: application/json\r\nContent-Length: 1000000\r\n\r\n[{\"event_id\""
+                .formatted(
+                    isSite ? "/v1/events" : "/v1/query",
+                    url.getAuthority(),
+                    isSite ? cluster.tokens().ingest() : cluster.tokens().admin());
+        for (int index = 0; index < STALLED_CONNECTIONS_PER_NODE; index++) {
+          sockets.add(new Socket(InetAddress.getLoopbackAddress(), url.getPort()));
+          sockets.getLast().getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+        }
+      }
+      TimeWindow window = load.runPhase();
+      return () ->
+          "%d stalled connections; %s".formatted(sockets.size(), load.getLatencies(window));
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  /** Runs operation on threadCount threads for half a phase. */
+  private static Throughput runClosedLoop(
+      ScenarioLoad load, int threadCount, ClosedLoop.Operation operation)
+      throws IOException, InterruptedException {
+    long startMs = System.currentTimeMillis();
+    AtomicLong nextIndex = new AtomicLong();
+    Queue<Timing> refusals = new ConcurrentLinkedQueue<>();
+    ClosedLoop.executeAll(
+        threadCount,
+        threadCount,
+        _ -> {
+          while (System.currentTimeMillis() - startMs < load.workload.durationSeconds * 500L) {
+            long startNanos = System.nanoTime();
+            try {
+              operation.execute(nextIndex.getAndIncrement());
+            } catch (IOException e) {
+              refusals.add(Timing.measureSince(startNanos));
+            }
+          }
+        });
+    return new Throughput(
+        (nextIndex.get() - refusals.size()) * 1e3 / (System.currentTimeMillis() - startMs),
+        List.copyOf(refusals));
+  }
+
+  private static String describeRefusals(List<Timing> refusals) {
+    return "%,d refusals, p50 %.0f and p99 %.0f ms"
+        .formatted(
+            refusals.size(),
+            Timing.getPercentileMs(refusals.stream(), 50),
+            Timing.getPercentileMs(refusals.stream(), 99));
+  }
+}

@@ -1,0 +1,192 @@
+package com.caravel.adrollup.benchmarks.scenario;
+
+import com.caravel.adrollup.benchmarks.load.AnswerChecker;
+import com.caravel.adrollup.benchmarks.load.TimeWindow;
+import com.caravel.adrollup.benchmarks.load.WorkloadOptions;
+import com.caravel.adrollup.cli.local.LocalCluster;
+import com.caravel.adrollup.cli.local.link.LinkConditions;
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.workload.DeliveryPlan;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** Runs fault scenarios, one after another, on one cluster under continuous load. */
+@Command(
+    name = "scenario",
+    description =
+        "Starts a local cluster, runs scenarios with --event-rate as the peak and --seconds as the length of a phase, and checks the final totals.")
+public final class ScenarioCommand implements Callable<Integer> {
+  private static final List<Integer> ROUND_TRIPS_MS = List.of(70, 2, 80, 90, 250, 150);
+  private static final Map<String, Scenario> SCENARIOS =
+      new TreeMap<>(
+          Map.ofEntries(
+              Map.<String, Scenario>entry(
+                  "replay", (load, _) -> FaultScenarios.replayBacklog(load)),
+              Map.entry("narrow-link", (load, _) -> FaultScenarios.replayOverNarrowLink(load)),
+              Map.entry("kill", (load, _) -> FaultScenarios.loseNodes(load, "KILL")),
+              Map.entry("pause", (load, _) -> FaultScenarios.loseNodes(load, "STOP")),
+              Map.entry("pushback", (load, _) -> FaultScenarios.triggerPushback(load)),
+              Map.entry("hot-advertiser", (load, _) -> SkewScenarios.addHotAdvertiser(load)),
+              Map.entry("query-flood", SkewScenarios::floodQueries),
+              Map.entry("late-burst", (load, _) -> SkewScenarios.sendLateBurst(load)),
+              Map.entry("query-overload", (load, _) -> OverloadScenarios.overloadQueries(load)),
+              Map.entry("ingest-overload", (load, _) -> OverloadScenarios.overloadIngest(load)),
+              Map.entry("slow-clients", (load, _) -> OverloadScenarios.stallClients(load))));
+
+  private record Outcome(
+      String name, TimeWindow baseline, long endMs, Supplier<String> description) {}
+
+  @Spec private CommandSpec command;
+  @Mixin private WorkloadOptions workload;
+
+  @Option(names = "--data-dir", required = true, description = "A new directory for the cluster.")
+  private Path dataDirectory;
+
+  @Option(
+      names = "--sites",
+      description = "Number of sites, at most 6 (default: ${DEFAULT-VALUE}).")
+  private int siteCount = 6;
+
+  @Option(names = "--shards", description = "Number of shards (default: ${DEFAULT-VALUE}).")
+  private int shardCount = 2;
+
+  @Parameters(
+      paramLabel = "SCENARIO",
+      arity = "1..*",
+      description =
+          "replay, narrow-link, kill, pause, pushback, hot-advertiser, query-flood, late-burst, query-overload, ingest-overload or slow-clients.")
+  private List<String> names;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, TimeoutException {
+    if (!SCENARIOS.keySet().containsAll(names) || new HashSet<>(names).size() < names.size()) {
+      throw new ParameterException(
+          command.commandLine(),
+          "%s must be distinct elements of %s".formatted(names, SCENARIOS.keySet()));
+    }
+    List<String> sites = DeliveryPlan.SITES.stream().limit(siteCount).toList();
+    LocalCluster cluster = new LocalCluster(dataDirectory);
+    cluster
+        .openConfiguration()
+        .initializeCluster(sites, shardCount, Map.of("log_retention", "10s"), false);
+    try {
+      for (String site : sites) {
+        cluster
+            .getLinks()
+            .updateConditions(
+                site,
+                _ ->
+                    new LinkConditions(
+                        false, ROUND_TRIPS_MS.get(DeliveryPlan.SITES.indexOf(site)), 0));
+      }
+      cluster.startAll();
+      cluster.waitUntilReady(ScenarioLoad.TIMEOUT);
+      try (ScenarioLoad load = new ScenarioLoad(cluster, workload)) {
+        boolean completed = runScenarios(load);
+        return checkTotals(load) && completed ? 0 : 1;
+      }
+    } finally {
+      cluster.stopAll();
+    }
+  }
+
+  static ObjectNode createAllTimeRequest() {
+    return Json.MAPPER
+        .createObjectNode()
+        .put("from", "2000-01-01T00:00:00Z")
+        .put("to", "2100-01-01T00:00:00Z");
+  }
+
+  private boolean runScenarios(ScenarioLoad load)
+      throws IOException, InterruptedException, TimeoutException {
+    PrintWriter output = command.commandLine().getOut();
+    DeliveryPlan history = new DeliveryPlan(load.history, workload.getBatchSize());
+    load.getClient().sendHistory(history, 0, history.getBatchCount(), ScenarioLoad.TIMEOUT);
+    load.getClient().waitUntilVisible(ScenarioLoad.TIMEOUT);
+    load.setLoad(1, 1);
+    Thread.sleep(Duration.ofSeconds(workload.warmupSeconds));
+    List<Outcome> outcomes = new ArrayList<>();
+    try {
+      for (String name : names) {
+        load.waitForWatermark();
+        double startCpuSeconds = readCpuSeconds(load);
+        TimeWindow baseline = load.runPhase();
+        output.printf(
+            "Running %s; the peak uses %.1f cores%n",
+            name, (readCpuSeconds(load) - startCpuSeconds) / workload.durationSeconds);
+        Supplier<String> description =
+            Objects.requireNonNull(SCENARIOS.get(name)).execute(load, baseline);
+        outcomes.add(new Outcome(name, baseline, System.currentTimeMillis(), description));
+      }
+    } catch (IOException | TimeoutException e) {
+      output.println("The scenario failed: " + e);
+    }
+    load.drainDrivers();
+    output.printf("%n%s%n%s%n", workload, LatencyChart.LEGEND);
+    for (Outcome outcome : outcomes) {
+      output.printf(
+          "%n%s: %s%n  before: %s%n%s",
+          outcome.name(),
+          outcome.description().get(),
+          load.getLatencies(outcome.baseline()),
+          LatencyChart.drawChart(
+              load.getTimingsBySeries(),
+              new TimeWindow(outcome.baseline().startMs(), outcome.endMs())));
+    }
+    return outcomes.size() == names.size();
+  }
+
+  /**
+   * Compares every advertiser's totals with the reference, except those that scenarios have
+   * checked.
+   */
+  private boolean checkTotals(ScenarioLoad load)
+      throws IOException, InterruptedException, TimeoutException {
+    load.getClient().waitUntilVisible(ScenarioLoad.TIMEOUT);
+    ObjectNode request = createAllTimeRequest();
+    request.putArray("group_by").add("advertiser");
+    request
+        .putArray("filters")
+        .addObject()
+        .put("dimension", "advertiser")
+        .put("op", "not_in")
+        .putArray("values")
+        .add(SkewScenarios.HOT_ADVERTISER)
+        .add(SkewScenarios.LATE_ADVERTISER);
+    AnswerChecker checker = new AnswerChecker();
+    checker.addAnswer(request, load.executeQuery(request));
+    AnswerChecker.Result result =
+        checker.checkAnswers(
+            load.history, AnswerChecker.listDeliveries(load.ingest, load.freshness));
+    command
+        .commandLine()
+        .getOut()
+        .printf("%nTotals after %,d live events: %s%n", load.ingest.getEventCount(), result);
+    return result.exactCount() == 1 && result.differences().isEmpty();
+  }
+
+  private static double readCpuSeconds(ScenarioLoad load) throws IOException, InterruptedException {
+    return load.getClient().readMetrics(NodeRole.SITE).getCpuSeconds()
+        + load.getClient().readMetrics(NodeRole.CENTRAL).getCpuSeconds();
+  }
+}
