@@ -38,7 +38,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
-    <argLine>--add-modules jdk.incubator.vector --enable-native-access=ALL-UNNAMED</argLine>
+    <argLine>--add-modules jdk.incubator.vector --enable-native-access=ALL-UNNAMED -Xmx3g -XX:+UseSerialGC -XX:TieredStopAtLevel=1</argLine>
     <distribution.directory>${project.basedir.name}</distribution.directory>
   </properties>
 
@@ -210,6 +210,13 @@
           </plugin>
           <plugin>
             <artifactId>maven-failsafe-plugin</artifactId>
+            <configuration>
+              <!-- Nodes that live for a minute spend more CPU on optimizing than they gain. -->
+              <environmentVariables>
+                <ADROLLUP_SITE_JAVA_OPTS>-XX:TieredStopAtLevel=1</ADROLLUP_SITE_JAVA_OPTS>
+                <ADROLLUP_CENTRAL_JAVA_OPTS>-XX:TieredStopAtLevel=1</ADROLLUP_CENTRAL_JAVA_OPTS>
+              </environmentVariables>
+            </configuration>
             <executions>
               <execution>
                 <goals>
