@@ -39,7 +39,7 @@ import java.util.stream.IntStream;
  */
 public final class SiteLogBenchmark {
   private static final int BATCH_BYTES = 50_000;
-  private static final int BATCH_COUNT = 6_400;
+  private static final int BATCH_COUNT = 1_600;
   private static final String PAUSED_NODE = "site-3";
 
   private final Topology topology =

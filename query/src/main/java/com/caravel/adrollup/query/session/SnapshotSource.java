@@ -1,6 +1,7 @@
 package com.caravel.adrollup.query.session;
 
 import com.caravel.adrollup.engine.schedule.Cancellation;
+import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.query.QuerySettings;
 import com.caravel.adrollup.query.admission.AdmissionController;
@@ -9,7 +10,9 @@ import com.caravel.adrollup.query.admission.QueryClass;
 import com.caravel.adrollup.query.result.Completeness;
 import com.caravel.adrollup.query.result.SnapshotWatermarks;
 import com.caravel.adrollup.query.session.ShardProtocol.Activity;
+import com.caravel.adrollup.store.CorruptStoreException;
 import com.caravel.adrollup.store.StoreSnapshot;
+import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -62,6 +65,7 @@ final class SnapshotSource implements SessionSource {
                     admission.classifyTask(task.costMicros(), options.background()),
                     task.costMicros(),
                     () -> task.action().apply(cancellation)))
+        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(translateFailure(failure)))
         .whenComplete(
             (_, _) -> {
               pendingCallCount--;
@@ -108,6 +112,17 @@ final class SnapshotSource implements SessionSource {
         admission.enqueueTask(queryClass, options.advertiser(), costMicros);
     classByTicket.put(ticket, queryClass);
     return ticket.runTask(task).whenComplete((_, _) -> classByTicket.remove(ticket));
+  }
+
+  /** Corruption that a scan discovers is repaired from a peer, so the query can succeed later. */
+  private Throwable translateFailure(Throwable failure) {
+    return Futures.unwrap(failure) instanceof CorruptStoreException cause
+        ? ServiceException.unavailable(
+            "replica_corrupt",
+            "node=%s found corruption during the query: %s"
+                .formatted(environment.nodeName(), cause.getMessage()),
+            ShardProtocol.RETRY_AFTER_MS)
+        : failure;
   }
 
   private void pinSnapshot(long deadlineMs) {

@@ -56,7 +56,8 @@ public record RunConfiguration(
     drawValue.accept(StoreSettings.FLUSH_INTERVAL, List.of("1s", "3s", "10s"));
     drawValue.accept(StoreSettings.MEMTABLE_ROWS, List.of("20", "100", "1000"));
     drawValue.accept(StoreSettings.SEGMENT_ROWS, List.of("100", "1000000"));
-    drawValue.accept(StoreSettings.DICTIONARY_SIZE, List.of("16KB", "16MB"));
+    // A new dictionary at every flush makes a run several times as costly, so it is rare.
+    values.put(StoreSettings.DICTIONARY_SIZE.key(), random.nextInt(64) == 0 ? "16KB" : "16MB");
     drawValue.accept(StoreSettings.ROLLUP_MIN_ROWS, List.of("1", "16"));
     drawValue.accept(CommonSettings.MAX_LAG, List.of("5s", "15s"));
     drawValue.accept(MirrorSettings.CACHE_SIZE, List.of("64KiB", "64MiB"));

@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
     showDefaultValues = true,
     description = "Runs the deterministic simulation of the whole system.")
 public final class SimulationMain implements Callable<Integer> {
-  private static final int PROGRESS_INTERVAL = 5_000;
+  private static final int PROGRESS_INTERVAL = 1_000;
 
   @Option(names = "--first-seed", description = "First seed.")
   long firstSeed = 1;

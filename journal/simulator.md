@@ -1,0 +1,42 @@
+# The whole-system simulator
+
+## Problem
+
+The replication, release and repair protocols are our own. The exhaustive model covers one event in one
+group, and process tests reach few interleavings and cannot repeat one.
+
+## Decisions
+
+- **Mutations are bytecode rewrites in a test class loader.** Switches in production code could be left
+  on, and rewritten messages cannot remove a rule that is local to a node. All mutations live in one
+  loaded copy, so that they share a JIT warm-up.
+- **Idle time is skipped.** A day of polling is millions of requests, against a few thousand for a seed.
+- **A worker task can crash between any two disk operations.** Tasks run whole on the simulator's thread,
+  so at first no crash could fall between a write and its fsync.
+- **Checks run after the tasks of the node concerned**, and only when its state has changed. They take
+  about a fifth of the CPU time; JSON takes another fifth, and the rest of the profile is flat.
+
+## A passing run proved less than it seemed
+
+The first 10,000 seeds all passed (94 s on 28 threads, 0.23 s of CPU each), but in the same run the
+mutation test did not finish in 150 s. Earlier, with site logs alone, the removal of rule 1 had survived
+205 seeds, while rules 2, 3 and 4 fell at seeds 14, 15 and 34. Its counterexample needs a peer to lose its
+disk and catch up while the writer's fsync is outstanding, and an empty node can hardly do that: it has to
+read old batches from the stalled disk. The fault now usually installs a disk that lacks only the current
+write, delays that node's outgoing links more often, and sometimes crashes the stalled node. These were
+changed together. With that fault and power outages alone, all ten mutations fail within 8 seeds.
+
+## Bugs found
+
+| Symptom | Cause | Frequency |
+|---|---|---|
+| A repriced event kept its old cost; a voided one left a row of zeros | The engine aggregated each dictionary generation separately and dropped groups with a count of 0. A retraction in a newer generation than its row has a count of 0 and a cost that is not. Generations now share one code space per query. | 20 of the first 43 seeds |
+| A query failed with an internal error and no retry hint | A scan that discovered a corrupt block, with no other replica available, passed the store's exception on. It is now `replica_corrupt`, a 503. | One seed in several thousand |
+
+It found none in the site log. One failure to converge (11 of 2,500 seeds) was the harness's: it replaced an
+already replaced machine and left two old ones running.
+
+The first bug needs `store_dictionary_size=16KB`, which half of the seeds had; the 10,000 seeds above ran
+without it while the fix was pending. With it restored, the first attempt at 100,000 seeds stalled before
+5,000: 31 threads allocated off-heap dictionary buffers faster than the JVM's one cleaner thread freed
+them (80 million pending, 44 GB resident). One seed in 64 now has that size.
