@@ -1,7 +1,7 @@
 package com.caravel.adrollup.benchmarks.scan;
 
 import com.caravel.adrollup.engine.ShardEngine;
-import com.caravel.adrollup.engine.result.GroupSelection;
+import com.caravel.adrollup.engine.ShardPlan;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.ScanStats;
 import com.caravel.adrollup.engine.schedule.Cancellation;
@@ -25,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
@@ -34,6 +35,8 @@ import java.util.function.Function;
  * EngineBenchmark DIRECTORY EVENT_COUNT shapes NAME_REGEX    raw scans of the large advertiser
  * EngineBenchmark DIRECTORY EVENT_COUNT mix QUERY_COUNT      the workload's queries, one at a time
  * </pre>
+ *
+ * The system property {@code shardCount} divides the events among shards that share one engine.
  */
 public final class EngineBenchmark {
   private static final int MAX_ROW_COUNT = 1_000_000;
@@ -84,20 +87,22 @@ public final class EngineBenchmark {
   private record Timing(ReportQuery query, double wallMs, double cpuMs, ScanStats stats) {}
 
   private final Catalog catalog;
-  private final StoreSnapshot snapshot;
+  private final List<StoreSnapshot> snapshots;
   private final ShardEngine engine;
 
-  private EngineBenchmark(GeneratedStore store, StoreSnapshot snapshot) {
-    this.snapshot = snapshot;
+  private EngineBenchmark(GeneratedStore store) {
+    snapshots = store.snapshots;
     catalog = store.catalog;
     engine = new ShardEngine(store.loop, Runtime.getRuntime().maxMemory() / 4);
   }
 
   public static void main(String[] arguments) throws IOException, InterruptedException {
     try (GeneratedStore store =
-            new GeneratedStore(Path.of(arguments[0]), Long.parseLong(arguments[1]));
-        StoreSnapshot snapshot = store.store.pinSnapshot()) {
-      EngineBenchmark benchmark = new EngineBenchmark(store, snapshot);
+        new GeneratedStore(
+            Path.of(arguments[0]),
+            Long.parseLong(arguments[1]),
+            Integer.getInteger("shardCount", 1))) {
+      EngineBenchmark benchmark = new EngineBenchmark(store);
       for (int index = 2; index + 1 < arguments.length; index += 2) {
         switch (arguments[index]) {
           case "shapes" -> benchmark.timeShapes(arguments[index + 1]);
@@ -204,18 +209,26 @@ public final class EngineBenchmark {
             .orElseThrow());
   }
 
+  private CompletableFuture<PartialResult> runQuery(ReportQuery query) {
+    Cancellation cancellation = new Cancellation();
+    List<CompletableFuture<ShardPlan>> plans =
+        snapshots.stream().map(snapshot -> engine.planQuery(query, snapshot)).toList();
+    return engine.gatherReport(
+        query,
+        MAX_ROW_COUNT,
+        plans.size(),
+        (shardIndex, selection) ->
+            plans
+                .get(shardIndex)
+                .thenCompose(plan -> engine.execute(plan, selection, cancellation)),
+        cancellation);
+  }
+
   private Timing timeQuery(String request) throws InterruptedException {
     ReportQuery query = ReportQueryParser.parseQuery(request);
     long startCpuNanos = readQueryCpuNanos();
     long startNanos = System.nanoTime();
-    PartialResult report =
-        Futures.await(
-            engine
-                .planQuery(query, snapshot)
-                .thenCompose(
-                    plan ->
-                        engine.execute(
-                            plan, GroupSelection.ofReport(MAX_ROW_COUNT), new Cancellation())));
+    PartialResult report = Futures.await(runQuery(query));
     return new Timing(
         query,
         (System.nanoTime() - startNanos) / 1e6,

@@ -6,6 +6,7 @@ import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.store.ShardStore;
+import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.transport.Clock;
 import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.Futures;
@@ -24,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -31,7 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
-/** A compacted store of 35 days of generated events, in this process and without a cluster. */
+/** Compacted shards of 35 days of generated events, in this process and without a cluster. */
 final class GeneratedStore implements AutoCloseable {
   static final long END_MS = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
   static final long START_MS = END_MS - Duration.ofDays(35).toMillis();
@@ -40,10 +42,21 @@ final class GeneratedStore implements AutoCloseable {
 
   final Catalog catalog = new Catalog(1);
   final ThreadEventLoop loop = new ThreadEventLoop(GeneratedStore::exitWithFailure);
-  final ShardStore store;
+  final List<StoreSnapshot> snapshots = new ArrayList<>();
 
   /** Opens the store in {@code directory}, and loads {@code eventCount} events if it is new. */
-  GeneratedStore(Path directory, long eventCount) throws IOException, InterruptedException {
+  GeneratedStore(Path directory, long eventCount, int shardCount)
+      throws IOException, InterruptedException {
+    for (int index = 0; index < shardCount; index++) {
+      // Generators with different counts are independent samples of the same traffic.
+      EventGenerator generator =
+          new EventGenerator(catalog, eventCount / shardCount + index, START_MS, END_MS);
+      snapshots.add(openShard(directory.resolve("shard-" + index), generator).pinSnapshot());
+    }
+  }
+
+  private ShardStore openShard(Path directory, EventGenerator generator)
+      throws IOException, InterruptedException {
     boolean isNew = !Files.exists(directory);
     Disk disk = new LocalDisk(Files.createDirectories(directory));
     TopologyStore topology =
@@ -76,19 +89,21 @@ final class GeneratedStore implements AutoCloseable {
     NodeEnvironment environment =
         new NodeEnvironment(
             "central-1", loop, Clock.SYSTEM, disk, unusedRpc, topology, new Random(1));
-    store = Futures.await(callOnLoop(() -> ShardStore.open(environment)));
+    ShardStore store = Futures.await(callOnLoop(() -> ShardStore.open(environment)));
     if (isNew) {
-      loadEvents(new EventGenerator(catalog, eventCount, START_MS, END_MS));
+      loadEvents(store, generator);
     }
-    System.out.println(Futures.await(callOnLoop(store::compact)));
+    Futures.await(callOnLoop(store::compact));
+    return store;
   }
 
   @Override
   public void close() {
+    snapshots.forEach(StoreSnapshot::close);
     loop.close();
   }
 
-  private void loadEvents(EventGenerator generator) throws InterruptedException {
+  private void loadEvents(ShardStore store, EventGenerator generator) throws InterruptedException {
     long batchCount = Math.ceilDiv(generator.getEventCount(), BATCH_EVENT_COUNT);
     int batchesPerFold = 4 * Runtime.getRuntime().availableProcessors();
     CompletableFuture<?> previousFold = CompletableFuture.completedFuture(true);

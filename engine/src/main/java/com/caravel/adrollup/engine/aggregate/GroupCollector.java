@@ -89,11 +89,16 @@ final class GroupCollector {
   void offerGroups(int workerIndex, IntToLongFunction keys, long[] sums, int start, int end) {
     Worker worker = workers[workerIndex];
     int stride = layout.stride;
+    if (acceptedGroupCount.get() > selection.maxRowCount()) {
+      acceptedGroupCount.addAndGet(
+          IntStream.range(start, end).filter(group -> isPresent(sums, group * stride)).count());
+      return;
+    }
     for (int group = start; group < end; group++) {
       int offset = group * stride;
       if ((rankReader == null
               || rankReader.readRank(sums, offset, isRankDescending) <= worker.maxRank)
-          && SumLayout.hasEvents(sums, offset)
+          && isPresent(sums, offset)
           && satisfiesConditions(sums, offset)) {
         worker.offerGroup(keys.applyAsLong(group), sums, offset);
       }
@@ -136,6 +141,12 @@ final class GroupCollector {
     return selection.kind() == GroupSelection.Kind.UNORDERED
         ? result
         : ResultFinisher.sortRows(query, result, query.limit());
+  }
+
+  /** When rows are selected by one sum, their counts can cancel although that sum does not. */
+  private boolean isPresent(long[] sums, int offset) {
+    return SumLayout.hasEvents(sums, offset)
+        || (selection.nonZeroSum() != null && layout.hasAmounts(sums, offset));
   }
 
   private boolean satisfiesConditions(long[] sums, int offset) {

@@ -8,6 +8,7 @@ import com.caravel.adrollup.engine.scan.ScanSet;
 import com.caravel.adrollup.engine.schedule.Job;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.transport.Futures;
 import java.util.ArrayList;
@@ -43,6 +44,10 @@ final class QueryContext {
     layout = new SumLayout(query, wide);
     encoder = new KeyEncoder(query, scans, resources.maxPassBytes);
     predicates = new ArrayList<>(FilterCompiler.compileConjuncts(query.filter(), scans));
+    Metric nonZeroSum = aggregation.selection().nonZeroSum();
+    if (nonZeroSum != null) {
+      predicates.addFirst(RowPredicate.matchNonZero(nonZeroSum));
+    }
     if (aggregation.selection().restrictsHashes()) {
       predicates.add(KeyPredicates.matchHashes(encoder.getFields(), aggregation.selection()));
     }

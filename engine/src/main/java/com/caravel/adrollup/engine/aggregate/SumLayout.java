@@ -75,6 +75,11 @@ final class SumLayout {
     return distance < 0 ? count : startRow + distance;
   }
 
+  boolean hasAmounts(long[] sums, int offset) {
+    return !Arrays.equals(
+        sums, offset + FIRST_AMOUNT_COLUMN, offset + stride, ZEROS, FIRST_AMOUNT_COLUMN, stride);
+  }
+
   static boolean hasEvents(long[] sums, int offset) {
     return (sums[offset] | sums[offset + 1] | sums[offset + 2]) != 0;
   }

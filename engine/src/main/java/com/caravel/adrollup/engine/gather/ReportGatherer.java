@@ -4,11 +4,13 @@ import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.schedule.Job;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.transport.EventLoop;
+import com.caravel.adrollup.transport.WorkerPool;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Chooses how the shards' groups become one report.
+ * Chooses how the shards' groups become one report: by the threshold algorithm, or else by a
+ * semi-join, or else by merging all groups. Each method either proves its report or gives up.
  *
  * @param maxRoundRowCount the number of rows that all shards together return in one round
  * @param extraLeadingRowCount how many rows beyond twice the {@code limit} a shard first returns
@@ -28,27 +30,36 @@ public record ReportGatherer(EventLoop loop, int maxRoundRowCount, int extraLead
       ReportQuery query, int maxRowCount, int shardCount, ShardFetcher fetcher, Job job) {
     ShardRounds rounds = new ShardRounds(loop, job, shardCount, fetcher);
     int maxFetchRowCount = maxRoundRowCount / Math.min(shardCount, MAX_SHARE_DIVISOR);
+    int concurrentRangeCount = Math.clamp(loop.getParallelism(WorkerPool.QUERY) / 4, 1, 8);
+
+    Optional<SemiJoin> semiJoin = SemiJoin.findFor(query);
     long leadingRowCount = 2L * query.limit() + extraLeadingRowCount;
+
     boolean isTopN =
         query.limit() > 0
             && query.limit() <= maxRowCount
             && leadingRowCount <= maxFetchRowCount
             && OmittedGroupBounds.supportsOrder(query);
+    // If having rejects most groups, the semi-join is cheaper than fetching more leading groups.
+    int maxLeadingRowCount =
+        semiJoin.filter(SemiJoin::isCertain).isPresent() ? 0 : maxFetchRowCount / 8;
     CompletableFuture<Optional<PartialResult>> topN =
         isTopN
-            ? new ThresholdTopN(query, rounds, maxFetchRowCount / 4)
-                .findReport((int) leadingRowCount)
+            ? new ThresholdTopN(query, rounds, maxLeadingRowCount).findReport((int) leadingRowCount)
             : CompletableFuture.completedFuture(Optional.empty());
-    PartitionedMerge merge = new PartitionedMerge(query, rounds, maxRowCount, maxFetchRowCount);
     return topN.thenCompose(
             report ->
                 report
                     .map(CompletableFuture::completedFuture)
                     .orElseGet(
                         () ->
-                            merge
-                                .mergeAllRanges()
-                                .thenCompose(_ -> job.runTask(merge::buildReport))))
+                            new PartitionedMerge(
+                                    query,
+                                    rounds,
+                                    maxRowCount,
+                                    maxFetchRowCount,
+                                    concurrentRangeCount)
+                                .mergeReport(semiJoin, job)))
         .thenApply(report -> report.withStats(rounds.getStats()));
   }
 }

@@ -69,7 +69,11 @@ final class ShardRounds {
     return job.runTask(
         () -> {
           HashPredicate predicate = new HashPredicate(selection);
-          return groups.filterRows(row -> predicate.acceptsHash(GroupHash.hashRow(groups, row)));
+          return groups.filterRows(
+              row ->
+                  (selection.nonZeroSum() == null
+                          || groups.getSums(selection.nonZeroSum()).getDouble(row) != 0)
+                      && predicate.acceptsHash(GroupHash.hashRow(groups, row)));
         });
   }
 }

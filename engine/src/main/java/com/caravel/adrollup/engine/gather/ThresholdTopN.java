@@ -25,6 +25,9 @@ import java.util.stream.IntStream;
 final class ThresholdTopN {
   private static final int GROWTH_FACTOR = 16;
 
+  /** Room for other groups that have the hash of a candidate. */
+  private static final int EXTRA_LOOKUP_ROW_COUNT = 1024;
+
   private final ReportQuery query;
   private final ShardRounds rounds;
   private final int maxFetchRowCount;
@@ -72,7 +75,8 @@ final class ThresholdTopN {
     }
     List<Integer> hashes =
         inexactRows.stream().mapToObj(row -> GroupHash.hashRow(candidates, row)).toList();
-    GroupSelection lookup = GroupSelection.ofHashes(hashes, hashes.size() + maxFetchRowCount);
+    GroupSelection lookup =
+        GroupSelection.ofHashes(hashes, 2 * hashes.size() + EXTRA_LOOKUP_ROW_COUNT);
     return rounds.runRound(
         lookup,
         found ->

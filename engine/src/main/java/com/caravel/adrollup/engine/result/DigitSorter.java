@@ -42,6 +42,15 @@ public final class DigitSorter {
     return items;
   }
 
+  static int compareItems(List<IntUnaryOperator> digits, int left, int right) {
+    int comparison = 0;
+    for (int level = 0; level < digits.size() && comparison == 0; level++) {
+      comparison =
+          Integer.compare(digits.get(level).applyAsInt(left), digits.get(level).applyAsInt(right));
+    }
+    return comparison;
+  }
+
   /** Returns the digits that order items by a signed long. */
   public static List<IntUnaryOperator> createLongDigits(IntToLongFunction values) {
     return List.of(

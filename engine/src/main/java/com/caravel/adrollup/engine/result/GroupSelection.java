@@ -1,7 +1,9 @@
 package com.caravel.adrollup.engine.result;
 
+import com.caravel.adrollup.model.query.Metric;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which of a query's groups a shard returns. It travels between nodes as JSON.
@@ -9,9 +11,16 @@ import java.util.stream.LongStream;
  * @param maxRowCount the maximum size of the result; {@link Kind} says what happens beyond it
  * @param hashStart only groups whose {@link GroupHash} is in [hashStart, hashEnd) are selected
  * @param hashes if not empty, only groups with one of these hashes are selected
+ * @param nonZeroSum if set, only the rows in which this sum is not 0 are read. The result then has
+ *     the keys of at least all groups whose sum is not 0, and its other sums are incomplete.
  */
 public record GroupSelection(
-    Kind kind, int maxRowCount, int hashStart, int hashEnd, List<Integer> hashes) {
+    Kind kind,
+    int maxRowCount,
+    int hashStart,
+    int hashEnd,
+    List<Integer> hashes,
+    @Nullable Metric nonZeroSum) {
   /** What a shard does with the selected groups. */
   public enum Kind {
     /**
@@ -33,19 +42,23 @@ public record GroupSelection(
   }
 
   public static GroupSelection ofReport(int maxRowCount) {
-    return new GroupSelection(Kind.REPORT, maxRowCount, 0, GroupHash.LIMIT, List.of());
+    return new GroupSelection(Kind.REPORT, maxRowCount, 0, GroupHash.LIMIT, List.of(), null);
   }
 
   public static GroupSelection ofLeadingGroups(int groupCount) {
-    return new GroupSelection(Kind.LEADING, groupCount, 0, GroupHash.LIMIT, List.of());
+    return new GroupSelection(Kind.LEADING, groupCount, 0, GroupHash.LIMIT, List.of(), null);
   }
 
   public static GroupSelection ofHashRange(int hashStart, int hashEnd, int maxRowCount) {
-    return new GroupSelection(Kind.UNORDERED, maxRowCount, hashStart, hashEnd, List.of());
+    return new GroupSelection(Kind.UNORDERED, maxRowCount, hashStart, hashEnd, List.of(), null);
   }
 
   public static GroupSelection ofHashes(List<Integer> hashes, int maxRowCount) {
-    return new GroupSelection(Kind.UNORDERED, maxRowCount, 0, GroupHash.LIMIT, hashes);
+    return new GroupSelection(Kind.UNORDERED, maxRowCount, 0, GroupHash.LIMIT, hashes, null);
+  }
+
+  public GroupSelection withNonZeroSum(Metric sum) {
+    return new GroupSelection(kind, maxRowCount, hashStart, hashEnd, hashes, sum);
   }
 
   public boolean restrictsHashes() {
@@ -65,10 +78,13 @@ public record GroupSelection(
     return LongStream.range(0, partCount)
         .mapToObj(
             part ->
-                ofHashRange(
+                new GroupSelection(
+                    kind,
+                    maxRowCount,
                     hashStart + (int) (width * part / partCount),
                     hashStart + (int) (width * (part + 1) / partCount),
-                    maxRowCount))
+                    hashes,
+                    nonZeroSum))
         .toList();
   }
 }

@@ -1,6 +1,5 @@
 package com.caravel.adrollup.engine.result;
 
-import java.util.Arrays;
 import java.util.BitSet;
 
 /** Tests a {@link GroupHash} against a {@link GroupSelection}. Immutable. */
@@ -9,9 +8,9 @@ public final class HashPredicate {
 
   private final int hashStart;
   private final int hashCount;
-  private final int[] sortedHashes;
+  private final LongIndex hashes = new LongIndex();
 
-  /** Rejects most other hashes without a binary search. */
+  /** Rejects most other hashes without a cache miss. */
   private final BitSet filter = new BitSet();
 
   private final int filterMask;
@@ -19,16 +18,15 @@ public final class HashPredicate {
   public HashPredicate(GroupSelection selection) {
     hashStart = selection.hashStart();
     hashCount = selection.hashEnd() - hashStart;
-    sortedHashes = selection.hashes().stream().mapToInt(Integer::intValue).sorted().toArray();
-    filterMask = Integer.highestOneBit(sortedHashes.length + 1) * FILTER_BITS_PER_HASH - 1;
-    for (int hash : sortedHashes) {
+    filterMask = Integer.highestOneBit(selection.hashes().size() + 1) * FILTER_BITS_PER_HASH - 1;
+    for (int hash : selection.hashes()) {
+      var _ = hashes.internKey(hash);
       filter.set(hash & filterMask);
     }
   }
 
   public boolean acceptsHash(int hash) {
-    if (sortedHashes.length > 0
-        && (!filter.get(hash & filterMask) || Arrays.binarySearch(sortedHashes, hash) < 0)) {
+    if (hashes.size() > 0 && (!filter.get(hash & filterMask) || !hashes.containsKey(hash))) {
       return false;
     }
     return Integer.compareUnsigned(hash - hashStart, hashCount) < 0;

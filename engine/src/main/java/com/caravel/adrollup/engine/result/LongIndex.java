@@ -59,6 +59,10 @@ public final class LongIndex {
     size = keyCount;
   }
 
+  boolean containsKey(long key) {
+    return slots[findSlot(key)] != 0;
+  }
+
   public long getKey(int index) {
     return keys[index];
   }
@@ -76,21 +80,22 @@ public final class LongIndex {
   }
 
   private int probeKey(long key) {
-    int[] table = slots;
-    int mask = table.length - 1;
-    int slot = hashKey(key);
-    while (true) {
-      int entry = table[slot & mask];
-      if (entry == 0) {
-        keys[size] = key;
-        table[slot & mask] = ++size;
-        return size - 1;
-      }
-      if (keys[entry - 1] == key) {
-        return entry - 1;
-      }
-      slot++;
+    int slot = findSlot(key);
+    if (slots[slot] == 0) {
+      keys[size] = key;
+      slots[slot] = ++size;
     }
+    return slots[slot] - 1;
+  }
+
+  /** Returns the slot of {@code key}, or the empty slot where it belongs. */
+  private int findSlot(long key) {
+    int mask = slots.length - 1;
+    int slot = hashKey(key) & mask;
+    while (slots[slot] != 0 && keys[slots[slot] - 1] != key) {
+      slot = (slot + 1) & mask;
+    }
+    return slot;
   }
 
   private static int hashKey(long key) {

@@ -7,13 +7,17 @@ import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.SortKey;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a query's {@code having}, order and {@code limit} to completely merged groups. */
 public final class ResultFinisher {
+  private static final int PRESELECTION_FACTOR = 8;
+
   private ResultFinisher() {}
 
   /** Returns the rows of the report. */
@@ -47,13 +51,38 @@ public final class ResultFinisher {
 
   /** Returns the indexes of the first {@code limit} rows in the query's total order. */
   public static int[] findLeadingRows(ReportQuery query, PartialResult groups, int limit) {
+    List<SortKey> order = query.getTotalOrder();
+    if (limit == 0
+        || groups.getRowCount() / PRESELECTION_FACTOR <= limit
+        || !(order.getFirst().field() instanceof Metric)) {
+      return sortByAllKeys(query, groups, limit);
+    }
+    // Only the rows that reach the limit-th value of the first metric need their strings ranked.
+    List<IntUnaryOperator> digits = createDigits(query, groups, order.subList(0, 1));
+    int lastRow = DigitSorter.sortItems(groups.getRowCount(), digits, limit)[limit - 1];
+    int[] candidates =
+        IntStream.range(0, groups.getRowCount())
+            .filter(row -> DigitSorter.compareItems(digits, row, lastRow) <= 0)
+            .toArray();
+    return Arrays.stream(sortByAllKeys(query, groups.selectRows(candidates), limit))
+        .map(index -> candidates[index])
+        .toArray();
+  }
+
+  private static int[] sortByAllKeys(ReportQuery query, PartialResult groups, int limit) {
+    return DigitSorter.sortItems(
+        groups.getRowCount(), createDigits(query, groups, query.getTotalOrder()), limit);
+  }
+
+  private static List<IntUnaryOperator> createDigits(
+      ReportQuery query, PartialResult groups, List<SortKey> order) {
     List<IntUnaryOperator> digits = new ArrayList<>();
-    for (SortKey sortKey : query.getTotalOrder()) {
+    for (SortKey sortKey : order) {
       for (IntUnaryOperator digit : createAscendingDigits(query, groups, sortKey)) {
         digits.add(sortKey.descending() ? row -> ~digit.applyAsInt(row) : digit);
       }
     }
-    return DigitSorter.sortItems(groups.getRowCount(), digits, limit);
+    return digits;
   }
 
   /** Maps a ratio to a long with the same order, in which null (NaN) is last in that direction. */

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.engine.scan;
 
+import com.caravel.adrollup.model.query.Metric;
 import java.util.Arrays;
 import java.util.List;
 
@@ -10,6 +11,17 @@ public interface RowPredicate {
    * Sets {@code matches[i]} to 1 if the i-th selected row of {@code batch} matches, or else to 0.
    */
   void evaluateRows(RowBatch batch, int[] matches);
+
+  static RowPredicate matchNonZero(Metric sum) {
+    int sumIndex = Metric.SUMS.indexOf(sum);
+    return (batch, matches) -> {
+      long[] values = batch.readMeasure(sumIndex);
+      int count = batch.getSelectedCount();
+      for (int row = 0; row < count; row++) {
+        matches[row] = (int) ((values[row] | -values[row]) >>> (Long.SIZE - 1));
+      }
+    };
+  }
 
   static RowPredicate allOf(List<RowPredicate> operands) {
     return requireMatches(operands, operands.size());
