@@ -6,7 +6,6 @@ import com.caravel.adrollup.benchmarks.load.WorkloadOptions;
 import com.caravel.adrollup.cli.local.LocalCluster;
 import com.caravel.adrollup.cli.local.link.LinkConditions;
 import com.caravel.adrollup.model.Json;
-import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.workload.DeliveryPlan;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -47,6 +46,7 @@ public final class ScenarioCommand implements Callable<Integer> {
               Map.entry("pause", (load, _) -> FaultScenarios.loseNodes(load, "STOP")),
               Map.entry("pushback", (load, _) -> FaultScenarios.triggerPushback(load)),
               Map.entry("hot-advertiser", (load, _) -> SkewScenarios.addHotAdvertiser(load)),
+              Map.entry("reconcile", new ReconciliationScenario()),
               Map.entry("query-flood", SkewScenarios::floodQueries),
               Map.entry("late-burst", (load, _) -> SkewScenarios.sendLateBurst(load)),
               Map.entry("query-overload", (load, _) -> OverloadScenarios.overloadQueries(load)),
@@ -74,7 +74,7 @@ public final class ScenarioCommand implements Callable<Integer> {
       paramLabel = "SCENARIO",
       arity = "1..*",
       description =
-          "replay, narrow-link, kill, pause, pushback, hot-advertiser, query-flood, late-burst, query-overload, ingest-overload or slow-clients.")
+          "replay, narrow-link, kill, pause, pushback, reconcile, hot-advertiser, query-flood, late-burst, query-overload, ingest-overload or slow-clients.")
   private List<String> names;
 
   @Override
@@ -129,11 +129,11 @@ public final class ScenarioCommand implements Callable<Integer> {
     try {
       for (String name : names) {
         load.waitForWatermark();
-        double startCpuSeconds = readCpuSeconds(load);
+        double startCpuSeconds = load.readCpuSeconds();
         TimeWindow baseline = load.runPhase();
         output.printf(
             "Running %s; the peak uses %.1f cores%n",
-            name, (readCpuSeconds(load) - startCpuSeconds) / workload.durationSeconds);
+            name, (load.readCpuSeconds() - startCpuSeconds) / workload.durationSeconds);
         Supplier<String> description =
             Objects.requireNonNull(SCENARIOS.get(name)).execute(load, baseline);
         outcomes.add(new Outcome(name, baseline, System.currentTimeMillis(), description));
@@ -183,10 +183,5 @@ public final class ScenarioCommand implements Callable<Integer> {
         .getOut()
         .printf("%nTotals after %,d live events: %s%n", load.ingest.getEventCount(), result);
     return result.exactCount() == 1 && result.differences().isEmpty();
-  }
-
-  private static double readCpuSeconds(ScenarioLoad load) throws IOException, InterruptedException {
-    return load.getClient().readMetrics(NodeRole.SITE).getCpuSeconds()
-        + load.getClient().readMetrics(NodeRole.CENTRAL).getCpuSeconds();
   }
 }

@@ -10,6 +10,7 @@ import com.caravel.adrollup.benchmarks.load.Timing;
 import com.caravel.adrollup.benchmarks.load.WorkloadOptions;
 import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.cli.local.LocalCluster;
+import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.workload.EventGenerator;
 import com.caravel.adrollup.workload.QueryGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -148,6 +149,11 @@ final class ScenarioLoad implements AutoCloseable {
             ingest.getSamples().stream().map(IngestDriver.Sample::timing).toList(),
             "saved to visible",
             freshness.getSamples().stream().map(FreshnessDriver.Sample::timing).toList()));
+  }
+
+  double readCpuSeconds() throws IOException, InterruptedException {
+    return getClient().readMetrics(NodeRole.SITE).getCpuSeconds()
+        + getClient().readMetrics(NodeRole.CENTRAL).getCpuSeconds();
   }
 
   void drainDrivers() throws InterruptedException, TimeoutException {
