@@ -7,6 +7,7 @@ import com.caravel.adrollup.cli.admin.NodeCommand;
 import com.caravel.adrollup.cli.admin.SettingsCommand;
 import com.caravel.adrollup.cli.admin.SiteCommand;
 import com.caravel.adrollup.cli.admin.TokenCommand;
+import com.caravel.adrollup.cli.backup.RetentionCommand;
 import com.caravel.adrollup.cli.billing.CorrectCommand;
 import com.caravel.adrollup.cli.billing.ReconcileCommand;
 import com.caravel.adrollup.cli.billing.StatementCommand;
@@ -62,6 +63,7 @@ import picocli.CommandLine.Command;
       SiteCommand.class,
       SettingsCommand.class,
       TopologyCommand.class,
+      RetentionCommand.class,
       LoadCommand.class,
       KafkaSourceCommand.class,
       CommandLine.HelpCommand.class,

@@ -215,7 +215,10 @@ public final class EventRecord {
     if (getLong(EventField.VOID) != 0 && getLong(EventField.REVISION) == 0) {
       return new Rejection("invalid_value", "void is true, which needs a revision above 0");
     }
-    return rules.checkEvent(getLong(EventField.EVENT_TIME), getInt(EventField.REVISION));
+    return rules.checkEvent(
+        getLong(EventField.EVENT_TIME),
+        getInt(EventField.REVISION),
+        getLong(EventField.ADVERTISER));
   }
 
   private void storeString(EventField field, char[] text, int start, int end)

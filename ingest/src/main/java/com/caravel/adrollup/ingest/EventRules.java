@@ -1,9 +1,11 @@
 package com.caravel.adrollup.ingest;
 
 import com.caravel.adrollup.model.settings.CommonSettings;
+import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.settings.Settings;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,29 +15,40 @@ import org.jspecify.annotations.Nullable;
  * @param maxLatenessMs the age limit without backfill scope, including the clock tolerance
  * @param hasBackfillScope whether old events and corrections are allowed
  * @param retentionFloorMs the event time before which data has expired, or 0
+ * @param purgedAdvertisers the advertisers whose events are rejected
  */
 public record EventRules(
-    long nowMs, long maxLatenessMs, boolean hasBackfillScope, long retentionFloorMs) {
+    long nowMs,
+    long maxLatenessMs,
+    boolean hasBackfillScope,
+    long retentionFloorMs,
+    Set<Long> purgedAdvertisers) {
   /** Accepts every event that some site could accept, for tools that forward events. */
-  public static final EventRules UNRESTRICTED = new EventRules(Long.MAX_VALUE / 2, 0, true, 0);
+  public static final EventRules UNRESTRICTED =
+      new EventRules(Long.MAX_VALUE / 2, 0, true, 0, Set.of());
 
   private static final long YEAR_2000_MS = Instant.parse("2000-01-01T00:00:00Z").toEpochMilli();
   private static final long MAX_FUTURE_MS = Duration.ofHours(1).toMillis();
 
   public static EventRules create(Settings settings, boolean hasBackfillScope, long nowMs) {
     return new EventRules(
-        nowMs,
-        settings.get(CommonSettings.MAX_LATENESS).plus(CommonSettings.CLOCK_TOLERANCE).toMillis(),
-        hasBackfillScope,
-        0);
+            nowMs,
+            settings
+                .get(CommonSettings.MAX_LATENESS)
+                .plus(CommonSettings.CLOCK_TOLERANCE)
+                .toMillis(),
+            hasBackfillScope,
+            0,
+            settings.get(RetentionSettings.PURGED_ADVERTISERS))
+        .withRetentionFloor(Math.max(0, settings.get(RetentionSettings.INGEST_FLOOR)));
   }
 
   public EventRules withRetentionFloor(long floorMs) {
-    return new EventRules(nowMs, maxLatenessMs, hasBackfillScope, floorMs);
+    return new EventRules(nowMs, maxLatenessMs, hasBackfillScope, floorMs, purgedAdvertisers);
   }
 
   /** Returns why an otherwise valid event is rejected, or null if it is accepted. */
-  @Nullable Rejection checkEvent(long eventTimeMs, int revision) {
+  @Nullable Rejection checkEvent(long eventTimeMs, int revision, long advertiser) {
     if (eventTimeMs < YEAR_2000_MS) {
       return new Rejection(
           "invalid_event_time",
@@ -63,6 +76,9 @@ public record EventRules(
           describeTime(eventTimeMs)
               + " is before the retention floor "
               + Instant.ofEpochMilli(retentionFloorMs));
+    }
+    if (!purgedAdvertisers.isEmpty() && purgedAdvertisers.contains(advertiser)) {
+      return new Rejection("advertiser_purged", "advertiser " + advertiser + " has been purged");
     }
     if (!hasBackfillScope && revision > 0) {
       return new Rejection(

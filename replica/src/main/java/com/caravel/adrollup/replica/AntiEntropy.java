@@ -40,6 +40,7 @@ final class AntiEntropy {
   private boolean bulkRepair;
   private boolean decided;
   private boolean filesRejected;
+  private boolean filesRequired;
   private long nextRepairMs;
   private long completedRepairCount;
 
@@ -53,7 +54,7 @@ final class AntiEntropy {
 
   /** Returns false while folding would keep a peer's files from containing this coverage. */
   boolean allowsFolding() {
-    return decided && !(repair instanceof FileRepair) && !context.isCorrupt();
+    return decided && !filesRequired && !(repair instanceof FileRepair) && !context.isCorrupt();
   }
 
   /** Returns the batches of group that mirrors should supply, given those that its mirror knows. */
@@ -71,12 +72,16 @@ final class AntiEntropy {
       return;
     }
     decided = true;
+    filesRequired = filesRequired && !context.holdsRetentionBarrier();
     if (context.isCorrupt()) {
       // A released batch is on two disks, so with both peers intact nothing exists only here.
       boolean discardLocal =
           peers.stream().filter(PeerMonitor::isSameShard).allMatch(PeerMonitor::isReady);
       selectPeer(PeerMonitor::isSameShard)
           .ifPresent(peer -> startRepair(new FileRepair(context, peer, discardLocal), true));
+    } else if (filesRequired) {
+      selectPeer(PeerMonitor::isSameShard)
+          .ifPresent(peer -> startRepair(new FileRepair(context, peer, false), true));
     } else if (catchUp.isAnswering() || !startBulkRepair()) {
       Coverage stalled = findStalledBatches(subscriptionsByGroup);
       selectPeer(peer -> !stalled.intersection(peer.getCoverage()).isEmpty())
@@ -169,6 +174,7 @@ final class AntiEntropy {
                 .handle(
                     (applied, failure) -> {
                       repair = null;
+                      filesRequired |= newRepair instanceof RowRepair rows && rows.requiresFiles();
                       if (failure == null && applied) {
                         completedRepairCount++;
                         LOGGER.info(

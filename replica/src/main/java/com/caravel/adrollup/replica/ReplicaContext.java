@@ -3,10 +3,13 @@ package com.caravel.adrollup.replica;
 import com.caravel.adrollup.mirror.MirrorSettings;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.ShardState;
+import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.ShardStore;
+import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.transport.Endpoint;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.Lane;
@@ -44,6 +47,17 @@ record ReplicaContext(NodeEnvironment environment, int shardId, HashRange range,
   /** Returns the batches that no watermark waits for: the folded ones and those declared lost. */
   Coverage getSettledCoverage() {
     return store.getCoverage().union(environment.topology().getLostCoverage());
+  }
+
+  /** Returns whether the store has folded every event before the topology's retention floors. */
+  boolean holdsRetentionBarrier() {
+    return getSettledCoverage().containsAll(environment.settings().get(RetentionSettings.BARRIER));
+  }
+
+  Retention getRetention() {
+    try (StoreSnapshot snapshot = store.pinSnapshot()) {
+      return snapshot.getRetention();
+    }
   }
 
   /** Throws unless the store holds every event of its coverage. Thread-safe. */

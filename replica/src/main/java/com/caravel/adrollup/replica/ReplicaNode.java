@@ -35,6 +35,7 @@ final class ReplicaNode {
   private final AntiEntropy antiEntropy;
   private final SnapshotServer snapshotServer;
   private final ReleaseReporter releaseReporter;
+  private final RetentionEnforcer retentionEnforcer;
   private final CoverageDelta.Encoder encoder;
 
   ReplicaNode(ReplicaContext context, Consumer<ReplicaStatus> statusListener) {
@@ -46,6 +47,7 @@ final class ReplicaNode {
     antiEntropy = new AntiEntropy(context, peersByNode.values(), foldQueue, catchUp);
     snapshotServer = new SnapshotServer(context);
     releaseReporter = new ReleaseReporter(context, peersByNode.values());
+    retentionEnforcer = new RetentionEnforcer(context);
     encoder = new CoverageDelta.Encoder(context.environment());
   }
 
@@ -113,6 +115,7 @@ final class ReplicaNode {
     subscriptionsByGroup.values().forEach(GroupSubscription::runMaintenance);
     snapshotServer.runMaintenance();
     releaseReporter.runMaintenance();
+    retentionEnforcer.runMaintenance();
     updateRecovery();
     publishStatus();
     context

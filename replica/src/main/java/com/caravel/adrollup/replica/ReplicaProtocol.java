@@ -4,6 +4,7 @@ import com.caravel.adrollup.mirror.CoverageDelta;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.store.HourDigest;
+import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.SnapshotDescriptor;
 import com.caravel.adrollup.transport.Access;
 import com.caravel.adrollup.transport.Empty;
@@ -55,7 +56,7 @@ public final class ReplicaProtocol {
   /** Selects the rows of range in every hour for which digests has no equal digest. */
   record OpenRowsRequest(long sessionId, HashRange range, List<HourDigest> digests) {}
 
-  record OpenRowsResponse(Coverage coverage, long estimatedRowCount) {}
+  record OpenRowsResponse(Coverage coverage, long estimatedRowCount, Retention retention) {}
 
   /** Pages are read in order; the latest one may be read again. */
   record ReadRowsRequest(long sessionId, long pageIndex) {}

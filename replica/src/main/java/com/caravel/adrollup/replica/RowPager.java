@@ -45,7 +45,7 @@ final class RowPager implements SnapshotServer.Source {
   }
 
   OpenRowsResponse describeSnapshot() {
-    return new OpenRowsResponse(snapshot.getCoverage(), estimatedRowCount);
+    return new OpenRowsResponse(snapshot.getCoverage(), estimatedRowCount, snapshot.getRetention());
   }
 
   /** Returns the next encoded batch, or an empty buffer after the last. Blocks. */

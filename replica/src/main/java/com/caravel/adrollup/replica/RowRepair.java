@@ -5,6 +5,7 @@ import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.replica.ReplicaProtocol.OpenRowsRequest;
 import com.caravel.adrollup.replica.ReplicaProtocol.ReadRowsRequest;
 import com.caravel.adrollup.store.HourDigest;
+import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.WorkerPool;
@@ -18,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class RowRepair extends Repair {
   private long nextPageIndex;
+  private boolean filesRequired;
   private CompletableFuture<?> previousFold = CompletableFuture.allOf();
 
   RowRepair(ReplicaContext context, PeerMonitor source) {
@@ -36,12 +38,29 @@ final class RowRepair extends Repair {
                     new OpenRowsRequest(sessionId, context.range(), digests)))
         .thenCompose(
             response -> {
+              checkRowsSuffice(response.body().retention());
               recordSnapshot(response.body().coverage(), response.body().estimatedRowCount());
               return Futures.repeatWhile(context.getLoop(), this::copyPage);
             })
         // Only now does the store hold every event of that coverage.
         .thenCompose(_ -> context.store().fold(List.of(), getCoverage(), Map.of()))
         .thenApply(_ -> true);
+  }
+
+  /** Returns whether the copy failed because the peer holds missing events only as rollups. */
+  boolean requiresFiles() {
+    return filesRequired;
+  }
+
+  private void checkRowsSuffice(Retention peer) {
+    filesRequired =
+        peer.rawFloorMs() > peer.rollupFloorMs()
+            && peer.rawFloorMs() > context.getRetention().rawFloorMs()
+            && !context.holdsRetentionBarrier();
+    if (filesRequired) {
+      throw new IllegalStateException(
+          "The peer has only rollups before rawFloorMs=" + peer.rawFloorMs());
+    }
   }
 
   private List<HourDigest> computeDigests() {

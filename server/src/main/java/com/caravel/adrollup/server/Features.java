@@ -1,6 +1,7 @@
 package com.caravel.adrollup.server;
 
 import com.caravel.adrollup.model.settings.CommonSettings;
+import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.settings.Setting;
 import com.caravel.adrollup.server.auth.AuthSettings;
 import com.caravel.adrollup.server.billing.BillingFeature;
@@ -42,6 +43,7 @@ public final class Features {
   public static List<Setting<?>> getAllSettings() {
     List<Setting<?>> settings = new ArrayList<>(CommonSettings.ALL);
     settings.addAll(AuthSettings.ALL);
+    settings.addAll(RetentionSettings.ALL);
     ALL.forEach(feature -> settings.addAll(feature.getSettings()));
     return settings;
   }

@@ -4,6 +4,8 @@ import com.caravel.adrollup.control.ClusterObservation;
 import com.caravel.adrollup.control.TopologyRules;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.settings.CommonSettings;
+import com.caravel.adrollup.model.settings.RetentionSettings;
+import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Shard;
@@ -52,6 +54,12 @@ public record SplitShard(int shardId, List<NodeSpec> nodes) implements TopologyC
       throw TopologyRules.createConflict(
           "shard=%d cannot be split until the split of shard=%d has finished"
               .formatted(shardId, grandparent.id()));
+    }
+    Settings settings = topology.settings();
+    if (settings.get(RetentionSettings.RAW_FLOOR) > settings.get(RetentionSettings.ROLLUP_FLOOR)) {
+      throw TopologyRules.createConflict(
+          "Splitting shard=%d would lose the rollups before retention_raw_floor, because children copy raw rows"
+              .formatted(shardId));
     }
     TopologyBuilder builder = ChangeChecks.addNodes(topology, nodes, NODE_COUNT);
     int firstId = topology.shards().getLast().id() + 1;

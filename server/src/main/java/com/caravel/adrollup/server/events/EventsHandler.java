@@ -7,6 +7,8 @@ import com.caravel.adrollup.ingest.IngestResult;
 import com.caravel.adrollup.ingest.LineError;
 import com.caravel.adrollup.ingest.ReadOptions;
 import com.caravel.adrollup.log.SiteLog;
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.http.Exchange;
@@ -24,6 +26,8 @@ import java.util.concurrent.atomic.LongAdder;
  * Answers {@code POST /v1/events}: admits, buffers and parses a request, and appends it to the log.
  */
 final class EventsHandler implements RouteHandler {
+  private static final long RETRY_AFTER_MS = 100;
+
   record Acceptance(int accepted) {}
 
   record PartialAcceptance(int accepted, int rejected, List<LineError> errors) {}
@@ -43,15 +47,18 @@ final class EventsHandler implements RouteHandler {
   @Override
   public void handle(Exchange exchange) throws IOException, InterruptedException {
     boolean isBackfill = exchange.getPrincipal().hasScope(Scope.BACKFILL);
+    long floorMs = environment.settings().get(RetentionSettings.INGEST_FLOOR);
     IngestResult result = parseBody(exchange, parseHeaders(exchange, isBackfill));
     if (isBackfill) {
       exchange.addAuditDetail("backfill_events", result.acceptedCount());
     }
+    checkFloorUnchanged(floorMs);
     Futures.await(
         Futures.collectAll(
             result.batches().stream()
                 .map(batch -> log.append(batch.bytes(), batch.eventCount()))
                 .toList()));
+    checkFloorUnchanged(floorMs);
     if (result.rejectedCount() == 0) {
       exchange.sendJson(200, new Acceptance(result.acceptedCount()));
       return;
@@ -87,6 +94,16 @@ final class EventsHandler implements RouteHandler {
         "adrollup_ingest_queue_delay_seconds",
         "How long the oldest queued request has waited for a parser.",
         admission.getQueueDelayMs() / 1e3);
+  }
+
+  /** Replicas may drop events that were checked against an earlier floor. */
+  private void checkFloorUnchanged(long floorMs) {
+    if (environment.settings().get(RetentionSettings.INGEST_FLOOR) != floorMs) {
+      throw ServiceException.unavailable(
+          "retention_changed",
+          "retention_ingest_floor changed during the request; repeat it",
+          RETRY_AFTER_MS);
+    }
   }
 
   private IngestRequest parseHeaders(Exchange exchange, boolean isBackfill) {

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.server.setup;
 
+import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Topology;
@@ -57,6 +58,7 @@ public final class ClusterInitializer {
       throw ConfigFiles.createError(
           "--data-dir", directory.root(), "it already holds a cluster, whose keys would be lost");
     }
+    RetentionSettings.checkAbsent(layout.settings().asMap().keySet());
     layout.settings().validate(Features.getAllSettings());
     writeAuthority(layout.clusterId());
     ClusterDirectory.createKey(directory.getTopologyKeyFile());
@@ -82,6 +84,7 @@ public final class ClusterInitializer {
 
   /** Writes the next topology version with changed settings, which nodes read when they start. */
   public Topology updateSettings(Map<String, String> changes) throws IOException {
+    RetentionSettings.checkAbsent(changes.keySet());
     Topology current = directory.readTopology();
     Settings settings = current.settings().withAll(changes);
     if (settings.equals(current.settings())) {

@@ -1,0 +1,77 @@
+package com.caravel.adrollup.cli.backup;
+
+import com.caravel.adrollup.cli.topology.ChangeOptions;
+import com.caravel.adrollup.control.change.RaiseRetentionFloors;
+import com.caravel.adrollup.control.change.UpdateSettings;
+import com.caravel.adrollup.metadata.catalog.AdvertiserEntry;
+import com.caravel.adrollup.model.settings.RetentionSettings;
+import com.caravel.adrollup.model.settings.Settings;
+import java.io.IOException;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code adrollup retention}. */
+@Command(
+    name = "retention",
+    description = "Deletes old events, or those of one advertiser, permanently.")
+public final class RetentionCommand {
+  private static final String YES_DESCRIPTION = "Confirms the deletion, which cannot be undone.";
+
+  @Command(name = "expire", description = "Raises the retention floors.")
+  void expireEvents(
+      @Mixin ChangeOptions options,
+      @Option(
+              names = "--raw-before",
+              paramLabel = "DATE",
+              description = "Deletes raw rows before this UTC day, such as 2026-01-31.")
+          @Nullable String rawFloor,
+      @Option(
+              names = "--rollups-before",
+              paramLabel = "DATE",
+              description = "Deletes rollups before this UTC day.")
+          @Nullable String rollupFloor,
+      @Option(names = "--yes", description = YES_DESCRIPTION) boolean confirmed)
+      throws IOException, InterruptedException {
+    if (rawFloor == null && rollupFloor == null) {
+      throw new IllegalArgumentException("--raw-before or --rollups-before is required");
+    }
+    RaiseRetentionFloors change = new RaiseRetentionFloors(rawFloor, rollupFloor);
+    checkConfirmed(confirmed);
+    options.createExecutor().executeChange(change);
+  }
+
+  @Command(
+      name = "purge",
+      description = "Deletes every event of an advertiser, and rejects its future events.")
+  void purgeAdvertiser(
+      @Mixin ChangeOptions options,
+      @Parameters(paramLabel = "ADVERTISER", description = "The advertiser's id.") String id,
+      @Option(names = "--yes", description = YES_DESCRIPTION) boolean confirmed)
+      throws IOException, InterruptedException {
+    long advertiser = AdvertiserEntry.parseId("ADVERTISER", id);
+    checkConfirmed(confirmed);
+    options
+        .createExecutor()
+        .executeChange(new UpdateSettings(settings -> addPurgedAdvertiser(settings, advertiser)));
+  }
+
+  private static Settings addPurgedAdvertiser(Settings settings, long advertiser) {
+    Set<Long> advertisers = new TreeSet<>(settings.get(RetentionSettings.PURGED_ADVERTISERS));
+    advertisers.add(advertiser);
+    return settings.with(
+        RetentionSettings.PURGED_ADVERTISERS.key(),
+        advertisers.stream().map(String::valueOf).collect(Collectors.joining(",")));
+  }
+
+  private static void checkConfirmed(boolean confirmed) {
+    if (!confirmed) {
+      throw new IllegalArgumentException("The deletion cannot be undone; confirm it with --yes");
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package com.caravel.adrollup.control.change;
+
+import com.caravel.adrollup.control.ClusterObservation;
+import com.caravel.adrollup.control.TopologyRules;
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.settings.CommonSettings;
+import com.caravel.adrollup.model.settings.RetentionSettings;
+import com.caravel.adrollup.model.settings.Setting;
+import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.model.topology.SiteGroup;
+import com.caravel.adrollup.model.topology.Topology;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Raises the retention floors in two versions. The first makes sites reject older events. The
+ * second has the floors and a barrier, the batches saved until then, so that every replica freezes
+ * the same long-term rollups.
+ */
+public final class RaiseRetentionFloors implements TopologyChange {
+  private final Settings floors;
+
+  /** The batches that sites held once they all rejected events before the raw floor. */
+  private @Nullable Coverage savedBatches;
+
+  /** Takes dates such as 2026-01-31. A null floor stays as it is. */
+  public RaiseRetentionFloors(@Nullable String rawFloor, @Nullable String rollupFloor) {
+    Settings settings = Settings.DEFAULTS;
+    if (rawFloor != null) {
+      settings = settings.with(RetentionSettings.RAW_FLOOR.key(), rawFloor);
+    }
+    if (rollupFloor != null) {
+      settings = settings.with(RetentionSettings.ROLLUP_FLOOR.key(), rollupFloor);
+    }
+    settings.validate(RetentionSettings.ALL);
+    floors = settings;
+  }
+
+  @Override
+  public Step planStep(ClusterObservation observation) {
+    Topology topology = observation.topology();
+    Settings current = topology.settings();
+    Settings target = current.withAll(floors.asMap());
+    if (target.equals(current)) {
+      return new Step.Done("The retention floors are published");
+    }
+    checkFloors(observation, target);
+    if (current.get(RetentionSettings.INGEST_FLOOR) < target.get(RetentionSettings.RAW_FLOOR)) {
+      String rawFloor = target.asMap().getOrDefault(RetentionSettings.RAW_FLOOR.key(), "");
+      return new Step.Publish(
+          topology.withSettings(current.with(RetentionSettings.INGEST_FLOOR.key(), rawFloor)),
+          "Rejecting events before " + rawFloor);
+    }
+    Step wait =
+        Step.Wait.createUnlessAll(
+            topology.groups().stream().map(SiteGroup::name).toList(),
+            name -> observation.hasQuorum(topology.getGroup(name)),
+            "reject events before the raw floor");
+    if (wait != null) {
+      return wait;
+    }
+    Coverage held =
+        observation.siteNodes().values().stream()
+            .map(node -> node.stored().union(node.released()))
+            .reduce(topology.getRetiredCoverage(), Coverage::union)
+            .difference(topology.getLostCoverage());
+    boolean firstObservation = savedBatches == null;
+    // An unacknowledged batch can disappear again.
+    savedBatches = savedBatches == null ? held : savedBatches.intersection(held);
+    Coverage barrier =
+        topology.shards().stream()
+            .map(observation::getCoverage)
+            .reduce(held, Coverage::intersection);
+    // One more observation also puts appends that were in progress into the barrier.
+    if (firstObservation || !barrier.containsAll(savedBatches)) {
+      return new Step.Wait("Waiting for every shard to hold the events saved so far");
+    }
+    return new Step.Publish(
+        topology.withSettings(
+            target.with(
+                RetentionSettings.BARRIER.key(), Json.MAPPER.valueToTree(barrier).toString())),
+        "Raising the retention floors");
+  }
+
+  private static void checkFloors(ClusterObservation observation, Settings target) {
+    Topology topology = observation.topology();
+    for (Setting<Long> floor :
+        List.of(RetentionSettings.RAW_FLOOR, RetentionSettings.ROLLUP_FLOOR)) {
+      if (target.get(floor) < topology.settings().get(floor)) {
+        throw TopologyRules.createConflict(
+            "%s=%s cannot be lowered"
+                .formatted(floor.key(), topology.settings().asMap().get(floor.key())));
+      }
+    }
+    long rawFloorMs = target.get(RetentionSettings.RAW_FLOOR);
+    if (target.get(RetentionSettings.ROLLUP_FLOOR) > rawFloorMs) {
+      throw TopologyRules.createConflict(
+          "retention_rollup_floor must not be after retention_raw_floor");
+    }
+    if (topology.getActiveShards().size() != topology.shards().size()) {
+      throw TopologyRules.createConflict("Retention floors cannot change during a split");
+    }
+    // Watermarks come from the sites' clocks, so every clock would have to be wrong at once.
+    long limitMs =
+        Math.min(observation.wallTimeMs(), getOldestWatermarkMs(observation))
+            - target.getMillis(CommonSettings.MAX_LATENESS)
+            - CommonSettings.CLOCK_TOLERANCE.toMillis();
+    if (rawFloorMs > limitMs) {
+      throw TopologyRules.createConflict(
+          "retention_raw_floor=%s is after %s, the oldest watermark minus max_lateness"
+              .formatted(Instant.ofEpochMilli(rawFloorMs), Instant.ofEpochMilli(limitMs)));
+    }
+  }
+
+  private static long getOldestWatermarkMs(ClusterObservation observation) {
+    Topology topology = observation.topology();
+    return topology.shards().stream()
+        .flatMapToLong(
+            shard ->
+                topology.getReportedGroups().stream()
+                    .mapToLong(group -> observation.getWatermarkMs(shard, group.name())))
+        .min()
+        .orElse(0);
+  }
+}

@@ -1,0 +1,89 @@
+package com.caravel.adrollup.model.settings;
+
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.error.ServiceException;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.LocalDate;
+import java.time.format.DateTimeParseException;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * What the cluster no longer keeps. Floors are dates that the operator publishes, not ages, so no
+ * node's clock can delete data; see journal/backup-and-retention.md. By default nothing expires.
+ */
+public final class RetentionSettings {
+  /** The value of a floor that is not set. */
+  public static final long NO_FLOOR = Long.MIN_VALUE;
+
+  public static final Setting<Long> INGEST_FLOOR =
+      declareFloor("retention_ingest_floor", "First UTC day of which sites accept events.");
+  public static final Setting<Long> RAW_FLOOR =
+      declareFloor("retention_raw_floor", "First UTC day whose raw rows are kept.");
+  public static final Setting<Long> ROLLUP_FLOOR =
+      declareFloor("retention_rollup_floor", "First UTC day whose rollups are kept.");
+  public static final Setting<Coverage> BARRIER =
+      new Setting<>(
+          "retention_barrier",
+          "{}",
+          "Batches that a replica must hold before it applies the retention floors.",
+          RetentionSettings::parseCoverage);
+  public static final Setting<Set<Long>> PURGED_ADVERTISERS =
+      new Setting<>(
+          "purged_advertisers",
+          "",
+          "Comma-separated advertisers of which no event is kept.",
+          RetentionSettings::parseAdvertisers);
+
+  /** Only {@code adrollup retention} changes these. */
+  public static final List<Setting<?>> ALL =
+      List.of(INGEST_FLOOR, RAW_FLOOR, ROLLUP_FLOOR, BARRIER, PURGED_ADVERTISERS);
+
+  private RetentionSettings() {}
+
+  /** Throws if keys has one of these settings, whose direct change would skip the safety checks. */
+  public static void checkAbsent(Set<String> keys) {
+    for (Setting<?> setting : ALL) {
+      if (keys.contains(setting.key())) {
+        throw ServiceException.invalidRequest(
+            "invalid_setting", "Change %s with 'adrollup retention'".formatted(setting.key()));
+      }
+    }
+  }
+
+  private static Setting<Long> declareFloor(String key, String description) {
+    return new Setting<>(key, "", description, RetentionSettings::parseFloor);
+  }
+
+  private static long parseFloor(String text) {
+    try {
+      return text.isEmpty()
+          ? NO_FLOOR
+          : Duration.ofDays(LocalDate.parse(text).toEpochDay()).toMillis();
+    } catch (DateTimeParseException e) {
+      throw new IllegalArgumentException("expected a date such as 2026-01-31", e);
+    }
+  }
+
+  private static Coverage parseCoverage(String text) {
+    try {
+      return Json.MAPPER.readValue(text, Coverage.class);
+    } catch (IOException e) {
+      throw new IllegalArgumentException("expected offset ranges by stream", e);
+    }
+  }
+
+  private static Set<Long> parseAdvertisers(String text) {
+    return Collections.unmodifiableSet(
+        new TreeSet<>(
+            Arrays.stream(text.split(",", -1))
+                .filter(id -> !id.isEmpty())
+                .map(Long::valueOf)
+                .toList()));
+  }
+}
