@@ -24,6 +24,7 @@
     <module>export</module>
     <module>metadata</module>
     <module>reconcile</module>
+    <module>backup</module>
     <module>dashboard</module>
     <module>server</module>
     <module>client</module>

@@ -23,6 +23,11 @@
     </dependency>
     <dependency>
       <groupId>com.caravel.adrollup</groupId>
+      <artifactId>adrollup-backup</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.caravel.adrollup</groupId>
       <artifactId>adrollup-dashboard</artifactId>
       <version>${project.version}</version>
     </dependency>
@@ -85,6 +90,12 @@
       <groupId>org.bouncycastle</groupId>
       <artifactId>bcpkix-jdk18on</artifactId>
       <version>1.87</version>
+    </dependency>
+    <dependency>
+      <groupId>com.networknt</groupId>
+      <artifactId>json-schema-validator</artifactId>
+      <version>1.5.9</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

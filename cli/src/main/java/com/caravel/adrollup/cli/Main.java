@@ -7,6 +7,7 @@ import com.caravel.adrollup.cli.admin.NodeCommand;
 import com.caravel.adrollup.cli.admin.SettingsCommand;
 import com.caravel.adrollup.cli.admin.SiteCommand;
 import com.caravel.adrollup.cli.admin.TokenCommand;
+import com.caravel.adrollup.cli.backup.BackupCommand;
 import com.caravel.adrollup.cli.backup.RetentionCommand;
 import com.caravel.adrollup.cli.billing.CorrectCommand;
 import com.caravel.adrollup.cli.billing.ReconcileCommand;
@@ -63,6 +64,7 @@ import picocli.CommandLine.Command;
       SiteCommand.class,
       SettingsCommand.class,
       TopologyCommand.class,
+      BackupCommand.class,
       RetentionCommand.class,
       LoadCommand.class,
       KafkaSourceCommand.class,

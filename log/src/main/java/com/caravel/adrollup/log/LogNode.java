@@ -35,6 +35,7 @@ final class LogNode {
   private final LogStore store;
   private final LogReader reader;
   private final ReleaseStore releases;
+  private final BackupCoverage backups;
   private final LogRetention retention;
   private final OutageMonitor outageMonitor;
   private final StreamWriter writer;
@@ -55,7 +56,8 @@ final class LogNode {
     store = new LogStore(environment, recovered.segments(), recovered.usableBytes());
     reader = new LogReader(environment, store);
     releases = new ReleaseStore(environment, recovered.releaseState());
-    retention = new LogRetention(environment, store, releases);
+    backups = new BackupCoverage(environment);
+    retention = new LogRetention(environment, store, releases, backups);
     outageMonitor = new OutageMonitor(environment, store, reader, releases);
     writer = new StreamWriter(environment, stream, peerNames, store);
     LogClient client = new LogClient(environment.rpc());
@@ -84,6 +86,7 @@ final class LogNode {
           writer.incrementEpoch(caller.nodeName());
           return serveInventory(request.body());
         });
+    backups.start();
     synchronizers.forEach(PeerSynchronizer::startRound);
     new LogScrubber(environment, store, reader).start();
     return runMaintenance();

@@ -29,7 +29,13 @@ public final class LogProtocol {
   public static final Endpoint<ReleaseRequest, Empty> RELEASE =
       new Endpoint<>("log.release", ReleaseRequest.class, Empty.class, Access.CENTRAL);
 
+  public static final Endpoint<BackupReport, Empty> REPORT_BACKUP =
+      new Endpoint<>("log.report_backup", BackupReport.class, Empty.class, Access.CENTRAL);
+
   private LogProtocol() {}
+
+  /** States which of the group's batches are in the newest backup of a shard at url. */
+  public record BackupReport(String url, int shardId, Coverage coverage) {}
 
   /**
    * Asks for a node's inventory.

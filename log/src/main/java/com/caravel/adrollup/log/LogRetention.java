@@ -7,7 +7,10 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
 
-/** Deletes released batches once they expire or the disk needs their space. Event loop only. */
+/**
+ * Deletes released batches once they expire and are backed up, or the disk needs their space. Event
+ * loop only.
+ */
 final class LogRetention {
   private static final long MIN_SEGMENT_AGE_MS = 1_000;
   private static final long MAX_SEGMENT_AGE_MS = 600_000;
@@ -19,11 +22,14 @@ final class LogRetention {
   private final NodeEnvironment environment;
   private final LogStore store;
   private final ReleaseStore releases;
+  private final BackupCoverage backups;
 
-  LogRetention(NodeEnvironment environment, LogStore store, ReleaseStore releases) {
+  LogRetention(
+      NodeEnvironment environment, LogStore store, ReleaseStore releases, BackupCoverage backups) {
     this.environment = environment;
     this.store = store;
     this.releases = releases;
+    this.backups = backups;
   }
 
   CompletableFuture<Void> applyRetention() {
@@ -34,7 +40,7 @@ final class LogRetention {
             MAX_SEGMENT_AGE_MS);
     return store
         .sealSegmentsCreatedBefore(environment.clock().getMonotonicMs() - segmentAgeMs)
-        .thenCompose(_ -> store.deleteSegments(releases.getExpired()))
+        .thenCompose(_ -> store.deleteSegments(backups.selectUnneeded(releases.getExpired())))
         .thenCompose(_ -> store.measureUsableBytes())
         .thenCompose(_ -> evictSegments());
   }
@@ -42,7 +48,7 @@ final class LogRetention {
   /** Returns the released batches that the node should not copy from a peer. */
   Coverage getUnneededBatches() {
     return store.getUsableBytes() / REFILL_THRESHOLD > getReserveBytes()
-        ? releases.getExpired()
+        ? backups.selectUnneeded(releases.getExpired())
         : releases.getReleased();
   }
 
@@ -50,10 +56,14 @@ final class LogRetention {
     Coverage evicted = Coverage.EMPTY;
     long usableBytes = store.getUsableBytes();
     if (isBelowThreshold(usableBytes)) {
+      Coverage backedUp = backups.selectUnneeded(releases.getReleased());
       Iterator<Segment> candidates =
           store.listSegments().stream()
               .filter(segment -> releases.getReleased().containsAll(segment.getCoverage()))
-              .sorted(Comparator.comparingLong(this::getReleaseTimeMs))
+              .sorted(
+                  Comparator.comparing(
+                          (Segment segment) -> !backedUp.containsAll(segment.getCoverage()))
+                      .thenComparingLong(this::getReleaseTimeMs))
               .iterator();
       while (isBelowThreshold(usableBytes) && candidates.hasNext()) {
         Segment segment = candidates.next();

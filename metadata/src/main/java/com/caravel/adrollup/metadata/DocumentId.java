@@ -49,7 +49,8 @@ public record DocumentId(String kind, String name, long version, String digest) 
     return kind + '.' + name + '.';
   }
 
-  String getKey() {
+  /** Returns the key that all revisions of this document share. */
+  public String getKey() {
     return createKey(kind, name);
   }
 

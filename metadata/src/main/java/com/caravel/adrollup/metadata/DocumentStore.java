@@ -76,6 +76,22 @@ public final class DocumentStore implements AutoCloseable {
     return documents.listIds(kind + '.');
   }
 
+  /** Works like {@link #listDocuments}, for every kind. */
+  public List<DocumentId> listAllDocuments() throws IOException, InterruptedException {
+    synchronizeWithCluster("");
+    return documents.listIds("");
+  }
+
+  /** Returns the content of a listed revision, or null if this node no longer has it. */
+  public byte @Nullable [] readLocalContent(DocumentId id) throws IOException {
+    return documents.readContent(id);
+  }
+
+  /** Returns the path of a revision's content in a data directory. */
+  public static String getPath(DocumentId id) {
+    return LocalDocuments.getPath(id);
+  }
+
   /** Returns the newest content of a document, or null if the cluster has none. */
   public byte @Nullable [] getDocument(String kind, String name)
       throws IOException, InterruptedException {

@@ -77,7 +77,7 @@ final class LocalDocuments {
     }
   }
 
-  private static String getPath(DocumentId id) {
+  static String getPath(DocumentId id) {
     return DIRECTORY + '/' + id;
   }
 }

@@ -4,6 +4,7 @@ import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.settings.Setting;
 import com.caravel.adrollup.server.auth.AuthSettings;
+import com.caravel.adrollup.server.backup.BackupFeature;
 import com.caravel.adrollup.server.billing.BillingFeature;
 import com.caravel.adrollup.server.dashboard.DashboardFeature;
 import com.caravel.adrollup.server.events.EventsFeature;
@@ -35,6 +36,7 @@ public final class Features {
           new DashboardFeature(),
           new QueryFeature(),
           new BillingFeature(),
+          new BackupFeature(),
           new ExportFeature());
 
   private Features() {}

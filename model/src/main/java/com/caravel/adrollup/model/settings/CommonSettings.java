@@ -19,7 +19,26 @@ public final class CommonSettings {
           "15s",
           "Age of a site's watermark above which the site is delayed and answers are partial.");
 
-  public static final List<Setting<?>> ALL = List.of(MAX_LATENESS, MAX_LAG);
+  /**
+   * Backups survive the loss of every central disk. They are off by default because they need
+   * storage elsewhere; turn them on in production. See journal/backup-and-retention.md.
+   */
+  public static final Setting<String> BACKUP_URL =
+      new Setting<>(
+          "backup_url",
+          "",
+          "An absolute directory, or https://HOST/BUCKET/PREFIX on S3. Empty turns backups off.",
+          CommonSettings::parseBackupUrl);
+
+  public static final List<Setting<?>> ALL = List.of(MAX_LATENESS, MAX_LAG, BACKUP_URL);
 
   private CommonSettings() {}
+
+  private static String parseBackupUrl(String text) {
+    if (!text.matches("|/.+|https?://[A-Za-z0-9.-]+(:\\d{1,5})?(/\\w[\\w.-]*)+/?")) {
+      throw new IllegalArgumentException(
+          "expected an absolute directory, or https://HOST/BUCKET/PREFIX without credentials");
+    }
+    return text;
+  }
 }

@@ -8,11 +8,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
 /** Keeps a second process out of a data directory. The operating system releases it at a crash. */
-final class DataDirectoryLock {
+public final class DataDirectoryLock {
   private DataDirectoryLock() {}
 
   /** Returns the open lock file, or throws if another process holds the lock. */
-  static Closeable acquireLock(Path dataDirectory) throws IOException {
+  public static Closeable acquireLock(Path dataDirectory) throws IOException {
     FileChannel channel =
         FileChannel.open(
             dataDirectory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);

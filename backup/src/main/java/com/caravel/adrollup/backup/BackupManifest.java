@@ -1,0 +1,44 @@
+package com.caravel.adrollup.backup;
+
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.topology.Topology;
+import java.io.IOException;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * A complete description of one backup of one shard and of all documents.
+ *
+ * @param coverage the batches whose events the backup holds
+ * @param files in the order of restoration, which ends with the store's manifest
+ */
+public record BackupManifest(
+    BackupId id, String clusterId, long createdAtMs, Coverage coverage, List<StoredFile> files) {
+  /**
+   * A file of a data directory.
+   *
+   * @param chunks the SHA-256 digests of its consecutive parts
+   */
+  public record StoredFile(String path, long sizeBytes, List<String> chunks) {
+    private static final Pattern PATH = Pattern.compile("\\w+(/\\w[\\w.-]*){1,2}");
+
+    public StoredFile {
+      if (!PATH.matcher(path).matches()) {
+        throw new IllegalArgumentException("path=%s is outside a data directory".formatted(path));
+      }
+    }
+  }
+
+  /** Throws unless the backup belongs to the cluster of topology. */
+  public void checkCluster(Topology topology) throws IOException {
+    if (!clusterId.equals(topology.clusterId())) {
+      throw new IOException(
+          "backup=%s has cluster_id=%s, expected %s"
+              .formatted(id, clusterId, topology.clusterId()));
+    }
+  }
+
+  public long computeSizeBytes() {
+    return files.stream().mapToLong(StoredFile::sizeBytes).sum();
+  }
+}

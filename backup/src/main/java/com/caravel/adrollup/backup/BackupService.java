@@ -1,0 +1,254 @@
+package com.caravel.adrollup.backup;
+
+import com.caravel.adrollup.log.LogProtocol;
+import com.caravel.adrollup.metadata.DocumentStore;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.error.ErrorCategory;
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.settings.CommonSettings;
+import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.model.topology.SiteGroup;
+import com.caravel.adrollup.replica.Replica;
+import com.caravel.adrollup.store.FileSnapshot;
+import com.caravel.adrollup.transport.Clock;
+import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.Lane;
+import com.caravel.adrollup.transport.Message;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Backs up a replica's shard on schedule and on request, and tells the sites what the newest backup
+ * covers. Thread-safe; one background thread does all the work.
+ *
+ * <p>Replicas coordinate only through the repository. The author of the newest backup writes the
+ * next one, because its chunks are there, and the others take over when it is overdue.
+ */
+public final class BackupService implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BackupService.class);
+  private static final long MIN_POLL_INTERVAL_MS = 500;
+  private static final long MAX_POLL_INTERVAL_MS = 30_000;
+  private static final long REPORT_TIMEOUT_MS = 10_000;
+
+  private final NodeEnvironment environment;
+  private final Replica replica;
+  private final DocumentStore documents;
+  private final Shard shard;
+  private final Semaphore wakeups = new Semaphore(0);
+  private final AtomicLong requestCount = new AtomicLong();
+  private final Thread thread;
+  private volatile boolean closed;
+
+  // Only the background thread writes these. It writes completedRequest last.
+  private volatile @Nullable BackupManifest newest;
+  private final AtomicLong uploadedBytes = new AtomicLong();
+  private volatile @Nullable String error;
+  private volatile @Nullable String requestError;
+  private volatile long completedRequest;
+
+  private String url = "";
+
+  /** The monotonic time of the newest backup or, without one, of the change of url. */
+  private long scheduleStartMs;
+
+  private @Nullable BackupId lastCleanupBackup;
+
+  public BackupService(NodeEnvironment environment, Replica replica, DocumentStore documents) {
+    this.environment = environment;
+    this.replica = replica;
+    this.documents = documents;
+    shard = environment.topology().getShardOfNode(environment.nodeName());
+    thread = Thread.ofPlatform().daemon().name("backup").unstarted(this::runSchedule);
+  }
+
+  public void start() {
+    environment.topologyStore().addListener(_ -> wakeups.release());
+    thread.start();
+  }
+
+  /** Asks for a backup that starts after this call, and returns the request's number. */
+  public long requestBackup() {
+    if (!isConfigured()) {
+      throw new ServiceException(
+          ErrorCategory.CONFLICT, "backup_not_configured", "The setting backup_url is empty");
+    }
+    long request = requestCount.incrementAndGet();
+    wakeups.release();
+    return request;
+  }
+
+  public boolean isConfigured() {
+    return !environment.settings().get(CommonSettings.BACKUP_URL).isEmpty();
+  }
+
+  public BackupStatus getStatus() {
+    long request = completedRequest;
+    BackupManifest manifest = newest;
+    return new BackupStatus(
+        manifest == null ? null : manifest.id(),
+        manifest == null ? 0 : manifest.createdAtMs(),
+        uploadedBytes.get(),
+        requestCount.get(),
+        request,
+        requestError,
+        error);
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    thread.interrupt();
+  }
+
+  private void runSchedule() {
+    try {
+      while (!closed) {
+        if (isConfigured() || requestCount.get() > completedRequest) {
+          runRound();
+        }
+        var _ =
+            wakeups.tryAcquire(
+                Math.clamp(getIntervalMs() / 4, MIN_POLL_INTERVAL_MS, MAX_POLL_INTERVAL_MS),
+                TimeUnit.MILLISECONDS);
+        wakeups.drainPermits();
+      }
+    } catch (InterruptedException e) {
+      LOGGER.debug("Stopped the backup schedule", e);
+    }
+  }
+
+  private void runRound() throws InterruptedException {
+    long request = requestCount.get();
+    boolean requested = request > completedRequest;
+    try {
+      BackupRepository repository = openRepository();
+      if (requested || (isDue() && replica.getStatus().ready())) {
+        writeBackup(repository);
+      }
+      BackupManifest manifest = newest;
+      if (manifest != null) {
+        reportCoverage(manifest.coverage());
+        if (!manifest.id().equals(lastCleanupBackup)) {
+          repository.deleteExpiredBackups(
+              shard.id(),
+              environment.nodeName(),
+              environment.settings().get(BackupSettings.RETAINED_COUNT));
+          lastCleanupBackup = manifest.id();
+        }
+      }
+      error = null;
+    } catch (IOException | RuntimeException e) {
+      error = e.toString();
+      LOGGER.warn("The backup of shard={} failed, and will be repeated: {}", shard.id(), error);
+    }
+    if (requested) {
+      requestError = error;
+      completedRequest = request;
+    }
+  }
+
+  /** Opens the configured repository, and reads the shard's newest manifest if it has changed. */
+  private BackupRepository openRepository() throws IOException {
+    Clock clock = environment.clock();
+    String configuredUrl = environment.settings().get(CommonSettings.BACKUP_URL);
+    if (!configuredUrl.equals(url)) {
+      url = configuredUrl;
+      newest = null;
+      scheduleStartMs = clock.getMonotonicMs();
+    }
+    BackupRepository repository = BackupRepository.open(url);
+    List<BackupId> ids = repository.listBackups(shard.id());
+    BackupManifest known = newest;
+    if (ids.isEmpty()) {
+      newest = null;
+    } else if (known == null || !known.id().equals(ids.getLast())) {
+      BackupManifest manifest = repository.readManifest(ids.getLast());
+      manifest.checkCluster(environment.topology());
+      newest = manifest;
+      // The limits keep a wrong wall clock from postponing backups or causing a takeover.
+      scheduleStartMs =
+          clock.getMonotonicMs()
+              - Math.clamp(clock.getWallTimeMs() - manifest.createdAtMs(), 0, getIntervalMs());
+    }
+    return repository;
+  }
+
+  private boolean isDue() {
+    BackupManifest manifest = newest;
+    int replicaIndex = shard.replicas().indexOf(environment.nodeName());
+    int intervalCount = replicaIndex;
+    if (manifest != null) {
+      intervalCount = manifest.id().node().equals(environment.nodeName()) ? 1 : 3 + replicaIndex;
+    }
+    return environment.clock().getMonotonicMs() - scheduleStartMs
+        >= intervalCount * getIntervalMs();
+  }
+
+  private void writeBackup(BackupRepository repository) throws IOException, InterruptedException {
+    // This throws unless the replica is intact and has caught up.
+    replica.pinSnapshot().close();
+    BackupManifest previous = newest;
+    long startMs = environment.clock().getMonotonicMs();
+    long createdAtMs = environment.clock().getWallTimeMs();
+    Coverage durable =
+        Futures.await(Futures.composeOn(environment.loop(), replica.getStore()::flush));
+    // Otherwise the backups of a shard that has lost its disks would displace the complete ones.
+    if (previous != null
+        && !durable
+            .union(environment.topology().getLostCoverage())
+            .containsAll(previous.coverage())) {
+      throw new IOException(
+          "The replica lacks batches of backup=%s; it must catch up or be restored first"
+              .formatted(previous.id()));
+    }
+    BackupId id =
+        new BackupId(
+            shard.id(),
+            previous == null ? 1 : previous.id().sequence() + 1,
+            environment.nodeName());
+    BackupWriter writer =
+        new BackupWriter(repository, id.node(), previous == null ? List.of() : previous.files());
+    writer.addDocuments(documents);
+    try (FileSnapshot snapshot = replica.getStore().pinFiles()) {
+      writer.addStore(snapshot, environment.disk());
+      BackupManifest manifest =
+          new BackupManifest(
+              id,
+              environment.topology().clusterId(),
+              createdAtMs,
+              snapshot.getDescriptor().coverage(),
+              writer.getFiles());
+      repository.writeManifest(manifest);
+      newest = manifest;
+    }
+    scheduleStartMs = startMs;
+    uploadedBytes.addAndGet(writer.getUploadedBytes());
+    LOGGER.info("Wrote backup={} with uploaded_bytes={}", id, writer.getUploadedBytes());
+  }
+
+  /** Sites keep reports in memory only, so every round repeats them. */
+  private void reportCoverage(Coverage coverage) {
+    for (SiteGroup group : environment.topology().groups()) {
+      var report =
+          Message.of(
+              new LogProtocol.BackupReport(url, shard.id(), coverage.filterByGroup(group.name())));
+      for (String nodeName : group.nodes()) {
+        var _ =
+            environment
+                .rpc()
+                .call(nodeName, Lane.CONTROL, LogProtocol.REPORT_BACKUP, report, REPORT_TIMEOUT_MS);
+      }
+    }
+  }
+
+  private long getIntervalMs() {
+    return environment.settings().getMillis(BackupSettings.INTERVAL);
+  }
+}

@@ -1,0 +1,96 @@
+package com.caravel.adrollup.backup.storage;
+
+import com.github.davidmoten.aws.lw.client.Client;
+import com.github.davidmoten.aws.lw.client.Credentials;
+import com.github.davidmoten.aws.lw.client.HttpMethod;
+import com.github.davidmoten.aws.lw.client.Request;
+import com.github.davidmoten.aws.lw.client.xml.XmlElement;
+import java.io.IOException;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** Stores objects in an S3-compatible bucket, with path-style requests. */
+final class S3Storage implements ObjectStorage {
+  private final Client client;
+  private final String bucketUrl;
+  private final String keyPrefix;
+
+  S3Storage(URI url, Map<String, String> variables) throws IOException {
+    String accessKey = variables.get("AWS_ACCESS_KEY_ID");
+    String secretKey = variables.get("AWS_SECRET_ACCESS_KEY");
+    String sessionToken = variables.get("AWS_SESSION_TOKEN");
+    if (accessKey == null || secretKey == null) {
+      throw new IOException(
+          "backup_url=%s needs the variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"
+              .formatted(url));
+    }
+    client =
+        Client.s3()
+            .region(variables.getOrDefault("AWS_REGION", "us-east-1"))
+            .credentials(
+                sessionToken == null
+                    ? Credentials.of(accessKey, secretKey)
+                    : Credentials.of(accessKey, secretKey, sessionToken))
+            .build();
+    String path = url.getPath().endsWith("/") ? url.getPath() : url.getPath() + "/";
+    int bucketEnd = path.indexOf('/', 1);
+    bucketUrl = url.resolve(path.substring(0, bucketEnd)).toString();
+    keyPrefix = path.substring(bucketEnd + 1);
+  }
+
+  @Override
+  public void putObject(String key, byte[] contents) throws IOException {
+    sendRequest(
+        key,
+        createRequest(key)
+                .method(HttpMethod.PUT)
+                .header("Content-Type", "application/octet-stream")
+                .requestBody(contents)
+            ::responseAsBytes);
+  }
+
+  @Override
+  public byte[] getObject(String key) throws IOException {
+    return sendRequest(key, createRequest(key)::responseAsBytes);
+  }
+
+  @Override
+  public List<String> listNames(String directory) throws IOException {
+    String prefix = keyPrefix + directory + "/";
+    List<String> names = new ArrayList<>();
+    XmlElement page = null;
+    do {
+      Request request = client.url(bucketUrl).query("list-type", "2").query("prefix", prefix);
+      if (page != null) {
+        request = request.query("continuation-token", page.content("NextContinuationToken"));
+      }
+      page = sendRequest(directory, request::responseAsXml);
+      page.childrenWithName("Contents")
+          .forEach(entry -> names.add(entry.content("Key").substring(prefix.length())));
+    } while (page.content("IsTruncated").equals("true"));
+    return names.stream().filter(name -> !name.isEmpty()).sorted().toList();
+  }
+
+  @Override
+  public void deleteObject(String key) throws IOException {
+    sendRequest(key, createRequest(key).method(HttpMethod.DELETE)::responseAsBytes);
+  }
+
+  private Request createRequest(String key) {
+    return client.url(bucketUrl + "/" + keyPrefix + key);
+  }
+
+  /** The client retries transient failures, and reports the others as unchecked exceptions. */
+  private <T> T sendRequest(String key, Supplier<T> request) throws IOException {
+    try {
+      return request.get();
+    } catch (RuntimeException e) {
+      throw new IOException(
+          "The request for %s/%s%s failed: %s".formatted(bucketUrl, keyPrefix, key, e.getMessage()),
+          e);
+    }
+  }
+}

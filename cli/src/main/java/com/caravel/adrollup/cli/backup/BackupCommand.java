@@ -1,0 +1,167 @@
+package com.caravel.adrollup.cli.backup;
+
+import com.caravel.adrollup.backup.BackupId;
+import com.caravel.adrollup.backup.BackupManifest;
+import com.caravel.adrollup.backup.BackupRepository;
+import com.caravel.adrollup.backup.BackupStatus;
+import com.caravel.adrollup.cli.admin.DirectoryOption;
+import com.caravel.adrollup.cli.admin.OperatorConnections;
+import com.caravel.adrollup.cli.query.TextTable;
+import com.caravel.adrollup.client.ApiClient;
+import com.caravel.adrollup.client.ApiRequest;
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.server.backup.BackupFeature;
+import com.caravel.adrollup.server.backup.NodeRestore;
+import com.caravel.adrollup.server.config.NodeConfig;
+import com.caravel.adrollup.server.setup.ClusterDirectory;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code adrollup backup}. */
+@Command(name = "backup", description = "Creates, lists, verifies and restores backups.")
+public final class BackupCommand {
+  private static final String URL_DESCRIPTION = "The value of the setting backup_url.";
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  @Command(name = "create", description = "Backs up every shard now, and waits for the result.")
+  void createBackups(@Mixin DirectoryOption directoryOption)
+      throws IOException, InterruptedException {
+    ClusterDirectory directory = directoryOption.getDirectory();
+    for (Shard shard : directory.readTopology().getActiveShards()) {
+      System.out.println("Wrote backup " + createBackup(directory, shard).newestBackup());
+    }
+  }
+
+  @Command(name = "list", description = "Lists the backups, without contacting the cluster.")
+  void listBackups(@Parameters(paramLabel = "URL", description = URL_DESCRIPTION) String url)
+      throws IOException {
+    BackupRepository repository = BackupRepository.open(url);
+    ArrayNode rows = Json.MAPPER.createArrayNode();
+    for (BackupId id : repository.listBackups()) {
+      BackupManifest manifest = repository.readManifest(id);
+      rows.addObject()
+          .put("backup", id.toString())
+          .put("shard", id.shard())
+          .put("created_at", Instant.ofEpochMilli(manifest.createdAtMs()).toString())
+          .put("files", manifest.files().size())
+          .put("bytes", manifest.computeSizeBytes());
+    }
+    PrintWriter output = new PrintWriter(System.out, true, System.out.charset());
+    TextTable.printRows(rows, output);
+    output.flush();
+  }
+
+  @Command(name = "verify", description = "Reads every backup and checks its digests.")
+  void verifyBackups(
+      @Parameters(paramLabel = "URL", description = URL_DESCRIPTION) String url,
+      @Option(names = "--backup", paramLabel = "ID", description = "Only this backup.")
+          @Nullable String id)
+      throws IOException {
+    BackupRepository repository = BackupRepository.open(url);
+    List<BackupId> ids =
+        repository.listBackups().stream()
+            .filter(candidate -> id == null || candidate.toString().equals(id))
+            .toList();
+    if (ids.isEmpty()) {
+      throw new IOException("URL=%s has no backup%s".formatted(url, id == null ? "" : "=" + id));
+    }
+    List<String> problems = repository.verifyBackups(ids);
+    problems.forEach(System.out::println);
+    if (!problems.isEmpty()) {
+      throw new IOException("Missing or corrupt objects: " + problems.size());
+    }
+    System.out.println("Intact backups: " + ids.size());
+  }
+
+  @Command(name = "restore", description = "Fills the empty data_dir of a stopped central node.")
+  void restoreNode(
+      @Parameters(paramLabel = "URL", description = URL_DESCRIPTION) String url,
+      @Option(
+              names = "--config",
+              required = true,
+              paramLabel = "FILE",
+              description = "The node's configuration file.")
+          Path configFile,
+      @Option(
+              names = "--backup",
+              paramLabel = "ID",
+              description = "Default: the newest backup of the node's shard.")
+          @Nullable String id)
+      throws IOException {
+    BackupManifest manifest =
+        NodeRestore.restoreNode(
+            NodeConfig.read(configFile),
+            BackupRepository.open(url),
+            id == null ? null : BackupId.parse(id));
+    System.out.printf(
+        "Restored backup %s of %s. Start the node to replay later events from the sites%n",
+        manifest.id(), Instant.ofEpochMilli(manifest.createdAtMs()));
+  }
+
+  /** Prefers the author of the newest backup, which uploads only what has changed. */
+  private static BackupStatus createBackup(ClusterDirectory directory, Shard shard)
+      throws IOException, InterruptedException {
+    List<String> nodeNames = new ArrayList<>(shard.replicas());
+    try (ApiClient client = createClient(directory, nodeNames)) {
+      BackupId newest = fetchStatus(client).newestBackup();
+      if (newest != null && nodeNames.remove(newest.node())) {
+        nodeNames.addFirst(newest.node());
+      }
+    }
+    List<String> failures = new ArrayList<>();
+    for (String nodeName : nodeNames) {
+      try (ApiClient client = createClient(directory, List.of(nodeName))) {
+        return requestBackup(client);
+      } catch (IOException e) {
+        failures.add("node=%s: %s".formatted(nodeName, e.getMessage()));
+      }
+    }
+    throw new IOException(String.join("; ", failures));
+  }
+
+  private static BackupStatus requestBackup(ApiClient client)
+      throws IOException, InterruptedException {
+    long request =
+        client
+            .sendRequest(ApiRequest.of("POST", BackupFeature.PATH).asIdempotent())
+            .parseJson()
+            .path("request")
+            .asLong();
+    BackupStatus status;
+    do {
+      Thread.sleep(POLL_INTERVAL);
+      status = fetchStatus(client);
+      if (status.requestCount() < request) {
+        throw new IOException("it restarted during the backup");
+      }
+    } while (status.completedRequest() < request);
+    if (status.requestError() != null) {
+      throw new IOException(status.requestError());
+    }
+    return status;
+  }
+
+  private static BackupStatus fetchStatus(ApiClient client)
+      throws IOException, InterruptedException {
+    return Json.MAPPER.treeToValue(client.getJson(BackupFeature.PATH), BackupStatus.class);
+  }
+
+  private static ApiClient createClient(ClusterDirectory directory, List<String> nodeNames)
+      throws IOException {
+    return new ApiClient(
+        OperatorConnections.createConfig(
+            directory, nodeNames.stream().map(directory.readTopology()::getNode).toList()));
+  }
+}

@@ -1,0 +1,70 @@
+package com.caravel.adrollup.server.backup;
+
+import com.caravel.adrollup.backup.BackupService;
+import com.caravel.adrollup.backup.BackupSettings;
+import com.caravel.adrollup.backup.BackupStatus;
+import com.caravel.adrollup.metadata.DocumentStore;
+import com.caravel.adrollup.model.settings.Setting;
+import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.replica.Replica;
+import com.caravel.adrollup.server.auth.Scope;
+import com.caravel.adrollup.server.metrics.MetricSink;
+import com.caravel.adrollup.server.node.Feature;
+import com.caravel.adrollup.server.node.NodeContext;
+import java.util.List;
+import java.util.Map;
+
+/** Runs backups on central nodes. */
+public final class BackupFeature implements Feature {
+  public static final String PATH = "/v1/backup";
+
+  @Override
+  public List<Setting<?>> getSettings() {
+    return BackupSettings.ALL;
+  }
+
+  @Override
+  public void install(NodeContext node) {
+    if (node.getRole() != NodeRole.CENTRAL) {
+      return;
+    }
+    BackupService service =
+        new BackupService(
+            node.getEnvironment(),
+            node.getComponent(Replica.class),
+            node.getComponent(DocumentStore.class));
+    service.start();
+    node.addResource(service);
+    node.getRouter()
+        .addRoute(
+            "POST",
+            PATH,
+            Scope.ADMIN,
+            exchange -> exchange.sendJson(202, Map.of("request", service.requestBackup())));
+    node.getRouter()
+        .addRoute(
+            "GET", PATH, Scope.MONITOR, exchange -> exchange.sendJson(200, service.getStatus()));
+    node.getMetrics()
+        .addSource(sink -> collectMetrics(sink, service, node.getEnvironment().settings()));
+  }
+
+  private static void collectMetrics(MetricSink sink, BackupService service, Settings settings) {
+    if (!service.isConfigured()) {
+      return;
+    }
+    BackupStatus status = service.getStatus();
+    sink.addGauge(
+        "adrollup_backup_last_success_timestamp_seconds",
+        "Snapshot time of the newest backup of this node's shard, or 0.",
+        status.lastSuccessMs() / 1e3);
+    sink.addGauge(
+        "adrollup_backup_interval_seconds",
+        "The setting backup_interval.",
+        settings.getMillis(BackupSettings.INTERVAL) / 1e3);
+    sink.addCounter(
+        "adrollup_backup_uploaded_bytes_total",
+        "Bytes that this node's completed backups have uploaded.",
+        status.uploadedBytes());
+  }
+}
