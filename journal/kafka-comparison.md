@@ -1,0 +1,61 @@
+# Acknowledgement latency against Kafka
+
+**Problem.** The site log replaces Kafka. Its target is an acknowledgement p99 of at most half of
+Kafka's, at equal load and with fsync before the acknowledgement. **At commit 541e88a the target is
+missed at both loads.**
+
+## Method
+
+```sh
+ADROLLUP_JAVA_OPTS="-Xms8g -Xmx8g -XX:+UseZGC -XX:+AlwaysPreTouch" \
+  bin/compare-kafka --data-dir target/run --warmup 13s --duration 10s
+```
+
+The JVM options apply to the load driver only, so that its collector adds no long pauses. One driver
+sends generated NDJSON open-loop, first to one site group with one shard behind it, and then to
+Kafka 4.4. Each system gets every load untimed first. The run fails unless the stored event count
+and the topics' end offsets equal what was sent.
+
+Kafka has three brokers and a separate controller, `flush.messages=1`, `min.insync.replicas=2`,
+`acks=all`, `linger.ms=0`, 12 partitions, 4 replica fetchers and 7 producers. A request body is one
+record, which spares it per-event work. These values were chosen once, not searched.
+
+The work differs in both directions:
+
+- adrollup parses, validates and encodes every event before it acknowledges, and three central nodes
+  mirror and fold on the same cores and disk. Kafka stores opaque bytes and has no consumer.
+- Kafka waits for fsync on all three in-sync replicas; adrollup waits for two nodes.
+  `--kafka-replicas 2` would equalize that, but such a topic takes no writes with a broker down. It
+  was not measured.
+
+## Results
+
+A 32-core AMD EPYC virtual machine, all processes on one ext4 disk, on which a synchronous 64 KB
+write takes 0.28 to 0.38 ms. Each cell has three runs with different seeds, in milliseconds. A run
+times 3,000 or 4,500 requests, so its p99 rests on 30 or 45 samples. The second load is the largest
+site's peak.
+
+| Events/s, per request | System | p50 | p99 | p99 ratio |
+|---|---|---|---|---|
+| 30,000, 100 | adrollup | 3.3, 3.1, 3.5 | 11.0, 8.3, 8.8 | 1.20, 0.71, 0.85 |
+| | Kafka, lz4 | 4.3, 4.5, 4.6 | 9.2, 11.7, 10.3 | |
+| | Kafka, uncompressed | 5.4, 5.5, 5.9 | 17.3, 14.8, 16.2 | |
+| 450,000, 1,000 | adrollup | 13.1, 11.2, 11.6 | 41.6, 30.8, 33.7 | 2.41, 1.72, 2.03 |
+| | Kafka, lz4 | 9.1, 10.4, 9.7 | 17.3, 17.9, 16.6 | |
+| | Kafka, uncompressed | 10.0, 12.5, 10.4 | 76.2, 147.4, 20.1 | |
+
+The ratio is taken against the faster Kafka variant. Against the producer's default, no compression,
+the median run at the higher load would have seemed to meet the target (33.7 against 76.2 ms).
+
+## What is not known
+
+The expectation was that waiting for the faster of two peers would halve the tail. It did not. The
+floor is one fsync, since the writer's and the peer's run in parallel: about 0.3 ms on the idle disk,
+a tenth of the smaller median. The rest was not profiled. The median grows by 8 ms with ten times
+the request size and 15 times the event rate, which suggests per-byte work rather than the protocol.
+Candidates, each to be measured by itself:
+
+1. The JDK HTTP client's transfer of the uncompressed body.
+2. Parsing, encoding and compressing a request before its append.
+3. Site fsyncs that wait behind the central nodes' flushes on the shared disk.
+4. Collector pauses: the brokers have Kafka's usual 20 ms pause goal, and site nodes the default.
