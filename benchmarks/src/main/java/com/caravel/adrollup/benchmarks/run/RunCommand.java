@@ -140,16 +140,20 @@ public final class RunCommand implements Callable<Integer> {
   private void monitorCluster(ClusterClient cluster, TimeWindow window)
       throws IOException, InterruptedException {
     while (window.getRemainingMs() > 0) {
-      ClusterMetrics metrics = cluster.readMetrics(NodeRole.CENTRAL);
-      printProgress(
-          "replica maxima: lag %.1f s, %,.0f events, %,.0f unflushed, %.0f segments, %.0f jobs, heap %.0f MB"
-              .formatted(
-                  metrics.getMax("adrollup_watermark_lag_seconds"),
-                  metrics.getMax("adrollup_stored_events"),
-                  metrics.getMax("adrollup_store_unflushed_rows"),
-                  metrics.getMax("adrollup_store_segments"),
-                  metrics.getMax("adrollup_store_running_jobs"),
-                  metrics.getMax("jvm_memory_used_bytes") / 1e6));
+      try {
+        ClusterMetrics metrics = cluster.readMetrics(NodeRole.CENTRAL);
+        printProgress(
+            "replica maxima: lag %.1f s, %,.0f events, %,.0f unflushed, %.0f segments, %.0f jobs, heap %.0f MB"
+                .formatted(
+                    metrics.getMax("adrollup_watermark_lag_seconds"),
+                    metrics.getMax("adrollup_stored_events"),
+                    metrics.getMax("adrollup_store_unflushed_rows"),
+                    metrics.getMax("adrollup_store_segments"),
+                    metrics.getMax("adrollup_store_running_jobs"),
+                    metrics.getMax("jvm_memory_used_bytes") / 1e6));
+      } catch (IOException e) {
+        printProgress("replica maxima are unavailable: " + e.getMessage());
+      }
       Thread.sleep(Math.min(5_000, window.getRemainingMs()));
     }
   }
