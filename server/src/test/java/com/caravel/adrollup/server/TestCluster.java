@@ -45,6 +45,7 @@ public final class TestCluster implements AutoCloseable {
   public static final long ADVERTISER = 7;
 
   private final ClusterDirectory directory;
+  private volatile @Nullable OpenApiContract contract;
   private final HttpClient client;
   private final Map<String, Node> nodes = new LinkedHashMap<>();
   private final List<Throwable> haltCauses = new CopyOnWriteArrayList<>();
@@ -98,7 +99,10 @@ public final class TestCluster implements AutoCloseable {
     return node;
   }
 
-  /** Starts all six nodes with all features, and waits until they are ready. */
+  /**
+   * Starts all six nodes with all features, and waits until they are ready. Every later response is
+   * checked against the OpenAPI document.
+   */
   public void startAllNodes() throws Exception {
     for (NodeSpec node : directory.readTopology().nodes()) {
       startNode(node.name(), Features.ALL);
@@ -107,6 +111,8 @@ public final class TestCluster implements AutoCloseable {
         () ->
             nodes.values().stream()
                 .allMatch(node -> node.getContext().collectNotReadyReasons().isEmpty()));
+    contract =
+        new OpenApiContract(sendRequest(createRequest("central-1", "/openapi.json", null)).body());
   }
 
   public NodeContext getContext(String nodeName) {
@@ -133,7 +139,12 @@ public final class TestCluster implements AutoCloseable {
 
   public HttpResponse<String> sendRequest(HttpRequest.Builder request)
       throws IOException, InterruptedException {
-    return client.send(request.build(), HttpResponse.BodyHandlers.ofString());
+    HttpResponse<String> response =
+        client.send(request.build(), HttpResponse.BodyHandlers.ofString());
+    if (contract != null) {
+      contract.checkResponse(response);
+    }
+    return response;
   }
 
   /**
