@@ -18,5 +18,6 @@ path. The server escapes formulas, so the page writes no CSV itself.
 
 ## What the browser tests found
 
-The drill-down test lost a click once. The likely cause was the completeness banner, which appeared after the table and
-moved its rows; the loading notice and an empty chart now reserve the same space.
+A click on an hour did nothing. The first guess, a layout shift under the pointer, was wrong, though the page now reserves
+that space anyway. The linter's unsafe automatic fix had turned a comparison of two times into `Math.min`, which
+returns a number. The type check caught it.

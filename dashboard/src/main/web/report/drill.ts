@@ -10,7 +10,7 @@ const DRILL_DIMENSIONS = ["campaign", "creative"];
 /** Returns the part of range that lies in the bucket that begins at start. */
 export function narrowRange(range: TimeRange, start: DateTime, grain: TimeGrain): TimeRange {
   const end = getNextBucket(start, grain);
-  return { from: start > range.from ? start : range.from, to: Math.min(end, range.to) };
+  return { from: DateTime.max(start, range.from), to: DateTime.min(end, range.to) };
 }
 
 /** Selects the events of row, grouped by the next of campaign, creative, hour and raw events. */
