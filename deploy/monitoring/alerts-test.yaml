@@ -28,6 +28,10 @@ tests:
       - {series: 'adrollup_certificate_expiry_timestamp_seconds{instance="n",job="adrollup"}', values: 86400000+0x45}
       - {series: 'adrollup_topology_version{instance="n",job="adrollup"}', values: 2+0x45}
       - {series: 'adrollup_topology_version{instance="m"}', values: 2+0x45}
+      - {series: 'adrollup_backup_last_success_timestamp_seconds{instance="n",job="adrollup"}', values: 0+60x45}
+      - {series: 'adrollup_backup_interval_seconds{instance="n",job="adrollup"}', values: 60+0x45}
+      - {series: 'adrollup_reconciliation_differences{instance="n",job="adrollup"}', values: 0+0x45}
+      - {series: 'adrollup_reconciliation_last_success_timestamp_seconds{instance="n",job="adrollup"}', values: 0+60x45}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 45m, exp_samples: []}
 
@@ -58,6 +62,9 @@ tests:
       - {series: 'adrollup_certificate_expiry_timestamp_seconds{instance="n",job="adrollup"}', values: 864000+0x45}
       - {series: 'adrollup_topology_version{instance="n",job="adrollup"}', values: 1+0x45}
       - {series: 'adrollup_topology_version{instance="m"}', values: 2+0x45}
+      - {series: 'adrollup_backup_last_success_timestamp_seconds{instance="n",job="adrollup"}', values: 0+0x45}
+      - {series: 'adrollup_backup_interval_seconds{instance="n",job="adrollup"}', values: 60+0x45}
+      - {series: 'adrollup_reconciliation_differences{instance="n",job="adrollup"}', values: 2+0x250}
     alert_rule_test:
       - alertname: NodeDown
         eval_time: 45m
@@ -144,3 +151,18 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: n, job: adrollup}
             exp_annotations: {summary: "n lacks the newest topology"}
+      - alertname: BackupOverdue
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: n, job: adrollup}
+            exp_annotations: {summary: "The shard of n has no recent backup"}
+      - alertname: ReconciliationDifferences
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "The last reconciliation found differences"}
+      - alertname: ReconciliationOverdue
+        eval_time: 250m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "No reconciliation has completed for hours"}

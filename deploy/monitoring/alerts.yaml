@@ -133,3 +133,23 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} lacks the newest topology"
+
+      - alert: BackupOverdue
+        expr: time() - adrollup_backup_last_success_timestamp_seconds > 2 * adrollup_backup_interval_seconds
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The shard of {{ $labels.instance }} has no recent backup"
+
+      - alert: ReconciliationDifferences
+        expr: max(adrollup_reconciliation_differences) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The last reconciliation found differences"
+
+      - alert: ReconciliationOverdue
+        expr: time() - (max(adrollup_reconciliation_last_success_timestamp_seconds) or 0 * max(adrollup_reconciliation_differences)) > 3600
+        for: 3h
+        labels: {severity: warning}
+        annotations:
+          summary: "No reconciliation has completed for hours"

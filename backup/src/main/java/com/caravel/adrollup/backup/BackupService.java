@@ -17,9 +17,11 @@ import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +37,8 @@ public final class BackupService implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackupService.class);
   private static final long MIN_POLL_INTERVAL_MS = 500;
   private static final long MAX_POLL_INTERVAL_MS = 30_000;
+  // Keeps a series of statements from displacing all older backups.
+  private static final int MAX_BACKUPS_PER_INTERVAL = 12;
   private static final long REPORT_TIMEOUT_MS = 10_000;
 
   private final NodeEnvironment environment;
@@ -129,7 +133,7 @@ public final class BackupService implements AutoCloseable {
     boolean requested = request > completedRequest;
     try {
       BackupRepository repository = openRepository();
-      if (requested || (isDue() && replica.getStatus().ready())) {
+      if (requested || (replica.getStatus().ready() && (isDue() || hasNewStatement()))) {
         writeBackup(repository);
       }
       BackupManifest manifest = newest;
@@ -189,6 +193,21 @@ public final class BackupService implements AutoCloseable {
     }
     return environment.clock().getMonotonicMs() - scheduleStartMs
         >= intervalCount * getIntervalMs();
+  }
+
+  /** Sites cannot replay statements, the immutable documents, so these are backed up early. */
+  private boolean hasNewStatement() throws IOException, InterruptedException {
+    BackupManifest manifest = newest;
+    if (manifest == null
+        || !manifest.id().node().equals(environment.nodeName())
+        || environment.clock().getMonotonicMs() - scheduleStartMs
+            < getIntervalMs() / MAX_BACKUPS_PER_INTERVAL) {
+      return false;
+    }
+    Set<String> paths =
+        manifest.files().stream().map(BackupManifest.StoredFile::path).collect(Collectors.toSet());
+    return documents.listAllDocuments().stream()
+        .anyMatch(id -> id.version() == 0 && !paths.contains(DocumentStore.getPath(id)));
   }
 
   private void writeBackup(BackupRepository repository) throws IOException, InterruptedException {

@@ -14,6 +14,7 @@ import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.simulation.SimulatedDisk;
 import com.caravel.adrollup.simulation.Simulation;
 import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class RetentionTest {
@@ -36,6 +37,31 @@ class RetentionTest {
       assertThat(group.readBatchNumbers(nodeName, stream)).contains(9L).doesNotContain(0L);
       assertThat(group.getInventory(nodeName).getCoverage()).isEqualTo(Coverage.of(stream, 0, 10));
     }
+  }
+
+  @Test
+  void retainsExpiredBatchesUntilABackupCoversThem() {
+    SimulatedGroup site =
+        new SimulatedGroup(
+            new Settings(
+                Map.of(
+                    "backup_url",
+                    "/backups",
+                    "log_retention",
+                    "0s",
+                    "log_segment_size",
+                    "1B",
+                    "log_disk_reserve",
+                    "0B")));
+    site.appendBatches(3);
+    site.releaseBatches(Coverage.of(site.getStream(), 0, 3));
+    site.reportBackup("/previous", Coverage.of(site.getStream(), 0, 3));
+    site.simulation.runFor(30_000);
+    assertThat(site.readBatchNumbers(WRITER, site.getStream())).containsExactly(0L, 1L, 2L);
+
+    site.reportBackup("/backups", Coverage.of(site.getStream(), 0, 2));
+    site.simulation.runFor(30_000);
+    assertThat(site.readBatchNumbers(WRITER, site.getStream())).containsExactly(2L);
   }
 
   @Test

@@ -12,6 +12,8 @@ import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.simulation.SimulatedMachine;
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.transport.Lane;
+import com.caravel.adrollup.transport.Message;
+import com.caravel.adrollup.transport.Rpc;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,11 +34,13 @@ final class SimulatedGroup {
 
   final Simulation simulation;
   final LogClient client;
+  private final Rpc centralRpc;
   private final Map<String, SiteLog> logsByNode = new TreeMap<>();
 
   SimulatedGroup(Settings settings) {
     simulation = new Simulation(1, Simulation.createTopology(List.of("site"), 1, settings));
-    client = new LogClient(simulation.getMachine("central-1").start().rpc());
+    centralRpc = simulation.getMachine("central-1").start().rpc();
+    client = new LogClient(centralRpc);
     NODES.forEach(this::startNode);
     awaitCatchUp();
   }
@@ -92,6 +96,12 @@ final class SimulatedGroup {
 
   Inventory getInventory(String nodeName) {
     return simulation.await(client.getInventory(nodeName, TIMEOUT_MS));
+  }
+
+  void reportBackup(String url, Coverage coverage) {
+    var report = Message.of(new LogProtocol.BackupReport(url, 0, coverage));
+    simulation.await(
+        centralRpc.call(WRITER, Lane.CONTROL, LogProtocol.REPORT_BACKUP, report, TIMEOUT_MS));
   }
 
   void releaseBatches(Coverage released) {

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.server.auth.Scope;
+import com.caravel.adrollup.server.setup.ClusterInitializer;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -24,9 +25,13 @@ class MonitoringTest {
   private static final Path MONITORING_DIRECTORY = PROJECT_DIRECTORY.resolve("deploy/monitoring");
 
   @Test
-  void nodesExportEveryMetricThatRulesAndDashboardUse(@TempDir Path root) throws Exception {
+  void nodesExportEveryMetricThatRulesAndDashboardUse(
+      @TempDir Path root, @TempDir Path backupDirectory) throws Exception {
     StringBuilder metrics = new StringBuilder();
     try (TestCluster cluster = new TestCluster(root, "http")) {
+      new ClusterInitializer(cluster.getDirectory())
+          .updateSettings(
+              Map.of("backup_url", backupDirectory.toString(), "reconcile_interval", "1s"));
       cluster.startAllNodes();
       String token = cluster.createToken(Scope.MONITOR);
       assertThat(
@@ -39,6 +44,12 @@ class MonitoringTest {
               replica.getStatus().groups().stream()
                   .anyMatch(
                       group -> group.watermarkMs() != null && group.watermarkMs() > startMs + 500));
+      TestCluster.waitUntil(
+          () ->
+              cluster
+                  .sendRequest(cluster.createRequest("central-1", "/metrics", token))
+                  .body()
+                  .contains("adrollup_reconciliation_last_success"));
       for (String nodeName : List.of("central-1", "central-2", "central-3", "east-1")) {
         metrics.append(
             cluster.sendRequest(cluster.createRequest(nodeName, "/metrics", token)).body());

@@ -19,33 +19,36 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
-/** A running cluster, with the requests that the billing tests share. */
-final class BillingCluster implements AutoCloseable {
-  static final long MARCH_MS = Instant.parse("2026-03-01T00:00:00Z").toEpochMilli();
+/** A running cluster, with the requests that the billing and backup tests share. */
+public final class BillingCluster implements AutoCloseable {
+  public static final long MARCH_MS = Instant.parse("2026-03-01T00:00:00Z").toEpochMilli();
 
-  final TestCluster nodes;
+  public final TestCluster nodes;
 
   BillingCluster(Path root) throws Exception {
+    this(root, Map.of(StoreSettings.ROLLUP_MIN_ROWS.key(), "1"));
+  }
+
+  public BillingCluster(Path root, Map<String, String> settings) throws Exception {
     nodes = new TestCluster(root, "http");
-    new ClusterInitializer(nodes.getDirectory())
-        .updateSettings(Map.of(StoreSettings.ROLLUP_MIN_ROWS.key(), "1"));
+    new ClusterInitializer(nodes.getDirectory()).updateSettings(settings);
     nodes.startAllNodes();
   }
 
-  static Event createEvent(int index, long timeMs, long costMicros) {
+  public static Event createEvent(int index, long timeMs, long costMicros) {
     return Event.builder("event-" + index, timeMs, EventType.CLICK, TestCluster.ADVERTISER)
         .setCampaign(index & 1)
         .setCostMicros(costMicros)
         .build();
   }
 
-  void sendEvents(List<Event> events) throws Exception {
+  public void sendEvents(List<Event> events) throws Exception {
     assertThat(sendRequest("east-1", Scope.BACKFILL, "/v1/events", events).statusCode())
         .isEqualTo(200);
   }
 
-  HttpResponse<String> sendRequest(String node, Scope scope, String path, @Nullable Object body)
-      throws Exception {
+  public HttpResponse<String> sendRequest(
+      String node, Scope scope, String path, @Nullable Object body) throws Exception {
     HttpRequest.Builder request =
         nodes
             .createRequest(node, path, nodes.createToken(scope))
@@ -57,7 +60,7 @@ final class BillingCluster implements AutoCloseable {
   }
 
   /** Repeats a request while it is refused, and returns its successful answer. */
-  JsonNode fetchJson(String node, String path, @Nullable Object body) throws Exception {
+  public JsonNode fetchJson(String node, String path, @Nullable Object body) throws Exception {
     AtomicReference<HttpResponse<String>> response = new AtomicReference<>();
     TestCluster.waitUntil(
         () -> {

@@ -1,0 +1,49 @@
+# Backup and retention
+
+Three replicas in one site do not survive the loss of that site, and disks fill without retention.
+Neither is a hot path. The options below were compared by reasoning; only the chosen ones were built,
+and backup throughput at scale is not measured.
+
+## What to copy
+
+| Option | Verdict |
+|---|---|
+| Export rows by hour | Equal on all replicas, but a restore folds every event again, and days before the raw floor have no rows. |
+| Archive the site logs | A restore replays all history, and a purge never takes effect. |
+| Copy the store's immutable files | Chosen. A restore is a file copy. Replicas compact independently, so a takeover uploads a full copy, and compaction causes repeated uploads. |
+
+Files are cut into 16 MiB chunks named by their SHA-256. That bounds memory, needs no multipart upload,
+resumes after a failure, and uploads only the last chunks of a growing dictionary. A shared chunk pool
+would need a lock between garbage collection and writers; a directory per node needs none.
+
+Four S3 operations suffice, so the client is aws-lightweight-client-java instead of the AWS SDK. The
+cost is the lack of instance roles. The test runs it against S3Proxy with signature checks.
+
+## Failures that shaped the design
+
+- After a disaster, systemd starts empty nodes. Their backups would displace the complete ones, so a
+  backup must contain its predecessor's coverage and documents. The drill includes this case.
+- Deleting backups by age trusts a clock. They have sequence numbers and are kept by count.
+- Delaying releases until a backup would turn a storage outage into refused writes after `max_outage`.
+  Sites get a separate report instead, which only delays deletion. It is kept in memory, because
+  forgetting it retains more.
+- Sites cannot replay statements, so a new statement brings the next backup forward.
+
+## Retention
+
+An age such as `400d` lets one node with a wrong year delete everything. Floors are dates that the
+operator publishes, checked against the operator's clock and every site's watermark. The cost is a
+scheduled command for a rolling window.
+
+The first plan applied a floor as soon as a replica saw it. That is wrong: a replica that was down
+drops the old events that it has yet to fold, and keeps smaller rollups forever. Now sites reject old
+events first, and the floor is published with the coverage that a replica must hold before it applies
+it. A replica without that coverage cannot use a peer's rows either, so it copies the peer's files.
+
+The same analysis showed that a split would lose the rollups before the raw floor, so it is refused.
+Giving those partitions to one child would lift the limit.
+
+## Not built
+
+Moving old raw partitions to object storage. The store maps every segment, and deduplication reads them
+while folding, so it needs a remote block source and a cache first.

@@ -1,0 +1,188 @@
+package com.caravel.adrollup.server.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.caravel.adrollup.backup.BackupId;
+import com.caravel.adrollup.backup.BackupRepository;
+import com.caravel.adrollup.backup.BackupStatus;
+import com.caravel.adrollup.log.SiteLog;
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.server.Features;
+import com.caravel.adrollup.server.TestCluster;
+import com.caravel.adrollup.server.billing.BillingCluster;
+import com.caravel.adrollup.server.config.NodeConfig;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Loses every central disk, while sites delete whatever they are allowed to. */
+class DisasterRecoveryTest {
+  private static final List<String> CENTRAL_NODES = List.of("central-1", "central-2", "central-3");
+  private static final List<String> SITE_NODES = List.of("east-1", "east-2", "east-3");
+  private static final Map<String, String> MARCH = Map.of("from", "2026-03-01", "to", "2026-04-01");
+
+  @Test
+  void restoreAndReplayLoseNoSavedEvent(@TempDir Path root, @TempDir Path storage)
+      throws Exception {
+    Map<String, String> settings =
+        Map.of(
+            "backup_url",
+            storage.toString(),
+            "log_retention",
+            "0s",
+            "log_segment_size",
+            "1B",
+            "store_flush_interval",
+            "200ms");
+    try (BillingCluster cluster = new BillingCluster(root, settings)) {
+      BackupRepository repository = BackupRepository.open(storage.toString());
+      sendEvents(cluster, 0, 5_000);
+      JsonNode statement = cluster.fetchJson("central-1", "/v1/statements", MARCH);
+      cluster.fetchJson(
+          "central-2",
+          "/v1/catalog",
+          Map.of("advertisers", List.of(Map.of("id", "7", "name", "Acme"))));
+      BackupStatus full = createBackup(cluster, "central-1");
+      assertThat(full.requestError()).isNull();
+      sendEvents(cluster, 5_000, 5_010);
+      assertTotals(cluster, "central-1", 5_010);
+      assertThat(createBackup(cluster, "central-1").uploadedBytes() - full.uploadedBytes())
+          .isBetween(1L, full.uploadedBytes() / 2);
+
+      // The first ten events of this batch are duplicates of backed-up ones.
+      sendEvents(cluster, 5_000, 5_100);
+      for (String nodeName : SITE_NODES) {
+        SiteLog log = cluster.nodes.getContext(nodeName).getComponent(SiteLog.class);
+        TestCluster.waitUntil(
+            () ->
+                log.getStatus().unreleasedBatchCount() == 0
+                    && log.getStatus().storedBatchCount() == 1);
+      }
+      NodeConfig config = cluster.nodes.readConfig("central-2");
+      assertThatThrownBy(() -> NodeRestore.restoreNode(config, repository, null))
+          .hasMessageContaining("another node is using");
+
+      // Nodes that start empty must not displace the complete backups.
+      List<BackupId> ids = repository.listBackups();
+      destroyCentralNodes(cluster);
+      startCentralNodes(cluster);
+      assertThat(createBackup(cluster, "central-1").requestError()).contains("lacks batches");
+      assertThat(repository.listBackups()).isEqualTo(ids);
+
+      destroyCentralNodes(cluster);
+      sendEvents(cluster, 5_100, 5_200);
+      NodeRestore.restoreNode(config, repository, null);
+      assertThatThrownBy(() -> NodeRestore.restoreNode(config, repository, null))
+          .hasMessageContaining("already holds a store");
+      startCentralNodes(cluster);
+      for (String nodeName : CENTRAL_NODES) {
+        assertTotals(cluster, nodeName, 5_200);
+        assertThat(
+                cluster.fetchJson(nodeName, "/v1/statements/" + statement.get("id").asText(), null))
+            .isEqualTo(statement);
+        assertThat(cluster.fetchJson(nodeName, "/v1/catalog/7", null).get("name").asText())
+            .isEqualTo("Acme");
+      }
+      assertThat(createBackup(cluster, "central-2").requestError()).isNull();
+      assertThat(repository.verifyBackups(repository.listBackups())).isEmpty();
+    }
+  }
+
+  @Test
+  void scheduleDeletesOldBackupsAndFailsOver(@TempDir Path root, @TempDir Path storage)
+      throws Exception {
+    BackupRepository repository = BackupRepository.open(storage.toString());
+    NodeConfig config;
+    try (BillingCluster cluster =
+        new BillingCluster(
+            root,
+            Map.of(
+                "backup_url",
+                storage.toString(),
+                "backup_interval",
+                "500ms",
+                "backup_retained_count",
+                "2"))) {
+      sendEvents(cluster, 0, 10);
+      TestCluster.waitUntil(
+          () -> repository.listBackups().stream().limit(1).anyMatch(id -> id.sequence() > 2));
+      String author = repository.listBackups().getLast().node();
+      cluster.nodes.stopNode(author);
+      TestCluster.waitUntil(() -> !repository.listBackups().getLast().node().equals(author));
+      config = cluster.nodes.readConfig(author);
+    }
+    List<BackupId> ids = repository.listBackups();
+    assertThat(repository.verifyBackups(ids)).isEmpty();
+
+    String digest = repository.readManifest(ids.getLast()).files().getLast().chunks().getFirst();
+    Files.writeString(storage.resolve("chunks", ids.getLast().node(), digest), "corrupt");
+    assertThat(repository.verifyBackups(List.of(ids.getLast())))
+        .singleElement()
+        .asString()
+        .contains(digest);
+    removeDataDirectory(config);
+    assertThatThrownBy(() -> NodeRestore.restoreNode(config, repository, null))
+        .hasMessageContaining(digest);
+    assertThat(Path.of(config.dataDir(), "store", "manifest")).doesNotExist();
+  }
+
+  private static void sendEvents(BillingCluster cluster, int startIndex, int endIndex)
+      throws Exception {
+    cluster.sendEvents(
+        IntStream.range(startIndex, endIndex)
+            .mapToObj(
+                index -> BillingCluster.createEvent(index, BillingCluster.MARCH_MS + index, index))
+            .toList());
+  }
+
+  private static void assertTotals(BillingCluster cluster, String nodeName, long eventCount)
+      throws Exception {
+    Map<String, Object> query = new HashMap<>(MARCH);
+    query.put("metrics", List.of("clicks", "cost_micros"));
+    query.put("min_watermark", System.currentTimeMillis());
+    JsonNode row = cluster.fetchJson(nodeName, "/v1/query", query).at("/rows/0");
+    assertThat(row.path("clicks").asLong()).isEqualTo(eventCount);
+    assertThat(row.path("cost_micros").asLong()).isEqualTo(eventCount * (eventCount - 1) / 2);
+  }
+
+  private static BackupStatus createBackup(BillingCluster cluster, String nodeName)
+      throws Exception {
+    long request =
+        cluster.fetchJson(nodeName, BackupFeature.PATH, Map.of()).get("request").asLong();
+    TestCluster.waitUntil(
+        () ->
+            cluster.fetchJson(nodeName, BackupFeature.PATH, null).get("completed_request").asLong()
+                >= request);
+    return Json.MAPPER.treeToValue(
+        cluster.fetchJson(nodeName, BackupFeature.PATH, null), BackupStatus.class);
+  }
+
+  private static void destroyCentralNodes(BillingCluster cluster) throws IOException {
+    CENTRAL_NODES.forEach(cluster.nodes::stopNode);
+    for (String nodeName : CENTRAL_NODES) {
+      removeDataDirectory(cluster.nodes.readConfig(nodeName));
+    }
+  }
+
+  private static void removeDataDirectory(NodeConfig config) throws IOException {
+    Files.move(Path.of(config.dataDir()), Path.of(config.dataDir() + "-" + System.nanoTime()));
+  }
+
+  private static void startCentralNodes(BillingCluster cluster) throws Exception {
+    for (String nodeName : CENTRAL_NODES) {
+      cluster.nodes.startNode(nodeName, Features.ALL);
+    }
+    for (String nodeName : CENTRAL_NODES) {
+      TestCluster.waitUntil(
+          () -> cluster.nodes.getContext(nodeName).collectNotReadyReasons().isEmpty());
+    }
+  }
+}
