@@ -45,6 +45,9 @@ public final class ClickHouseSystem extends EmbeddedSystem {
                 "clickhouse",
                 "--path=" + directory,
                 "--async_insert=0",
+                // Inserts are concurrent already, and each view's GROUP BY has summed its block.
+                "--input_format_parallel_parsing=0",
+                "--optimize_on_insert=0",
                 "--output_format_json_quote_64bit_integers=0"),
             3 * Runtime.getRuntime().availableProcessors());
     database.executeSql(CREATE_EVENTS);

@@ -24,7 +24,7 @@ abstract class EmbeddedSystem implements MeasuredSystem {
   static final int QUERY_TIMEOUT_SECONDS = 30;
 
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
-  private static final int HISTORY_INSERT_EVENTS = 250_000;
+  private static final int HISTORY_INSERT_EVENTS = 200_000;
   private static final int MAX_LIVE_INSERT_EVENTS = 100_000;
 
   // Each query is parallel itself; more of them at once only add contention and memory.
@@ -50,7 +50,7 @@ abstract class EmbeddedSystem implements MeasuredSystem {
     long endEvent = Math.min(plan.generator().getEventCount(), endIndex * plan.batchSize());
     ClosedLoop.executeAll(
         Math.ceilDiv(endEvent - startEvent, HISTORY_INSERT_EVENTS),
-        Math.ceilDiv(CORE_COUNT, 2),
+        CORE_COUNT,
         index -> {
           long firstEvent = startEvent + index * HISTORY_INSERT_EVENTS;
           insertHistory(

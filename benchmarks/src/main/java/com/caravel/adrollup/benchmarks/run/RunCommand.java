@@ -73,6 +73,11 @@ public final class RunCommand implements Callable<Integer> {
       }
       loadHistory(cluster, history);
       List<AnswerChecker.Delivery> deliveries = runLoad(cluster, history.getCatalog(), queries);
+      if (checkedQueryCount == 0) {
+        summary.addLine(
+            "answers: not checked; %d marked partial".formatted(partialAnswerCount.sum()));
+        return 0;
+      }
       printProgress("Checking answers");
       repeatCheckedQueries(cluster, queries);
       AnswerChecker.Result result = checker.checkAnswers(history, deliveries);
