@@ -42,11 +42,11 @@ public record StatementPeriod(
           "advertiser=%s differs from advertiser=%s of the previous statement"
               .formatted(advertiser, earlier.advertiser));
     }
-    if (from.epochMs() < earlier.to.epochMs()) {
+    if (!from.equals(earlier.to)) {
       throw ServiceException.invalidRequest(
           "invalid_previous",
-          "from=%s is before to=%s of the previous statement, so events would be billed twice"
-              .formatted(from, earlier.to));
+          "from=%s differs from to=%s of the previous statement, which has time_zone=%s, so events would be billed twice or never"
+              .formatted(from, earlier.to, earlier.timeZone));
     }
   }
 }

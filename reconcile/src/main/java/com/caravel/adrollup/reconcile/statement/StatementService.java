@@ -119,45 +119,30 @@ public final class StatementService {
   public Adjustments computeAdjustments(String id, @Nullable Long minWatermarkMs)
       throws IOException, InterruptedException {
     List<StatementRow> billed = new ArrayList<>();
-    List<TimeRange> ranges = new ArrayList<>();
-    StatementPeriod period;
-    String nextId = id;
-    do {
-      Statement statement = getStatement(nextId);
+    Statement statement = getStatement(id);
+    long toMs = statement.period().to().epochMs();
+    while (true) {
       billed.addAll(statement.rows());
       billed.addAll(statement.adjustments());
-      period = statement.period();
-      boolean isAdjacent = !ranges.isEmpty() && ranges.getLast().fromMs() == period.to().epochMs();
-      ranges.add(
-          new TimeRange(
-              period.from().epochMs(),
-              isAdjacent ? ranges.removeLast().toMs() : period.to().epochMs()));
-      nextId = period.previous();
-    } while (nextId != null);
-
-    Report first =
-        queryTotals(
-            ranges.removeFirst(),
-            period.advertiser(),
-            new CompletenessRequirement(false, false, minWatermarkMs));
-    List<StatementRow> current = new ArrayList<>(toRows(first));
-    Timestamp watermark = first.completeness().watermark();
-    for (TimeRange range : ranges) {
-      current.addAll(
-          toRows(
-              queryTotals(
-                  range,
-                  period.advertiser(),
-                  new CompletenessRequirement(
-                      false, false, watermark == null ? null : watermark.epochMs()))));
+      String previousId = statement.period().previous();
+      if (previousId == null) {
+        break;
+      }
+      statement = getStatement(previousId);
     }
+    // A chain has no gaps, so one query covers it from its first statement.
+    Report current =
+        queryTotals(
+            new TimeRange(statement.period().from().epochMs(), toMs),
+            statement.period().advertiser(),
+            new CompletenessRequirement(false, false, minWatermarkMs));
     // A purge deletes an advertiser's events, but is no refund.
     LongPredicate isPurged = purgedAdvertisers.get();
     return new Adjustments(
-        StatementRow.computeDifferences(current, billed).stream()
+        StatementRow.computeDifferences(toRows(current), billed).stream()
             .filter(row -> !isPurged.test(row.advertiser()))
             .toList(),
-        first.completeness());
+        current.completeness());
   }
 
   private Report queryTotals(
