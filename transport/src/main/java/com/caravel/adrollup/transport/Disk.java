@@ -24,6 +24,7 @@ public interface Disk {
   /** Returns the sorted names of the entries of directory; empty if it does not exist. */
   List<String> list(String directory) throws IOException;
 
+  /** Returns whether path exists, or throws UncheckedIOException if that cannot be determined. */
   boolean exists(String path);
 
   /** Deletes a file or an empty directory, if it exists. */

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.transport.system;
 
+import java.io.UncheckedIOException;
 import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.DiskFile;
 import com.caravel.adrollup.transport.MappedFile;
@@ -72,7 +73,21 @@ public final class LocalDisk implements Disk {
 
   @Override
   public boolean exists(String path) {
-    return Files.exists(resolvePath(path));
+    // Files.exists also returns false after an I/O error, and callers would start with empty state.
+    try {
+      root.getFileSystem().provider().checkAccess(resolvePath(path));
+      return true;
+    } catch (NoSuchFileException e) {
+      return false;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Needs no write access, so that a backup can be restored from a read-only file system. */
+  @Override
+  public byte[] readAll(String path) throws IOException {
+    return Files.readAllBytes(resolvePath(path));
   }
 
   @Override
