@@ -16,7 +16,6 @@ public enum ContentEncoding {
   GZIP,
   ZSTD;
 
-  private static final int GZIP_BUFFER_BYTES = 16 << 10;
 
   /** Returns the encoding of a Content-Encoding header, or throws {@code unsupported_encoding}. */
   public static ContentEncoding fromHeader(@Nullable String header) {
@@ -37,7 +36,7 @@ public enum ContentEncoding {
   public InputStream decompress(InputStream input) throws IOException {
     return switch (this) {
       case IDENTITY -> input;
-      case GZIP -> new GZIPInputStream(input, GZIP_BUFFER_BYTES);
+      case GZIP -> new StrictGzipInputStream(input);
       case ZSTD -> new ZstdInputStreamNoFinalizer(input, RecyclingBufferPool.INSTANCE);
     };
   }

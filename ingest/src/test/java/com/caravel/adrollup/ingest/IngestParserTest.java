@@ -80,6 +80,19 @@ class IngestParserTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"gzip", "zstd"})
+  void readsAllConcatenatedMembersOrNone(String encoding) throws IOException {
+    ByteArrayOutputStream members = new ByteArrayOutputStream();
+    members.write(compressText(encoding, createLine("a") + "\n"));
+    int secondMemberOffset = members.size();
+    members.write(compressText(encoding, createLine("b")));
+    byte[] body = members.toByteArray();
+    assertThat(parseCompressed(NDJSON, encoding, body).acceptedCount()).isEqualTo(2);
+    body[secondMemberOffset] = 0;
+    assertRefused("invalid_compression", () -> parseCompressed(NDJSON, encoding, body));
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {0, 1000})
   void boundsBatchesByRowsAndBytes(int paddingLength) throws IOException {
     List<Event> events =

@@ -1,0 +1,28 @@
+package com.caravel.adrollup.ingest;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.ZipException;
+
+/**
+ * Refuses input that continues after its last valid gzip member. The JDK reports the end of the
+ * stream there, which would drop the events behind a damaged member header without an error.
+ */
+final class StrictGzipInputStream extends GZIPInputStream {
+  private static final int BUFFER_BYTES = 16 << 10;
+  private static final int TRAILER_BYTES = 8;
+
+  StrictGzipInputStream(InputStream input) throws IOException {
+    super(input, BUFFER_BYTES);
+  }
+
+  @Override
+  public int read(byte[] target, int offset, int length) throws IOException {
+    int readCount = super.read(target, offset, length);
+    if (readCount < 0 && (inf.getRemaining() > TRAILER_BYTES || in.read() >= 0)) {
+      throw new ZipException("Bytes that are not gzip follow the last member");
+    }
+    return readCount;
+  }
+}
