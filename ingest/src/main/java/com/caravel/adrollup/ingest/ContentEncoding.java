@@ -7,7 +7,6 @@ import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Locale;
-import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** The compression of a request body or an input file. */
@@ -15,7 +14,6 @@ public enum ContentEncoding {
   IDENTITY,
   GZIP,
   ZSTD;
-
 
   /** Returns the encoding of a Content-Encoding header, or throws {@code unsupported_encoding}. */
   public static ContentEncoding fromHeader(@Nullable String header) {

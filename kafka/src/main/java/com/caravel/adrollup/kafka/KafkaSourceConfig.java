@@ -29,7 +29,8 @@ public record KafkaSourceConfig(
   Map<String, Object> createConsumerProperties() {
     Map<String, Object> properties = new HashMap<>(clientProperties);
     // Kafka's defaults would skip existing records, and count those of aborted transactions.
-    properties.putIfAbsent(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
+    // PollLoop resets offsets itself, because "earliest" would hide records that Kafka has deleted.
+    properties.putIfAbsent(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
     properties.putIfAbsent(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
     properties.putIfAbsent(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
     properties.putIfAbsent(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 4000);

@@ -11,7 +11,10 @@ import java.util.function.Function;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.NoOffsetForPartitionException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -56,7 +59,14 @@ final class PollLoop implements ConsumerRebalanceListener {
     } else {
       consumer.resume(consumer.paused());
     }
-    pendingRecords.addRecords(consumer.poll(isIdle ? COMMIT_INTERVAL : BUSY_POLL_TIMEOUT), sender);
+    try {
+      pendingRecords.addRecords(
+          consumer.poll(isIdle ? COMMIT_INTERVAL : BUSY_POLL_TIMEOUT), sender);
+    } catch (NoOffsetForPartitionException e) {
+      consumer.seekToBeginning(e.partitions());
+    } catch (OffsetOutOfRangeException e) {
+      resetOffsets(e);
+    }
   }
 
   /** Waits briefly for pending records and commits, so that the next owner repeats little. */
@@ -84,6 +94,17 @@ final class PollLoop implements ConsumerRebalanceListener {
   public void onPartitionsLost(Collection<TopicPartition> partitions) {
     pendingRecords.removeOffsets(partitions);
     committableOffsets.keySet().removeAll(partitions);
+  }
+
+  /** Continues with the records that Kafka still has, because stopping would let more expire. */
+  private void resetOffsets(OffsetOutOfRangeException failure) {
+    LOGGER.error(
+        "Kafka no longer has the offsets {}. Events that it deleted before they were read are not counted",
+        failure.offsetOutOfRangePartitions());
+    consumer.seekToBeginning(failure.partitions());
+    if (failure instanceof LogTruncationException truncation) {
+      truncation.divergentOffsets().forEach(consumer::seek);
+    }
   }
 
   private void commitOffsets() {

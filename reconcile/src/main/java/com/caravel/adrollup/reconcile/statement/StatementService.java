@@ -14,7 +14,6 @@ import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.query.QueryService;
 import com.caravel.adrollup.query.result.Completeness;
 import com.caravel.adrollup.query.result.Report;
-import com.caravel.adrollup.query.result.Timestamp;
 import com.caravel.adrollup.reconcile.StatementGate;
 import com.caravel.adrollup.transport.Clock;
 import com.caravel.adrollup.transport.Futures;

@@ -66,16 +66,16 @@ class StatementTest {
 
       assertThat(cluster.fetchJson("central-2", PATH, null).findValuesAsText("id"))
           .containsExactly(marchId, april.get("id").asText());
-for (String overlapOrGap : List.of("2026-03-31", "2026-04-01T05:30:00Z")) {
-      assertThat(
-              TestCluster.getOutcome(
-                  cluster.sendRequest(
-                      "central-2",
-                      Scope.BILLING,
-                      PATH,
-                      Map.of("from", overlapOrGap, "to", "2026-05-01", "previous", marchId))))
-          .isEqualTo("400 invalid_previous");
-}
+      for (String overlapOrGap : List.of("2026-03-31", "2026-04-01T05:30:00Z")) {
+        assertThat(
+                TestCluster.getOutcome(
+                    cluster.sendRequest(
+                        "central-2",
+                        Scope.BILLING,
+                        PATH,
+                        Map.of("from", overlapOrGap, "to", "2026-05-01", "previous", marchId))))
+            .isEqualTo("400 invalid_previous");
+      }
       assertThat(
               TestCluster.getOutcome(
                   cluster.sendRequest(

@@ -1,10 +1,10 @@
 package com.caravel.adrollup.transport.system;
 
-import java.io.UncheckedIOException;
 import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.DiskFile;
 import com.caravel.adrollup.transport.MappedFile;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
