@@ -56,6 +56,10 @@ final class ReadMeasurements {
           measure.name(),
           (scan, start, count) -> scan.readMeasure(buffers, measure, start, count, longs));
     }
+    List<ColumnReader> columns = List.copyOf(readers.values());
+    readers.put(
+        "whole row",
+        (scan, start, count) -> columns.forEach(column -> column.readColumn(scan, start, count)));
     System.out.print("decoding ns per value:");
     readers.forEach(
         (name, reader) ->

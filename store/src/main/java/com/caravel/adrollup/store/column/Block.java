@@ -35,7 +35,15 @@ final class Block {
   static final int SLOPE_FRACTION_BITS = 8;
   static final int MAX_BYTES = HEADER_BYTES + ROW_COUNT * Long.BYTES;
 
+  /** Sequential reads copy up to this many bytes at once, which hides the memory latency. */
+  private static final int MAX_WINDOW_BYTES = 1 << 14;
+
+  /** A copy of windowLength bytes of the source from windowOffset, with the block at blockStart. */
   private byte[] bytes = new byte[0];
+
+  private long windowOffset;
+  private int windowLength;
+  private int blockStart;
   private @Nullable ByteSource source;
   private long entryOffset;
   private int width;
@@ -50,6 +58,7 @@ final class Block {
     if (newSource == source && newEntryOffset == entryOffset) {
       return;
     }
+    boolean sequential = newSource == source && newEntryOffset == entryOffset + Long.BYTES;
     source = null;
     long entry = newSource.getBytes().get(LittleEndian.LONG_LAYOUT, newEntryOffset);
     long offset = tableOffset + (entry >>> Character.SIZE);
@@ -57,27 +66,42 @@ final class Block {
     if (length < HEADER_BYTES || length > MAX_BYTES || offset + length > newEntryOffset) {
       throw newSource.reportCorruption("block index entry", newEntryOffset);
     }
-    if (bytes.length < length + BitPacking.PADDING_BYTES) {
-      bytes = new byte[Math.min(2 * length, MAX_BYTES) + BitPacking.PADDING_BYTES];
+    if (!sequential || offset < windowOffset || offset + length > windowOffset + windowLength) {
+      int readAheadBytes = sequential ? Math.min(4 * windowLength, MAX_WINDOW_BYTES) : 0;
+      copyWindow(
+          newSource,
+          offset,
+          (int) Math.min(Math.max(length, readAheadBytes), newEntryOffset - offset));
     }
-    MemorySegment.copy(newSource.getBytes(), ValueLayout.JAVA_BYTE, offset, bytes, 0, length);
-    if (Checksums.computeChecksum(bytes, Integer.BYTES, length - Integer.BYTES)
-        != LittleEndian.getInt(bytes, 0)) {
+    blockStart = (int) (offset - windowOffset);
+    if (Checksums.computeChecksum(bytes, blockStart + Integer.BYTES, length - Integer.BYTES)
+        != LittleEndian.getInt(bytes, blockStart)) {
       throw newSource.reportCorruption("block checksum", offset);
     }
-    width = bytes[WIDTH_OFFSET];
-    base = LittleEndian.getLong(bytes, BASE_OFFSET);
-    slope = LittleEndian.getInt(bytes, SLOPE_OFFSET);
-    exceptionCount = bytes[EXCEPTION_COUNT_OFFSET];
-    exceptionIndexOffset = HEADER_BYTES + BitPacking.getPackedBytes(valueCount, width);
+    width = bytes[blockStart + WIDTH_OFFSET];
+    base = LittleEndian.getLong(bytes, blockStart + BASE_OFFSET);
+    slope = LittleEndian.getInt(bytes, blockStart + SLOPE_OFFSET);
+    exceptionCount = bytes[blockStart + EXCEPTION_COUNT_OFFSET];
+    exceptionIndexOffset = blockStart + HEADER_BYTES + BitPacking.getPackedBytes(valueCount, width);
     exceptionValueOffset =
         exceptionIndexOffset + BitPacking.getPackedBytes(exceptionCount, ROW_COUNT_BITS);
     source = newSource;
     entryOffset = newEntryOffset;
   }
 
+  private void copyWindow(ByteSource newSource, long offset, int length) {
+    if (bytes.length < length + BitPacking.PADDING_BYTES) {
+      bytes =
+          new byte
+              [Math.max(length, Math.min(2 * length, MAX_WINDOW_BYTES)) + BitPacking.PADDING_BYTES];
+    }
+    MemorySegment.copy(newSource.getBytes(), ValueLayout.JAVA_BYTE, offset, bytes, 0, length);
+    windowOffset = offset;
+    windowLength = length;
+  }
+
   int getMagnitudeBits() {
-    return bytes[MAGNITUDE_OFFSET];
+    return bytes[blockStart + MAGNITUDE_OFFSET];
   }
 
   long getValue(int index) {
@@ -88,17 +112,19 @@ final class Block {
     }
     return base
         + ((slope * index) >> SLOPE_FRACTION_BITS)
-        + BitPacking.unpackValue(bytes, HEADER_BYTES, width, index);
+        + BitPacking.unpackValue(bytes, blockStart + HEADER_BYTES, width, index);
   }
 
   /** Reads count values from start. Overwrites the scratch array of cache. */
   void readLongs(int start, int count, long[] target, int targetStart, BlockCache cache) {
     if (BitPacking.isVectorized(width, count)) {
       int[] differences = cache.getScratch();
-      BitPacking.unpackInts(bytes, HEADER_BYTES, width, 0, start, count, differences, 0);
+      BitPacking.unpackInts(
+          bytes, blockStart + HEADER_BYTES, width, 0, start, count, differences, 0);
       VectorUnpacker.widenInts(differences, base, count, target, targetStart);
     } else {
-      BitPacking.unpackLongs(bytes, HEADER_BYTES, width, base, start, count, target, targetStart);
+      BitPacking.unpackLongs(
+          bytes, blockStart + HEADER_BYTES, width, base, start, count, target, targetStart);
     }
     if (slope != 0) {
       long trend = slope * start;
@@ -117,7 +143,7 @@ final class Block {
   /** Reads a block that has no slope and only int values. */
   void readInts(int start, int count, int[] target, int targetStart) {
     BitPacking.unpackInts(
-        bytes, HEADER_BYTES, width, (int) base, start, count, target, targetStart);
+        bytes, blockStart + HEADER_BYTES, width, (int) base, start, count, target, targetStart);
     for (int exception = 0; exception < exceptionCount; exception++) {
       int index = getExceptionIndex(exception) - start;
       if (index >= 0 && index < count) {
@@ -133,6 +159,6 @@ final class Block {
   private long getExceptionValue(int exception) {
     return base
         + BitPacking.unpackValue(
-            bytes, exceptionValueOffset, bytes[EXCEPTION_WIDTH_OFFSET], exception);
+            bytes, exceptionValueOffset, bytes[blockStart + EXCEPTION_WIDTH_OFFSET], exception);
   }
 }

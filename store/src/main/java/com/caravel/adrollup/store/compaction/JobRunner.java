@@ -4,6 +4,7 @@ import com.caravel.adrollup.store.CorruptStoreException;
 import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Retention;
+import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.rollup.RollupInput;
 import com.caravel.adrollup.store.rollup.RollupWriter;
@@ -17,6 +18,7 @@ import com.caravel.adrollup.store.version.Partition;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
 
 /** Writes the outputs of compaction jobs, on a worker. */
 public record JobRunner(
@@ -41,24 +43,8 @@ public record JobRunner(
 
   private List<Partition> mergeSegments(CompactionJob job, PartitionWriter writer)
       throws IOException {
-    List<Segment> inputs = Partition.listSegments(job.inputs());
-    List<RowRun> runs = new ArrayList<>();
-    List<RowRun> purgedRuns = new ArrayList<>();
-    for (Segment input : inputs) {
-      input
-          .createRuns(null)
-          .forEach(run -> (retention.isPurged(run.getAdvertiser()) ? purgedRuns : runs).add(run));
-    }
-    List<Segment> segments =
-        writer.writeSegments(
-            inputs.getFirst().getDictionary(),
-            runs,
-            SegmentBoundaries.findQuantiles(runs, policy.maxSegmentRows()));
-    DigestAccumulator digests = Segment.sumDigests(segments);
-    digests.addRuns(purgedRuns);
-    checkDigests(digests.getDigests(), Segment.sumDigests(inputs).getDigests());
     List<Partition> outputs = new ArrayList<>();
-    for (Segment segment : segments) {
+    for (Segment segment : writeMergedSegments(Partition.listSegments(job.inputs()), writer)) {
       Partition merged =
           new Partition(List.of(segment), null, retention.purgedAdvertisers().size());
       outputs.add(
@@ -69,10 +55,38 @@ public record JobRunner(
     return outputs;
   }
 
-  private void checkDigests(List<HourDigest> actualDigests, List<HourDigest> expectedDigests) {
-    if (!actualDigests.equals(expectedDigests)) {
-      String message =
-          "Merged segments have digests=%s, expected %s".formatted(actualDigests, expectedDigests);
+  private List<Segment> writeMergedSegments(List<Segment> inputs, PartitionWriter writer)
+      throws IOException {
+    List<RowRun> runs = new ArrayList<>();
+    List<RowRun> purgedRuns = new ArrayList<>();
+    for (Segment input : inputs) {
+      input
+          .createRuns(null)
+          .forEach(run -> (retention.isPurged(run.getAdvertiser()) ? purgedRuns : runs).add(run));
+    }
+    Dictionary dictionary = inputs.getFirst().getDictionary();
+    List<HourDigest> inputDigests = Segment.sumDigests(inputs).getDigests();
+    NavigableSet<Long> boundariesMs =
+        SegmentBoundaries.findQuantiles(runs, policy.maxSegmentRows());
+    if (boundariesMs.isEmpty() && purgedRuns.isEmpty()) {
+      // Digests are additive, so one output that has all the rows inherits their sum.
+      Segment merged = writer.writeSegment(dictionary, runs, inputDigests);
+      checkOutput(
+          "eventCount",
+          merged.getMetadata().eventCount(),
+          inputs.stream().mapToLong(input -> input.getMetadata().eventCount()).sum());
+      return List.of(merged);
+    }
+    List<Segment> segments = writer.writeSegments(dictionary, runs, boundariesMs);
+    DigestAccumulator digests = Segment.sumDigests(segments);
+    digests.addRuns(purgedRuns);
+    checkOutput("digests", digests.getDigests(), inputDigests);
+    return segments;
+  }
+
+  private <T> void checkOutput(String name, T actual, T expected) {
+    if (!actual.equals(expected)) {
+      String message = "Merged segments have %s=%s, expected %s".formatted(name, actual, expected);
       directory.corruptionListener().accept(message);
       throw new CorruptStoreException(message);
     }

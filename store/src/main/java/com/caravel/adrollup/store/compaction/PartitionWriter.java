@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.compaction;
 
+import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.file.StoreDirectory;
@@ -41,12 +42,18 @@ public final class PartitionWriter implements AutoCloseable {
           Math.min(
               Grain.DAY.getCellEnd(fromMs),
               Objects.requireNonNullElse(boundariesMs.higher(fromMs), Long.MAX_VALUE));
-      segments.add(
-          SegmentWriter.writeSegment(directory, dictionary, RowRun.sliceRuns(runs, fromMs, toMs)));
-      createdFiles.add(segments.getLast().getFile());
+      segments.add(writeSegment(dictionary, RowRun.sliceRuns(runs, fromMs, toMs), List.of()));
       fromMs = RowRun.findFirstTimeMs(runs, toMs);
     }
     return segments;
+  }
+
+  /** See {@link SegmentWriter#writeSegment}. */
+  Segment writeSegment(Dictionary dictionary, List<RowRun> runs, List<HourDigest> knownDigests)
+      throws IOException {
+    Segment segment = SegmentWriter.writeSegment(directory, dictionary, runs, knownDigests);
+    createdFiles.add(segment.getFile());
+    return segment;
   }
 
   RollupFile finishRollups(RollupWriter writer) throws IOException {

@@ -35,6 +35,8 @@ final class Compactor {
   /** A day is idle once no flush has written to it for this many flush intervals. */
   private static final int IDLE_INTERVAL_COUNT = 2;
 
+  private static final int CHECKS_PER_INTERVAL = 4;
+
   /** A new partition of a busy day gets rollups if it stays unmerged for this many intervals. */
   private static final int ROLLUP_DELAY_INTERVAL_COUNT = 6;
 
@@ -55,6 +57,10 @@ final class Compactor {
   private @Nullable CompletableFuture<Boolean> fullCompaction;
   private @Nullable CompletableFuture<Boolean> pause;
   private Retention consideredRetention = Retention.KEEP_ALL;
+
+  /** The monotonic time from which all days are idle, provided that the memtables are empty. */
+  private long quietTimeMs;
+
   private boolean timerScheduled;
   private boolean awaitingRetry;
 
@@ -75,6 +81,7 @@ final class Compactor {
   /** Considers the days of partitions, which were just flushed or opened. */
   void addPartitions(List<Partition> partitions) {
     long intervalMs = state.getLimits().flushIntervalMs();
+    quietTimeMs = state.getMonotonicMs() + intervalMs / CHECKS_PER_INTERVAL;
     for (Partition partition : partitions) {
       idleTimesByDay.put(
           partition.getDayStartMs(), state.getMonotonicMs() + IDLE_INTERVAL_COUNT * intervalMs);
@@ -157,9 +164,14 @@ final class Compactor {
     }
     long nowMs = fullCompaction == null ? state.getMonotonicMs() : Long.MAX_VALUE;
     rollupTimesMs.values().removeIf(timeMs -> timeMs <= nowMs);
+    boolean quiet =
+        quietTimeMs <= nowMs
+            && state.getView().listMemtables().stream()
+                .allMatch(memtable -> memtable.getRowCount() == 0);
     new TreeMap<>(idleTimesByDay)
         .reversed()
-        .forEach((dayStartMs, idleTimeMs) -> startDayJobs(dayStartMs, idleTimeMs <= nowMs));
+        .forEach(
+            (dayStartMs, idleTimeMs) -> startDayJobs(dayStartMs, quiet || idleTimeMs <= nowMs));
     if (idleTimesByDay.isEmpty()) {
       finishFullCompaction(null);
     } else if (!timerScheduled) {
@@ -167,7 +179,7 @@ final class Compactor {
       state
           .getLoop()
           .schedule(
-              Math.ceilDiv(state.getLimits().flushIntervalMs(), 2),
+              Math.ceilDiv(state.getLimits().flushIntervalMs(), CHECKS_PER_INTERVAL),
               () -> {
                 timerScheduled = false;
                 awaitingRetry = false;

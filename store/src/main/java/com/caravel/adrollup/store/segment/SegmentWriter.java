@@ -1,6 +1,7 @@
 package com.caravel.adrollup.store.segment;
 
 import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.column.ByteSink;
 import com.caravel.adrollup.store.column.Table;
 import com.caravel.adrollup.store.column.TableLocation;
@@ -27,6 +28,7 @@ import java.util.stream.Collectors;
 public final class SegmentWriter {
   private final Dictionary dictionary;
   private final int idWordCount;
+  private final boolean computesDigests;
   private final TableWriter table;
   private final RowBuffer block;
   private final long[] filterWords;
@@ -38,7 +40,9 @@ public final class SegmentWriter {
   private long eventCount;
   private long retractionCount;
 
-  private SegmentWriter(Dictionary dictionary, List<RowRun> runs) {
+  private SegmentWriter(Dictionary dictionary, List<RowRun> runs, List<HourDigest> knownDigests) {
+    computesDigests = knownDigests.isEmpty();
+    digests.addDigests(knownDigests);
     this.dictionary = dictionary;
     long maxRowCount = RowRun.countRows(runs);
     idWordCount = RowRun.getMaxIdWordCount(runs);
@@ -51,11 +55,18 @@ public final class SegmentWriter {
   /**
    * Writes and syncs one segment of runs, which share dictionary and a UTC day. Some row always
    * remains, because a retraction is stored together with the row that caused it.
+   *
+   * @param knownDigests the digests of runs, or an empty list to compute them from the rows
    */
   public static Segment writeSegment(
-      StoreDirectory directory, Dictionary dictionary, List<RowRun> runs) throws IOException {
+      StoreDirectory directory,
+      Dictionary dictionary,
+      List<RowRun> runs,
+      List<HourDigest> knownDigests)
+      throws IOException {
     try (DataFileWriter file = new DataFileWriter(directory, Segment.EXTENSION)) {
-      SegmentMetadata metadata = new SegmentWriter(dictionary, runs).writeBody(runs, file);
+      SegmentMetadata metadata =
+          new SegmentWriter(dictionary, runs, knownDigests).writeBody(runs, file);
       return Segment.open(directory, file.finishFile(metadata), dictionary);
     }
   }
@@ -118,7 +129,9 @@ public final class SegmentWriter {
     maxTimeMs = Math.max(maxTimeMs, block.getTimeMs(count - 1));
     block.computeIdentityHashes(advertiser, hashes);
     IdentityFilter.addHashes(filterWords, hashes, count);
-    digests.addRows(block, hashes, dictionary, Sections.getRowWeight(sectionId));
+    if (computesDigests) {
+      digests.addRows(block, hashes, dictionary, Sections.getRowWeight(sectionId));
+    }
   }
 
   private void appendBlock() throws IOException {
