@@ -7,7 +7,7 @@ The figures are from `StoreBenchmark` at 14M events a day, which is 500M in 35 d
 
 ## Options
 
-| | First lattice | Present lattice |
+| | First lattice | Second lattice |
 |---|---|---|
 | Required reduction against raw rows | 3 | 5 |
 | Smallest parent that is rolled up | 256 rows | 256 for campaign and totals, else 8,192 |
@@ -22,9 +22,16 @@ The first column is one day on an overloaded 2-core machine, and the second is t
 compare the sizes and not the times. The changes were measured only together.
 
 The wrong guess was that more rollups mean fewer rows read. Halving their size left the rows read
-unchanged. The dropped tables either belonged to advertisers whose raw rows take microseconds, or were
+unchanged in this benchmark. The dropped tables either belonged to advertisers whose raw rows take microseconds, or were
 day cells of wide pairs, which a report by day outside UTC cannot use. One table of campaign, country and
 device replaced several pairs.
+
+That trimmed too much for a lower volume. At 300M events in 35 days, the large advertiser's dashboards fell
+from 96% to 88% served, and the dashboard p99 of `EngineBenchmark` rose from 32 to 86 ms. Its month by day
+in New York needs hour cells, and its 107,000 events an hour were below the threshold for publisher and
+too few for the three-dimension table. So publisher is now tried from 50,000 events per cell, and campaign
+with country is back. A test checks that both are kept at that volume; their cost and the p99 have not been
+measured again. Hour cells of placement are still not built at that volume.
 
 ## Other decisions
 

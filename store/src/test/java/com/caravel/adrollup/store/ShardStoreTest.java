@@ -3,10 +3,12 @@ package com.caravel.adrollup.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.simulation.SimulatedDisk;
+import com.caravel.adrollup.workload.EventGenerator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +63,38 @@ class ShardStoreTest {
     // 00:10 to 05:35 is 5 raw minutes, 3 quarter hours, 4 hours, 2 quarter hours and 5 raw minutes.
     assertThat(planRowCounts(dayMs + 600_000, dayMs + 20_100_000, false))
         .containsExactly(30, 3, 4, 2, 30);
+  }
+
+  @Test
+  void keepsHourCellsOfLargeAdvertisersBreakdowns() {
+    long fromMs = RandomEvents.FIRST_TIME_MS;
+    long toMs = fromMs + 3_600_000;
+    EventGenerator generator = new EventGenerator(1, 350_000, fromMs, toMs);
+    long advertiser = generator.getCatalog().getAdvertiserId(0);
+    fixture.foldEvents(
+        0,
+        LongStream.range(0, generator.getEventCount())
+            .mapToObj(generator::getEvent)
+            .filter(event -> event.advertiser() == advertiser)
+            .toList());
+    fixture.await(fixture.getStore().compact());
+
+    try (StoreSnapshot snapshot = fixture.getStore().pinSnapshot()) {
+      for (Set<Dimension> dimensions :
+          List.of(
+              Set.of(Dimension.PUBLISHER),
+              Set.of(Dimension.CAMPAIGN, Dimension.COUNTRY),
+              Set.of(Dimension.CREATIVE),
+              Set.of(Dimension.REGION))) {
+        assertThat(
+                snapshot.planScans(
+                    new ScanRequest(
+                        advertiser, fromMs, toMs, dimensions, ScanRequest.SINGLE_BUCKET, false)))
+            .as("%s", dimensions)
+            .singleElement()
+            .matches(Scan::isRollup);
+      }
+    }
   }
 
   @Test
