@@ -22,7 +22,7 @@ final class ReconcileProtocol {
    * @param full whether to repeat the checks that earlier passes completed
    * @param logsAudited whether the run's log audit succeeded, without which no hour counts as
    *     reconciled
-   * @param peersAreSound whether the peers passed their raw row checks, so that their files may
+   * @param peersAreVerified whether the peers passed their raw row checks, so that their files may
    *     replace this replica's
    */
   record PassRequest(
@@ -31,7 +31,7 @@ final class ReconcileProtocol {
       long recountBeforeMs,
       boolean full,
       boolean logsAudited,
-      boolean peersAreSound) {}
+      boolean peersAreVerified) {}
 
   record PassStatus(
       boolean finished,

@@ -56,7 +56,7 @@ record ReconciliationRun(
 
   /** Returns whether the last pass found no difference. */
   private boolean reconcileShard(Shard shard, ReconcileProtocol.PassRequest template) {
-    Set<String> soundReplicas = new HashSet<>();
+    Set<String> verifiedReplicas = new HashSet<>();
     for (int passIndex = 0; passIndex < MAX_PASS_COUNT; passIndex++) {
       Map<String, ReconcileProtocol.PassStatus> results = new ConcurrentHashMap<>();
       boolean full = template.full() && passIndex == 0;
@@ -73,7 +73,7 @@ record ReconciliationRun(
                           template.recountBeforeMs(),
                           full,
                           template.logsAudited(),
-                          soundReplicas.containsAll(shard.getPeers(name))))));
+                          verifiedReplicas.containsAll(shard.getPeers(name))))));
       StatementGate.checkQuorum(
           shard, name -> Objects.requireNonNull(results.get(name)).error() == null);
       if (results.values().stream().allMatch(result -> result.differences().isEmpty())) {
@@ -84,7 +84,7 @@ record ReconciliationRun(
             if (result.error() == null
                 && result.differences().stream()
                     .noneMatch(difference -> difference.kind() == Difference.Kind.RAW_ROWS)) {
-              soundReplicas.add(name);
+              verifiedReplicas.add(name);
             }
           });
     }

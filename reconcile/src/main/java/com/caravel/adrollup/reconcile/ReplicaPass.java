@@ -82,7 +82,7 @@ final class ReplicaPass {
     return new VerifiedContents(verifiedHours, verifiedRollupFiles);
   }
 
-  /** Returns the day's hours whose raw rows are sound. */
+  /** Returns the day's hours whose raw rows pass their checks. */
   private List<HourDigest> recountDay(long dayStartMs) throws InterruptedException {
     try (StoreSnapshot snapshot = replica.pinSnapshot()) {
       List<HourDigest> hours =
@@ -112,7 +112,7 @@ final class ReplicaPass {
       differences.add(
           new Difference(Difference.Kind.RAW_ROWS, environment.nodeName(), discrepancy));
       // A union cannot remove a doubled row, so the replica is rebuilt from a peer's files.
-      if (request.peersAreSound()) {
+      if (request.peersAreVerified()) {
         replica.getStore().reportCorruption(discrepancy);
       }
     }

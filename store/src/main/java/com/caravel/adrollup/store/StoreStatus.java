@@ -27,8 +27,4 @@ public record StoreStatus(
     int runningJobCount,
     FoldResult foldTotals,
     List<Conflict> recentConflicts,
-    @Nullable String corruption) {
-  public long getDiskBytes() {
-    return rawBytes + filterBytes + rollupBytes + dictionaryBytes;
-  }
-}
+    @Nullable String corruption) {}

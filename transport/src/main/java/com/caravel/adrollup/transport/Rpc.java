@@ -66,11 +66,6 @@ public final class Rpc {
     network.setReceiver(this::receiveRequest);
   }
 
-  /** Returns the generation of this node. */
-  public int getGeneration() {
-    return generation;
-  }
-
   /** Returns the names of the registered endpoints, in order. */
   public List<String> getEndpointNames() {
     return registrations.keySet().stream().sorted().toList();

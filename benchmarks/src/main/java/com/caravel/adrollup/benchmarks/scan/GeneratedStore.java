@@ -126,7 +126,7 @@ final class GeneratedStore implements AutoCloseable {
   }
 
   private <T> CompletableFuture<T> callOnLoop(Supplier<CompletableFuture<T>> action) {
-    return CompletableFuture.completedFuture(action).thenComposeAsync(Supplier::get, loop);
+    return Futures.composeOn(loop, action);
   }
 
   private static void exitWithFailure(Throwable failure) {

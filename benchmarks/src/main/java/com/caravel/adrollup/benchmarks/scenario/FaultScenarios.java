@@ -31,8 +31,8 @@ final class FaultScenarios {
       throws IOException, InterruptedException, TimeoutException {
     int cutSeconds = 8 * load.workload.durationSeconds;
     long healMs = accumulateBacklog(load, cutSeconds);
-    List<String> victims = List.of("central-1");
-    signalNodes(load, "KILL", victims);
+    List<String> targetNodes = List.of("central-1");
+    signalNodes(load, "KILL", targetNodes);
     load.setCut(LARGEST_SITE, true);
     Thread.sleep(1_000);
     load.setCut(LARGEST_SITE, false);
@@ -66,10 +66,10 @@ final class FaultScenarios {
   /** Sends signal to one site node and one central node, while clients use the others. */
   static Supplier<String> loseNodes(ScenarioLoad load, String signal)
       throws IOException, InterruptedException {
-    List<String> victims = List.of(LARGEST_SITE + "-1", "central-2");
-    signalNodes(load, signal, victims);
+    List<String> targetNodes = List.of(LARGEST_SITE + "-1", "central-2");
+    signalNodes(load, signal, targetNodes);
     TimeWindow outage = load.runPhase();
-    signalNodes(load, "CONT", victims);
+    signalNodes(load, "CONT", targetNodes);
     restoreNodes(load);
     return () -> load.getLatencies(outage).toString();
   }

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.benchmarks.store;
 
+import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.settings.Settings;
@@ -139,7 +140,7 @@ public final class StoreBenchmark {
   }
 
   private <T> CompletableFuture<T> callOnLoop(Supplier<CompletableFuture<T>> call) {
-    return CompletableFuture.completedFuture(call).thenComposeAsync(Supplier::get, loop);
+    return Futures.composeOn(loop, call);
   }
 
   private static NodeEnvironment createEnvironment(

@@ -36,10 +36,6 @@ public final class TupleTable {
     return offsets[code + 1];
   }
 
-  public byte[] copyTuple(int code) {
-    return Arrays.copyOfRange(bytes, getStart(code), getEnd(code));
-  }
-
   /** Returns a tuple's value of dimension, which must be numeric and in this table's group. */
   public long getLong(int code, Dimension dimension) {
     return Tuples.readLong(bytes, offsets[code], dimension.getIndexInGroup());

@@ -47,9 +47,4 @@ public final class ConflictOrder {
   public static Event selectWinner(Event first, Event second) {
     return displaces(second, first) ? second : first;
   }
-
-  /** Returns whether two bodies of one identity differ within one revision. */
-  public static boolean isConflict(Event first, Event second) {
-    return first.revision() == second.revision() && !first.equals(second);
-  }
 }

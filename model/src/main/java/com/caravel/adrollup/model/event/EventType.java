@@ -26,10 +26,6 @@ public enum EventType {
     return BY_CODE[code];
   }
 
-  public static Optional<EventType> findByApiName(String apiName) {
-    return Arrays.stream(BY_CODE).filter(type -> type.apiName.equals(apiName)).findFirst();
-  }
-
   /** Returns the number in [0, COUNT) that stands for this type in columns and files. */
   public byte getCode() {
     return code;

@@ -35,10 +35,6 @@ public record Setting<T>(
         text -> Math.toIntExact(Units.parseCount(text)));
   }
 
-  public static Setting<Boolean> ofBoolean(String key, boolean defaultValue, String description) {
-    return new Setting<>(key, Boolean.toString(defaultValue), description, Setting::parseBoolean);
-  }
-
   public static Setting<String> ofString(String key, String defaultValue, String description) {
     return new Setting<>(key, defaultValue, description, Function.identity());
   }
@@ -51,13 +47,5 @@ public record Setting<T>(
       throw ServiceException.invalidRequest(
           "invalid_setting", "Invalid setting %s=%s: %s".formatted(key, text, e.getMessage()));
     }
-  }
-
-  private static boolean parseBoolean(String text) {
-    return switch (text) {
-      case "true" -> true;
-      case "false" -> false;
-      default -> throw new IllegalArgumentException("expected true or false");
-    };
   }
 }

@@ -79,12 +79,6 @@ public record Topology(
         clusterId, version + 1, nodes, groups, shards, newSettings, dataLosses, retiredGroups);
   }
 
-  /** Returns this version with newSettings. Only for a version that is not published yet. */
-  public Topology amendSettings(Settings newSettings) {
-    return new Topology(
-        clusterId, version, nodes, groups, shards, newSettings, dataLosses, retiredGroups);
-  }
-
   /** Returns a generation that no node of any name has had, for a node that the successor adds. */
   public int getNextGeneration() {
     return Math.toIntExact(version + 1);

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.server.billing;
 
+import com.caravel.adrollup.server.query.QueryRoutes;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.ReportQuery;
@@ -86,7 +87,7 @@ public final class BillingFeature implements Feature {
   private static void startRun(Exchange exchange, Reconciler reconciler)
       throws IOException, InterruptedException {
     RequestValue request =
-        RequestValue.parseBody(ByteBuffer.wrap(exchange.readBody(Exchange.MAX_JSON_BYTES)));
+        QueryRoutes.readRequest(exchange);
     request.checkFields(List.of("from", "to", "time_zone", "full"));
     TimeRange range = Reconciler.ALL_TIME;
     if (request.getField("from").isPresent() || request.getField("to").isPresent()) {

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.server.billing;
 
+import com.caravel.adrollup.server.query.QueryRoutes;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.query.RequestValue;
 import com.caravel.adrollup.reconcile.statement.Statement;
@@ -39,7 +40,7 @@ record StatementRoutes(StatementService statements) {
   private void createStatement(Exchange exchange) throws IOException, InterruptedException {
     StatementPeriod period =
         StatementPeriod.parse(
-            RequestValue.parseBody(ByteBuffer.wrap(exchange.readBody(Exchange.MAX_JSON_BYTES))));
+            QueryRoutes.readRequest(exchange));
     exchange.addAuditDetail("period", period);
     String id = statements.createStatement(period);
     exchange.addAuditDetail("statement", id);
@@ -76,12 +77,7 @@ record StatementRoutes(StatementService statements) {
 
   private void sendAdjustments(Exchange exchange) throws IOException, InterruptedException {
     exchange.checkQueryParameters("min_watermark");
-    ObjectNode parameters =
-        Json.MAPPER
-            .createObjectNode()
-            .put("min_watermark", exchange.getQueryParameter("min_watermark"));
-    RequestValue minWatermark =
-        RequestValue.parseBody(ByteBuffer.wrap(Json.toBytes(parameters))).getField("min_watermark");
+    RequestValue minWatermark = QueryRoutes.readParameter(exchange, "min_watermark");
     StatementService.Adjustments adjustments =
         statements.computeAdjustments(
             exchange.getPathParameter("id"),

@@ -86,8 +86,8 @@ final class ReportRoutes {
 
   private void sendPage(Exchange exchange) throws IOException, InterruptedException {
     exchange.checkQueryParameters("cursor", "limit");
-    int limit = getParameter(exchange, "limit").asCount(DEFAULT_PAGE_ROWS, MAX_PAGE_ROWS);
-    Cursor cursor = parseCursor(getParameter(exchange, "cursor"));
+    int limit = QueryRoutes.readParameter(exchange, "limit").asCount(DEFAULT_PAGE_ROWS, MAX_PAGE_ROWS);
+    Cursor cursor = parseCursor(QueryRoutes.readParameter(exchange, "cursor"));
     ReportStatus status = findReport(exchange, cursor.runId());
     long rowCount = status.requireResult(cursor.runId()).rowCount();
     long endRow = Math.min(rowCount, cursor.rowIndex() + limit);
@@ -145,7 +145,7 @@ final class ReportRoutes {
   }
 
   private static ExportFormat selectFormat(Exchange exchange) {
-    RequestValue format = getParameter(exchange, "format");
+    RequestValue format = QueryRoutes.readParameter(exchange, "format");
     return format.isPresent()
         ? format.asChoice(FORMATS_BY_NAME)
         : Objects.requireNonNull(
@@ -162,10 +162,6 @@ final class ReportRoutes {
       throw cursor.createMismatchError("the next_cursor of the previous page");
     }
     return new Cursor(matcher.group(1), Long.parseLong(matcher.group(2)));
-  }
-
-  private static RequestValue getParameter(Exchange exchange, String name) {
-    return new RequestValue(name, Json.MAPPER.valueToTree(exchange.getQueryParameter(name)));
   }
 
   private static Report createReport(ReportStatus status, List<ReportRow> rows) {

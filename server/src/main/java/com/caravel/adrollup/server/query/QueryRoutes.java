@@ -1,5 +1,6 @@
 package com.caravel.adrollup.server.query;
 
+import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.Metric;
@@ -39,6 +40,11 @@ public final class QueryRoutes {
     exchange.checkQueryParameters();
     return RequestValue.parseBody(
         ByteBuffer.wrap(exchange.readBody(QueryLimits.MAX_REQUEST_BYTES)));
+  }
+
+  /** Reads a query parameter, which is then validated like a field of a body. */
+  public static RequestValue readParameter(Exchange exchange, String name) {
+    return new RequestValue(name, Json.MAPPER.valueToTree(exchange.getQueryParameter(name)));
   }
 
   void addRoutes(Router router) {

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.server.replica;
 
+import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.mirror.Mirror;
 import com.caravel.adrollup.mirror.MirrorSettings;
 import com.caravel.adrollup.model.Json;
@@ -83,8 +84,7 @@ public final class ReplicaFeature implements Feature {
    */
   private static void flushStore(Replica replica, EventLoop loop) throws Exception {
     if (replica.getStatus().answering()) {
-      CompletableFuture.completedFuture(replica.getStore())
-          .thenComposeAsync(ShardStore::flush, loop)
+      Futures.composeOn(loop, replica.getStore()::flush)
           .get(SHUTDOWN_FLUSH_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     }
   }

@@ -94,8 +94,7 @@ public final class SiteLogFeature implements Feature {
     exchange.addAuditDetail("version", published.version());
     Topology installed =
         Futures.await(
-            CompletableFuture.completedFuture(published)
-                .thenComposeAsync(environment.topologyStore()::install, environment.loop()));
+            Futures.composeOn(environment.loop(), () -> environment.topologyStore().install(published)));
     exchange.sendJson(200, Map.of("topology_version", installed.version()));
   }
 

@@ -29,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Plants faults whose files have valid checksums. */
 class ReconciliationTest {
-  private static final String VICTIM = "central-3";
+  private static final String FAULTY_NODE = "central-3";
   private static final int EVENT_COUNT = 200;
   private static BillingCluster cluster;
 
@@ -41,7 +41,7 @@ class ReconciliationTest {
             .mapToObj(
                 index -> BillingCluster.createEvent(index, BillingCluster.MARCH_MS + index, 10))
             .toList());
-    compactVictim();
+    compactFaultyNode();
     assertThat(reconcile(true).get("differences")).isEmpty();
   }
 
@@ -54,29 +54,29 @@ class ReconciliationTest {
   void repairsARowThatOnlyThePeersLack() throws Exception {
     EventBatch batch =
         EventBatch.of(List.of(BillingCluster.createEvent(-1, BillingCluster.MARCH_MS, 1)));
-    callVictim(store -> store.fold(List.of(batch), Coverage.EMPTY, Map.of()));
+    callFaultyNode(store -> store.fold(List.of(batch), Coverage.EMPTY, Map.of()));
     assertRepaired("replica");
   }
 
   @Test
   void repairsARowThatACoverageClaims() throws Exception {
-    compactVictim();
-    Coverage coverage = getStore(VICTIM).getCoverage();
+    compactFaultyNode();
+    Coverage coverage = getStore(FAULTY_NODE).getCoverage();
     StreamId stream = coverage.getStreams().iterator().next();
-    callVictim(
+    callFaultyNode(
         store ->
             store.fold(
                 List.of(), coverage.with(stream, 0, coverage.getEndOffset(stream) + 1), Map.of()));
-    callVictim(ShardStore::flush);
-    cluster.nodes.stopNode(VICTIM);
+    callFaultyNode(ShardStore::flush);
+    cluster.nodes.stopNode(FAULTY_NODE);
     cluster.sendEvents(List.of(BillingCluster.createEvent(-2, BillingCluster.MARCH_MS, 1)));
-    startVictim();
+    startFaultyNode();
     assertRepaired("site_log");
   }
 
   @Test
   void rebuildsARollupWithAWrongCell() throws Exception {
-    Disk disk = compactVictim();
+    Disk disk = compactFaultyNode();
     SnapshotDescriptor.FileEntry staleRollups =
         Manifest.FILE.read(disk).partitions().getFirst().rollups();
     byte[] staleBytes = disk.readAll("store/" + staleRollups.name());
@@ -85,8 +85,8 @@ class ReconciliationTest {
             BillingCluster.createEvent(0, BillingCluster.MARCH_MS, 11).toBuilder()
                 .setRevision(1)
                 .build()));
-    compactVictim();
-    cluster.nodes.stopNode(VICTIM);
+    compactFaultyNode();
+    cluster.nodes.stopNode(FAULTY_NODE);
     disk.writeAtomically("store/" + staleRollups.name(), staleBytes);
     replaceFirstPartition(
         disk,
@@ -99,8 +99,8 @@ class ReconciliationTest {
 
   @Test
   void replacesAStoreWithDoubledRows() throws Exception {
-    Disk disk = compactVictim();
-    cluster.nodes.stopNode(VICTIM);
+    Disk disk = compactFaultyNode();
+    cluster.nodes.stopNode(FAULTY_NODE);
     SnapshotDescriptor.FileEntry segment =
         Manifest.FILE.read(disk).partitions().getFirst().segments().getFirst();
     var copy =
@@ -124,7 +124,7 @@ class ReconciliationTest {
     waitUntilFolded();
     assertThat(reconcile(true).get("differences")).isEmpty();
     assertThat(reconcile(false).get("row_count").asLong()).isZero();
-    assertThat(getStore(VICTIM).getStatus().eventCount())
+    assertThat(getStore(FAULTY_NODE).getStatus().eventCount())
         .isEqualTo(getStore("central-1").getStatus().eventCount())
         .isBetween((long) EVENT_COUNT, EVENT_COUNT + 2L);
   }
@@ -146,22 +146,22 @@ class ReconciliationTest {
     partitions.addAll(0, change.apply(partitions.removeFirst()));
     Manifest.FILE.write(
         disk, new Manifest(manifest.progress(), manifest.dictionaries(), partitions));
-    startVictim();
+    startFaultyNode();
   }
 
-  private static void startVictim() throws Exception {
-    cluster.nodes.startNode(VICTIM, Features.ALL);
+  private static void startFaultyNode() throws Exception {
+    cluster.nodes.startNode(FAULTY_NODE, Features.ALL);
   }
 
-  private static Disk compactVictim() throws Exception {
+  private static Disk compactFaultyNode() throws Exception {
     waitUntilFolded();
-    callVictim(ShardStore::compact);
-    return cluster.nodes.getContext(VICTIM).getEnvironment().disk();
+    callFaultyNode(ShardStore::compact);
+    return cluster.nodes.getContext(FAULTY_NODE).getEnvironment().disk();
   }
 
   private static void waitUntilFolded() throws Exception {
     long nowMs = System.currentTimeMillis();
-    for (String node : List.of("central-1", "central-2", VICTIM)) {
+    for (String node : List.of("central-1", "central-2", FAULTY_NODE)) {
       TestCluster.waitUntil(
           () ->
               cluster.nodes.getContext(node).collectNotReadyReasons().isEmpty()
@@ -170,12 +170,12 @@ class ReconciliationTest {
     }
   }
 
-  private static <T> void callVictim(Function<ShardStore, CompletableFuture<T>> action)
+  private static <T> void callFaultyNode(Function<ShardStore, CompletableFuture<T>> action)
       throws InterruptedException {
     Futures.await(
         Futures.composeOn(
-            cluster.nodes.getContext(VICTIM).getEnvironment().loop(),
-            () -> action.apply(getStore(VICTIM))));
+            cluster.nodes.getContext(FAULTY_NODE).getEnvironment().loop(),
+            () -> action.apply(getStore(FAULTY_NODE))));
   }
 
   private static ShardStore getStore(String node) {
