@@ -5,6 +5,7 @@ import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.client.ApiClient;
 import com.caravel.adrollup.client.ConnectionConfig;
 import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.setup.ClusterDirectory;
 import java.io.IOException;
 import java.net.URI;
@@ -15,7 +16,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -62,14 +62,11 @@ public final class ConnectionOptions {
 
   /** Returns a client of the central nodes. With --data-dir it has the admin token. */
   public ApiClient createCentralClient() throws IOException {
-    return new ApiClient(createConfig(NodeRole.CENTRAL, ClusterFile.Tokens::admin));
+    return new ApiClient(createConfig(NodeRole.CENTRAL, Scope.ADMIN));
   }
 
-  /**
-   * Resolves the options. role and tokenSelector choose among a local cluster's nodes and tokens.
-   */
-  public ConnectionConfig createConfig(
-      NodeRole role, Function<ClusterFile.Tokens, String> tokenSelector) throws IOException {
+  /** Resolves the options. With --data-dir, role selects the nodes and scope the token. */
+  public ConnectionConfig createConfig(NodeRole role, Scope scope) throws IOException {
     if (dataDirectory == null) {
       String urlList = Objects.requireNonNullElse(System.getenv("ADROLLUP_URL"), "");
       return mergeDefaults(
@@ -84,7 +81,8 @@ public final class ConnectionOptions {
               directory,
               directory.readTopology().nodes().stream()
                   .filter(node -> node.role() == role)
-                  .toList());
+                  .toList(),
+              scope);
       ConnectionConfig merged =
           mergeDefaults(
               operator.urls().stream().map(URI::toString),
@@ -97,7 +95,7 @@ public final class ConnectionOptions {
     ClusterFile cluster = ClusterFile.read(dataDirectory);
     return mergeDefaults(
         cluster.getNodes(role).stream().map(ClusterFile.Node::url),
-        tokenSelector.apply(cluster.tokens()),
+        cluster.tokens().getToken(scope),
         cluster.caFile());
   }
 

@@ -77,10 +77,16 @@ public final class Main {
     // Reading the annotations of every command takes a fifth of a node's start.
     boolean runsNode =
         arguments.length == 3 && arguments[0].equals("node") && arguments[1].equals("--config");
-    System.exit(
+    int exitCode =
         runsNode
             ? createCommandLine(new NodeCommand()).execute(arguments[1], arguments[2])
-            : createCommandLine(new Main()).execute(arguments));
+            : createCommandLine(new Main()).execute(arguments);
+    // PrintStream hides write errors, so a full disk would leave a truncated file and exit code 0.
+    if (exitCode == CommandLine.ExitCode.OK && System.out.checkError()) {
+      System.err.println("adrollup: Cannot write everything to standard output");
+      exitCode = CommandLine.ExitCode.SOFTWARE;
+    }
+    System.exit(exitCode);
   }
 
   /** Returns a parser for command that prints expected failures as one line. */

@@ -1,11 +1,11 @@
 package com.caravel.adrollup.export;
 
 import com.caravel.adrollup.engine.schedule.Cancellation;
-import com.caravel.adrollup.transport.Futures;
-import java.util.concurrent.CancellationException;
 import com.caravel.adrollup.transport.EventLoop;
+import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -21,11 +21,16 @@ public final class StepLoop {
    */
   public static CompletableFuture<Void> repeatStep(
       EventLoop loop, WorkerPool pool, Cancellation cancellation, Callable<Boolean> step) {
-    return Futures.repeatWhile(loop, () -> loop.offload(pool, step).thenApply(hasMore -> {
-      if (cancellation.isCancelled()) {
-        throw new CancellationException("The query was cancelled");
-      }
-      return hasMore;
-    }));
+    return Futures.repeatWhile(
+        loop,
+        () ->
+            loop.offload(pool, step)
+                .thenApply(
+                    hasMore -> {
+                      if (cancellation.isCancelled()) {
+                        throw new CancellationException("The query was cancelled");
+                      }
+                      return hasMore;
+                    }));
   }
 }

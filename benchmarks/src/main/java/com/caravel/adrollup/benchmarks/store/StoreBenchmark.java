@@ -1,6 +1,5 @@
 package com.caravel.adrollup.benchmarks.store;
 
-import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.settings.Settings;
@@ -13,6 +12,7 @@ import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.store.StoreStatus;
 import com.caravel.adrollup.transport.Clock;
 import com.caravel.adrollup.transport.Disk;
+import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Lane;
 import com.caravel.adrollup.transport.Network;
 import com.caravel.adrollup.transport.NodeEnvironment;

@@ -1,12 +1,12 @@
 package com.caravel.adrollup.cli.billing;
 
 import com.caravel.adrollup.cli.ConnectionOptions;
-import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.client.ApiClient;
 import com.caravel.adrollup.client.ConnectionConfig;
 import com.caravel.adrollup.client.EventProducer;
 import com.caravel.adrollup.client.ProducerOptions;
 import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.server.auth.Scope;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -33,7 +33,7 @@ final class CorrectionOptions {
   private boolean dryRun;
 
   Corrector createCorrector() throws IOException {
-    ConnectionConfig central = connection.createConfig(NodeRole.CENTRAL, ClusterFile.Tokens::admin);
+    ConnectionConfig central = connection.createConfig(NodeRole.CENTRAL, Scope.ADMIN);
     return new Corrector(
         new ApiClient(central, TIMEOUT, TIMEOUT),
         dryRun ? null : new EventProducer(createSiteConfig(), ProducerOptions.forBulkTransfer()));
@@ -43,7 +43,7 @@ final class CorrectionOptions {
     if (siteUrls.isEmpty() && connection.getDataDirectory() == null) {
       throw new IllegalArgumentException("Corrections are events, so they need --site-url");
     }
-    ConnectionConfig site = connection.createConfig(NodeRole.SITE, ClusterFile.Tokens::backfill);
+    ConnectionConfig site = connection.createConfig(NodeRole.SITE, Scope.BACKFILL);
     return siteUrls.isEmpty() ? site : site.withUrls(siteUrls);
   }
 }

@@ -1,11 +1,11 @@
 package com.caravel.adrollup.cli.load;
 
 import com.caravel.adrollup.cli.ConnectionOptions;
-import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.client.ProducerStats;
 import com.caravel.adrollup.kafka.KafkaSource;
 import com.caravel.adrollup.kafka.KafkaSourceConfig;
 import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.server.auth.Scope;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
@@ -86,7 +86,7 @@ public final class KafkaSourceCommand implements Callable<Integer> {
     KafkaSource source =
         new KafkaSource(
             new KafkaSourceConfig(readClientProperties(), topics, deadLetterTopic, ignoredFields),
-            connection.createConfig(NodeRole.SITE, ClusterFile.Tokens::ingest));
+            connection.createConfig(NodeRole.SITE, Scope.INGEST));
     CompletableFuture<Boolean> termination = new CompletableFuture<>();
     Runtime.getRuntime()
         .addShutdownHook(

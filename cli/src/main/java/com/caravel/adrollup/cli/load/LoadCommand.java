@@ -3,7 +3,6 @@ package com.caravel.adrollup.cli.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.caravel.adrollup.cli.ConnectionOptions;
-import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.client.Compression;
 import com.caravel.adrollup.client.ConnectionConfig;
 import com.caravel.adrollup.client.EventProducer;
@@ -14,6 +13,7 @@ import com.caravel.adrollup.ingest.EventFiles;
 import com.caravel.adrollup.ingest.InputFormat;
 import com.caravel.adrollup.ingest.ReadOptions;
 import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.server.auth.Scope;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.Charset;
@@ -120,7 +120,7 @@ public final class LoadCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     PrintWriter errorOutput = spec.commandLine().getErr();
     LoadInputs inputs = LoadInputs.findInputs(paths, rejectedFile, errorOutput);
-    ConnectionConfig config = connection.createConfig(NodeRole.SITE, ClusterFile.Tokens::backfill);
+    ConnectionConfig config = connection.createConfig(NodeRole.SITE, Scope.BACKFILL);
     ProducerOptions producerOptions =
         ProducerOptions.forBulkTransfer()
             .setCompression(compression)

@@ -3,6 +3,7 @@ package com.caravel.adrollup.cli.local;
 import com.caravel.adrollup.client.ConnectionConfig;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.server.auth.Scope;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.net.URI;
@@ -29,7 +30,15 @@ public record ClusterFile(List<Node> nodes, Tokens tokens, @Nullable String caFi
       String dataDir) {}
 
   /** One token for each of three scopes. */
-  public record Tokens(String admin, String ingest, String backfill) {}
+  public record Tokens(String admin, String ingest, String backfill) {
+    public String getToken(Scope scope) {
+      return switch (scope) {
+        case INGEST -> ingest;
+        case BACKFILL -> backfill;
+        case REPORT, BILLING, MONITOR, ADMIN -> admin;
+      };
+    }
+  }
 
   /** Reads the file of the cluster in dataDirectory. */
   public static ClusterFile read(Path dataDirectory) throws IOException {

@@ -57,9 +57,6 @@ public final class QueryCommand implements Callable<Integer> {
         case CSV -> printCsv(client.openStream(request.withHeader("Accept", "text/csv")));
       }
     }
-    if (System.out.checkError()) {
-      throw new IOException("Cannot write the whole report to standard output");
-    }
     return CommandLine.ExitCode.OK;
   }
 

@@ -20,7 +20,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
-/** The options that describe a report. They override the fields of a request file. */
+/**
+ * The options that describe a report. They override the fields of a request file, except that
+ * filters are added to its filters.
+ */
 public final class ReportRequestOptions {
   private static final Pattern FILTER = Pattern.compile("(\\w+)(=|!=|\\^=|~=)(.*)", Pattern.DOTALL);
   private static final Pattern CONDITION =
@@ -119,7 +122,7 @@ public final class ReportRequestOptions {
     setTime(request, "min_watermark", minWatermark);
     setField(request, "group_by", groupBy);
     setField(request, "metrics", metrics);
-    setField(request, "filters", filters.stream().map(this::parseFilter).toList());
+    addFilters(request);
     setField(request, "having", conditions.stream().map(this::parseCondition).toList());
     setField(request, "order_by", sortKeys.stream().map(this::parseSortKey).toList());
     setField(request, "limit", limit);
@@ -144,8 +147,26 @@ public final class ReportRequestOptions {
     return Json.fromBytes(ByteBuffer.wrap(json), ObjectNode.class);
   }
 
+  /** Replacing the file's filters would widen the selection, which {@code correct void} acts on. */
+  private void addFilters(ObjectNode request) {
+    if (request.hasNonNull("filters") && !request.path("filters").isArray()) {
+      throw new ParameterException(command.commandLine(), "filters in --request must be an array");
+    }
+    for (String filter : filters) {
+      request
+          .withArrayProperty("filters")
+          .add(Json.MAPPER.<ObjectNode>valueToTree(parseFilter(filter)));
+    }
+  }
+
   private Map<String, Object> parseFilter(String text) {
     Matcher match = matchOption("--filter", text, FILTER, "country=US,DE");
+    // An unset shell variable must not select every event.
+    if (match.group(3).isEmpty() && List.of("^=", "~=").contains(match.group(2))) {
+      throw new ParameterException(
+          command.commandLine(),
+          "Invalid --filter '%s': empty text matches every event".formatted(text));
+    }
     return switch (match.group(2)) {
       case "^=" ->
           Map.of(

@@ -1,7 +1,6 @@
 package com.caravel.adrollup.cli.status;
 
 import com.caravel.adrollup.cli.ConnectionOptions;
-import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.client.ApiClient;
 import com.caravel.adrollup.client.ApiRequest;
 import com.caravel.adrollup.client.ConnectionConfig;
@@ -9,6 +8,7 @@ import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.health.ClusterStatus;
 import com.caravel.adrollup.server.health.NodeStatus;
 import com.caravel.adrollup.server.setup.ClusterDirectory;
@@ -30,7 +30,7 @@ record ClusterReader(ConnectionConfig connection) {
 
   /** Connects to the central nodes and, should none answer, to the site nodes. */
   static ClusterReader create(ConnectionOptions options) throws IOException {
-    ConnectionConfig connection = options.createConfig(NodeRole.CENTRAL, ClusterFile.Tokens::admin);
+    ConnectionConfig connection = options.createConfig(NodeRole.CENTRAL, Scope.ADMIN);
     Path dataDirectory = options.getDataDirectory();
     List<NodeSpec> knownNodes =
         dataDirectory == null

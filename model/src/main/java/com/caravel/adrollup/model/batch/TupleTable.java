@@ -2,7 +2,6 @@ package com.caravel.adrollup.model.batch;
 
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.Tuples;
-import java.util.Arrays;
 
 /**
  * The distinct tuples of one dimension group in one batch, in the form of {@link Tuples}. The tuple

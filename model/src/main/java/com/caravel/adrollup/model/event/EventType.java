@@ -1,9 +1,7 @@
 package com.caravel.adrollup.model.event;
 
 import com.fasterxml.jackson.annotation.JsonValue;
-import java.util.Arrays;
 import java.util.Locale;
-import java.util.Optional;
 
 /** The kind of an event. */
 public enum EventType {

@@ -1,6 +1,5 @@
 package com.caravel.adrollup.server.billing;
 
-import com.caravel.adrollup.server.query.QueryRoutes;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.ReportQuery;
@@ -20,10 +19,10 @@ import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.http.Exchange;
 import com.caravel.adrollup.server.node.Feature;
 import com.caravel.adrollup.server.node.NodeContext;
+import com.caravel.adrollup.server.query.QueryRoutes;
 import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 
@@ -86,8 +85,7 @@ public final class BillingFeature implements Feature {
 
   private static void startRun(Exchange exchange, Reconciler reconciler)
       throws IOException, InterruptedException {
-    RequestValue request =
-        QueryRoutes.readRequest(exchange);
+    RequestValue request = QueryRoutes.readRequest(exchange);
     request.checkFields(List.of("from", "to", "time_zone", "full"));
     TimeRange range = Reconciler.ALL_TIME;
     if (request.getField("from").isPresent() || request.getField("to").isPresent()) {

@@ -1,6 +1,5 @@
 package com.caravel.adrollup.server.billing;
 
-import com.caravel.adrollup.server.query.QueryRoutes;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.query.RequestValue;
 import com.caravel.adrollup.reconcile.statement.Statement;
@@ -10,12 +9,12 @@ import com.caravel.adrollup.reconcile.statement.StatementService;
 import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.http.Exchange;
 import com.caravel.adrollup.server.http.Router;
+import com.caravel.adrollup.server.query.QueryRoutes;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
 import java.io.Writer;
 import java.math.BigInteger;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -38,9 +37,7 @@ record StatementRoutes(StatementService statements) {
   }
 
   private void createStatement(Exchange exchange) throws IOException, InterruptedException {
-    StatementPeriod period =
-        StatementPeriod.parse(
-            QueryRoutes.readRequest(exchange));
+    StatementPeriod period = StatementPeriod.parse(QueryRoutes.readRequest(exchange));
     exchange.addAuditDetail("period", period);
     String id = statements.createStatement(period);
     exchange.addAuditDetail("statement", id);

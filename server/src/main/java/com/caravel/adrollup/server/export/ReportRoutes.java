@@ -86,7 +86,8 @@ final class ReportRoutes {
 
   private void sendPage(Exchange exchange) throws IOException, InterruptedException {
     exchange.checkQueryParameters("cursor", "limit");
-    int limit = QueryRoutes.readParameter(exchange, "limit").asCount(DEFAULT_PAGE_ROWS, MAX_PAGE_ROWS);
+    int limit =
+        QueryRoutes.readParameter(exchange, "limit").asCount(DEFAULT_PAGE_ROWS, MAX_PAGE_ROWS);
     Cursor cursor = parseCursor(QueryRoutes.readParameter(exchange, "cursor"));
     ReportStatus status = findReport(exchange, cursor.runId());
     long rowCount = status.requireResult(cursor.runId()).rowCount();

@@ -1,6 +1,5 @@
 package com.caravel.adrollup.server.replica;
 
-import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.mirror.Mirror;
 import com.caravel.adrollup.mirror.MirrorSettings;
 import com.caravel.adrollup.model.Json;
@@ -11,16 +10,15 @@ import com.caravel.adrollup.replica.ReplicaSettings;
 import com.caravel.adrollup.replica.ReplicaStatus;
 import com.caravel.adrollup.server.node.Feature;
 import com.caravel.adrollup.server.node.NodeContext;
-import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.store.StoreSettings;
 import com.caravel.adrollup.transport.EventLoop;
+import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 

@@ -21,7 +21,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 
 /** Runs the replicated log on site nodes, and publishes its status. */
 public final class SiteLogFeature implements Feature {
@@ -94,7 +93,8 @@ public final class SiteLogFeature implements Feature {
     exchange.addAuditDetail("version", published.version());
     Topology installed =
         Futures.await(
-            Futures.composeOn(environment.loop(), () -> environment.topologyStore().install(published)));
+            Futures.composeOn(
+                environment.loop(), () -> environment.topologyStore().install(published)));
     exchange.sendJson(200, Map.of("topology_version", installed.version()));
   }
 

@@ -1,0 +1,76 @@
+package com.caravel.adrollup.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.caravel.adrollup.cli.admin.InitCommand;
+import com.caravel.adrollup.cli.query.ReportRequestOptions;
+import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.server.auth.Scope;
+import com.caravel.adrollup.server.auth.TokenVerifier;
+import com.caravel.adrollup.server.setup.ClusterDirectory;
+import com.caravel.adrollup.transport.Clock;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+class OptionsTest {
+  @Command
+  static final class Options {
+    @Mixin ReportRequestOptions report = new ReportRequestOptions();
+    @Mixin ConnectionOptions connection = new ConnectionOptions();
+  }
+
+  @Test
+  void addsFiltersToThoseOfARequestFile(@TempDir Path root) throws IOException {
+    Path file =
+        Files.writeString(
+            root.resolve("request.json"),
+            """
+            {"from": "2027-01-01", "filters": [{"dimension": "os", "op": "in", "values": ["a"]}]}
+            """);
+    Options options = parseOptions("--request", file.toString(), "--filter", "country=US");
+    assertThat(options.report.createRequest().findValuesAsText("dimension"))
+        .containsExactly("os", "country");
+  }
+
+  @Test
+  void refusesAFilterThatMatchesEveryEvent() {
+    Options options = parseOptions("--from", "2027-01-01", "--filter", "publisher~=");
+    assertThatThrownBy(options.report::createRequest).hasMessageContaining("matches every event");
+  }
+
+  @Test
+  void signsATokenOfTheRequiredScopeWithTheOperatorsKey(@TempDir Path root) throws IOException {
+    Path hosts =
+        Files.write(
+            root.resolve("hosts"),
+            IntStream.range(0, 6)
+                .mapToObj(
+                    index -> "%s 127.0.0.%d".formatted(index < 3 ? "east" : "central", index + 1))
+                .toList());
+    assertThat(
+            Main.createCommandLine(new InitCommand())
+                .execute("--hosts", hosts.toString(), "--data-dir", root.toString()))
+        .isZero();
+    String token =
+        parseOptions("--data-dir", root.toString())
+            .connection
+            .createConfig(NodeRole.SITE, Scope.BACKFILL)
+            .tokenSupplier()
+            .get();
+    TokenVerifier verifier =
+        new TokenVerifier(new ClusterDirectory(root)::readTopology, Clock.SYSTEM);
+    assertThat(verifier.authenticate("Bearer " + token).scopes()).containsExactly(Scope.BACKFILL);
+  }
+
+  private static Options parseOptions(String... arguments) {
+    return CommandLine.populateCommand(new Options(), arguments);
+  }
+}
