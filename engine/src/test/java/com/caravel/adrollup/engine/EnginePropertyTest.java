@@ -88,8 +88,9 @@ class EnginePropertyTest {
             .with("store_rollup_min_rows", "1")
             .with("store_flush_interval", "1h")
             .with("store_dictionary_size", (seed & 2) == 0 ? "1GB" : "1B");
+    boolean hasExtremeAmounts = (seed & 4) != 0;
     TestShards shards =
-        new TestShards(seed, events, (seed & 1) == 0 ? 1 : 3, settings, (seed & 4) != 0);
+        new TestShards(seed, events, (seed & 1) == 0 ? 1 : 3, settings, hasExtremeAmounts);
     EventLoop loop = shards.simulation.getMachine("us-east-1").start().loop();
     List<ShardEngine> engines =
         List.of(
@@ -123,7 +124,10 @@ class EnginePropertyTest {
         rollupRowCount += report.getStats().rollupRowCount();
       }
     }
-    assertThat(rollupRowCount).isPositive();
+    // The store omits rollups whose sums would overflow, which may be all of them.
+    if (!hasExtremeAmounts) {
+      assertThat(rollupRowCount).isPositive();
+    }
   }
 
   @ParameterizedTest

@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class SumPruning {
   private static final int SAMPLE_DIVISOR = 16;
-  private static final int CANDIDATE_CELLS_PER_ROW = 2;
+
+  /** Sampled sums are noisy, and one top group outside the candidates costs a second pass. */
+  private static final int CANDIDATE_CELLS_PER_ROW = 4;
+
   private static final int EXTRA_CANDIDATE_CELLS = 32;
 
   /** Pruning is not attempted if the candidates would be more than this share of the cells. */
@@ -38,6 +41,11 @@ final class SumPruning {
 
   /** Returns the sum by which a top-N is ordered descending, or null. */
   @Nullable Metric findRankedSum() {
+    if (context.query.having().stream()
+        .anyMatch(condition -> condition.operator() == ComparisonOperator.EQ)) {
+      // The groups with the highest sums rarely satisfy an equality, so they give no threshold.
+      return null;
+    }
     SortKey first = context.query.getTotalOrder().getFirst();
     boolean hasFewCandidates =
         context.collector.isTopN()
@@ -55,6 +63,12 @@ final class SumPruning {
    */
   @Nullable MetricCondition findMinimumCondition() {
     return context.query.having().stream()
+        .map(
+            condition ->
+                condition.operator() == ComparisonOperator.EQ
+                    ? new MetricCondition(
+                        condition.metric(), ComparisonOperator.GTE, condition.value())
+                    : condition)
         .filter(condition -> !condition.metric().isRatio() && !condition.acceptsSum(0))
         .filter(
             condition ->

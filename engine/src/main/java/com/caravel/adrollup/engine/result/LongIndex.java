@@ -13,6 +13,7 @@ public final class LongIndex {
 
   private static final int SLOTS_PER_KEY = 4;
   private static final int INITIAL_CAPACITY = 16;
+  private static final int BATCH_SIZE = 1024;
 
   private long[] keys = new long[INITIAL_CAPACITY];
 
@@ -20,6 +21,25 @@ public final class LongIndex {
   private int[] slots = new int[INITIAL_CAPACITY * SLOTS_PER_KEY];
 
   private int size;
+
+  /**
+   * Writes the index of each of {@code keys} to {@code indexes}, in batches whose cache misses
+   * overlap.
+   */
+  static LongIndex numberKeys(long[] keys, int[] indexes) {
+    LongIndex index = new LongIndex();
+    int[] batchIndexes = new int[Math.min(keys.length, BATCH_SIZE)];
+    for (int start = 0; start < keys.length; start += BATCH_SIZE) {
+      int count = Math.min(BATCH_SIZE, keys.length - start);
+      index.internKeys(Arrays.copyOfRange(keys, start, start + count), count, batchIndexes);
+      System.arraycopy(batchIndexes, 0, indexes, start, count);
+      if (index.size == start + count) {
+        // All keys so far are distinct, so growing in steps would rehash most of them repeatedly.
+        index.ensureCapacity(keys.length);
+      }
+    }
+    return index;
+  }
 
   /** Returns the index of {@code key}, which is {@link #size} if the key is new. */
   public int internKey(long key) {

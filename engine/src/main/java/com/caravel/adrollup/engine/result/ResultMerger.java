@@ -70,10 +70,10 @@ public final class ResultMerger {
       int codeCount =
           switch (key) {
             case TextColumn text -> text.values.length;
-            case LongColumn longs -> numberKeys(longs.values, codes);
+            case LongColumn longs -> LongIndex.numberKeys(longs.values, codes).size();
           };
       if (keySpace > Long.MAX_VALUE / Math.max(1, codeCount)) {
-        keySpace = numberKeys(packedKeys, mergedRows);
+        keySpace = LongIndex.numberKeys(packedKeys, mergedRows).size();
         Arrays.setAll(packedKeys, row -> mergedRows[row]);
       }
       keySpace *= codeCount;
@@ -81,16 +81,7 @@ public final class ResultMerger {
         packedKeys[row] = packedKeys[row] * codeCount + codes[row];
       }
     }
-    mergedRowCount = numberKeys(packedKeys, mergedRows);
-  }
-
-  /** Writes a dense code for each of {@code keys}, and returns the number of distinct keys. */
-  private static int numberKeys(long[] keys, int[] codes) {
-    LongIndex index = new LongIndex();
-    for (int row = 0; row < keys.length; row++) {
-      codes[row] = index.internKey(keys[row]);
-    }
-    return index.size();
+    mergedRowCount = LongIndex.numberKeys(packedKeys, mergedRows).size();
   }
 
   private SumColumn addSums(Metric metric) {

@@ -15,11 +15,9 @@ public final class TextColumn implements KeyColumn {
 
   /** Creates a column from codes of another dictionary, reading each distinct value once. */
   public static TextColumn fromCodes(int[] sourceCodes, IntFunction<byte[]> sourceDictionary) {
-    LongIndex distinctCodes = new LongIndex();
     int[] codes = new int[sourceCodes.length];
-    for (int row = 0; row < codes.length; row++) {
-      codes[row] = distinctCodes.internKey(sourceCodes[row]);
-    }
+    LongIndex distinctCodes =
+        LongIndex.numberKeys(Arrays.stream(sourceCodes).asLongStream().toArray(), codes);
     byte[][] values = new byte[distinctCodes.size()][];
     Arrays.setAll(values, code -> sourceDictionary.apply((int) distinctCodes.getKey(code)));
     return new TextColumn(codes, values);

@@ -1,5 +1,7 @@
 package com.caravel.adrollup.engine.scan;
 
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.store.StoreDictionary;
 import java.util.Arrays;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CodePredicate implements RowPredicate {
   private static final byte UNKNOWN = 2;
+  private static final int MIN_ROWS_PER_TUPLE = 16;
 
   /** Evaluating this many codes in advance is cheaper than checking each batch for unknown ones. */
   private static final int MAX_EAGER_CODE_COUNT = 256;
@@ -52,6 +55,29 @@ final class CodePredicate implements RowPredicate {
     return new CodePredicate(codeReader, results, evaluator);
   }
 
+  /**
+   * Returns this predicate over the value codes of {@code dimension} as one over tuple codes, which
+   * saves a lookup per row, if {@code scans} have enough rows to pay for the larger table.
+   */
+  CodePredicate indexByTuple(Dimension dimension, ScanSet scans) {
+    StoreDictionary dictionary = scans.getDictionary();
+    int tupleCount = dictionary.getTupleCount(dimension.getGroup());
+    if (scans.getRowCount() / MIN_ROWS_PER_TUPLE < tupleCount) {
+      return this;
+    }
+    byte[] tupleResults = new byte[tupleCount];
+    for (int tuple = 0; tuple < tupleCount; tuple++) {
+      tupleResults[tuple] = results[dictionary.getValueCode(dimension, tuple)];
+    }
+    IntPredicate evaluator = lazyEvaluator;
+    return new CodePredicate(
+        batch -> batch.readTupleCodes(dimension.getGroup()),
+        tupleResults,
+        evaluator == null
+            ? null
+            : tuple -> resolveCode(evaluator, dictionary.getValueCode(dimension, tuple)) == 1);
+  }
+
   @Override
   public void evaluateRows(RowBatch batch, int[] matches) {
     int[] codes = codeReader.apply(batch);
@@ -73,14 +99,17 @@ final class CodePredicate implements RowPredicate {
   private void resolveUnknown(IntPredicate evaluator, int[] codes, int count, int[] matches) {
     for (int row = 0; row < count; row++) {
       if (matches[row] == UNKNOWN) {
-        int code = codes[row];
-        byte result = results[code];
-        if (result == UNKNOWN) {
-          result = (byte) (evaluator.test(code) ? 1 : 0);
-          results[code] = result;
-        }
-        matches[row] = result;
+        matches[row] = resolveCode(evaluator, codes[row]);
       }
     }
+  }
+
+  private byte resolveCode(IntPredicate evaluator, int code) {
+    byte result = results[code];
+    if (result == UNKNOWN) {
+      result = (byte) (evaluator.test(code) ? 1 : 0);
+      results[code] = result;
+    }
+    return result;
   }
 }

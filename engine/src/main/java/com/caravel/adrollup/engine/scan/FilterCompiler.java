@@ -10,15 +10,17 @@ import java.util.function.Function;
 
 /** Translates a {@link Filter} to predicates over one dictionary's codes. */
 public final class FilterCompiler {
+  private final ScanSet scans;
   private final StoreDictionary dictionary;
 
-  private FilterCompiler(StoreDictionary dictionary) {
-    this.dictionary = dictionary;
+  private FilterCompiler(ScanSet scans) {
+    this.scans = scans;
+    dictionary = scans.getDictionary();
   }
 
   /** Returns predicates that must all hold, those likely to reject the most rows first. */
   public static List<RowPredicate> compileConjuncts(Filter filter, ScanSet scans) {
-    return new FilterCompiler(scans.getDictionary()).compileFilter(filter, false);
+    return new FilterCompiler(scans).compileFilter(filter, false);
   }
 
   /** Pushes negation down to the leaves by De Morgan's laws, and returns a conjunction. */
@@ -33,7 +35,8 @@ public final class FilterCompiler {
           negated
               ? compileConjunction(any.operands(), true)
               : compileDisjunction(any.operands(), false);
-      case Filter.Leaf leaf -> List.of(compileLeaf(leaf, negated));
+      case Filter.Leaf leaf ->
+          List.of(compileLeaf(leaf, negated).indexByTuple(leaf.dimension(), scans));
     };
   }
 
@@ -52,7 +55,7 @@ public final class FilterCompiler {
     return List.of(RowPredicate.anyOf(alternatives));
   }
 
-  private RowPredicate compileLeaf(Filter.Leaf leaf, boolean negated) {
+  private CodePredicate compileLeaf(Filter.Leaf leaf, boolean negated) {
     Dimension dimension = leaf.dimension();
     Function<RowBatch, int[]> reader = batch -> batch.readValueCodes(dimension);
     int codeCount = dictionary.getValueCount(dimension);
