@@ -34,6 +34,7 @@ final class FreshLane implements ChunkFetcher.Listener {
   private long unreadSequence;
   private long cachedBytes;
   private long capacityBytes;
+  private long lastBlockedMs;
 
   /** Creates a lane that calls incrementListener whenever a round's batches are all cached. */
   FreshLane(MirrorContext context, Runnable incrementListener) {
@@ -97,9 +98,11 @@ final class FreshLane implements ChunkFetcher.Listener {
         .difference(context.index().getCoverage());
   }
 
-  /** Returns for how long the oldest incomplete increment has been known. */
+  /** Returns how long the oldest incomplete increment has waited for the link, not for readers. */
   long getDelayMs() {
-    return increments.isEmpty() ? 0 : context.getNowMs() - increments.getFirst().timeMs();
+    return increments.isEmpty()
+        ? 0
+        : context.getNowMs() - Math.max(lastBlockedMs, increments.getFirst().timeMs());
   }
 
   boolean isIdle() {
@@ -130,7 +133,9 @@ final class FreshLane implements ChunkFetcher.Listener {
   @Override
   public void resumeFetching() {
     // If no reader keeps up, chunks would be evicted unread and cross the link a second time.
-    if (!increments.isEmpty() && getUnreadBytes() < capacityBytes / 2) {
+    if (getUnreadBytes() >= capacityBytes / 2) {
+      lastBlockedMs = context.getNowMs();
+    } else if (!increments.isEmpty()) {
       fetcher.fetchBatches(uniteIncrements(), capacityBytes / 4);
     }
   }

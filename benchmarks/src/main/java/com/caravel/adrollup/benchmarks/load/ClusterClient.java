@@ -69,10 +69,7 @@ public final class ClusterClient implements EventSink, QueryTarget, AutoCloseabl
     for (ClusterFile.Node node : newNodes) {
       List<ClusterFile.Node> nodes = new ArrayList<>(getEquivalentNodes(node));
       Collections.rotate(nodes, -nodes.indexOf(node));
-      ConnectionConfig connection =
-          cluster
-              .createConnection(node::equals, cluster.tokens().admin())
-              .withUrls(nodes.stream().map(other -> URI.create(other.url())).toList());
+      ConnectionConfig connection = createConnection(nodes);
       Duration timeout = node.role() == NodeRole.SITE ? INGEST_TIMEOUT : QUERY_TIMEOUT;
       clients.put(node, new ApiClient(connection, timeout, Duration.ZERO));
     }
@@ -127,8 +124,7 @@ public final class ClusterClient implements EventSink, QueryTarget, AutoCloseabl
     List<String> pages = new ArrayList<>();
     for (ClusterFile.Node node :
         role == NodeRole.CENTRAL ? getCentralNodes() : cluster.getNodes(role)) {
-      try (ApiClient client =
-          new ApiClient(cluster.createConnection(node::equals, cluster.tokens().admin()))) {
+      try (ApiClient client = new ApiClient(createConnection(List.of(node)))) {
         pages.add(client.sendRequest(ApiRequest.of("GET", "/metrics")).getText());
       }
     }
@@ -186,6 +182,12 @@ public final class ClusterClient implements EventSink, QueryTarget, AutoCloseabl
                 .withBody("application/x-ndjson", ndjson)
                 .withHeader("Authorization", "Bearer " + token)
                 .asIdempotent());
+  }
+
+  private ConnectionConfig createConnection(List<ClusterFile.Node> nodes) {
+    return cluster
+        .createConnection(_ -> true, cluster.tokens().admin())
+        .withUrls(nodes.stream().map(node -> URI.create(node.url())).toList());
   }
 
   private List<ClusterFile.Node> getEquivalentNodes(ClusterFile.Node node) {
