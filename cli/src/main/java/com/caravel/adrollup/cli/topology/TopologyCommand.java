@@ -48,7 +48,7 @@ import picocli.CommandLine.Parameters;
       "Shows and changes a running cluster's nodes, shards, sites and settings.",
       "Every change can be interrupted; the same command continues it."
     },
-    subcommands = ReplaceCommand.class)
+    subcommands = {ShowCommand.class, ReplaceCommand.class})
 public final class TopologyCommand {
   private static final String HOST_DESCRIPTION =
       "A new machine, as 'HOST [HTTP_PORT RPC_PORT]'; once per node. Not for a local cluster.";
@@ -56,54 +56,6 @@ public final class TopologyCommand {
       "The explanation that every later answer shows, to advertisers too.";
   private static final Pattern RANGE = Pattern.compile("(.+):(\\d{1,18})-(\\d{1,18})");
 
-  @Command(name = "show", description = "Lists the nodes with their group or shard and its state.")
-  void showTopology(@Mixin DirectoryOption directoryOption)
-      throws IOException, InterruptedException {
-    ClusterObservation observation =
-        new ControlClient(directoryOption.getDirectory()).observeCluster();
-    Topology topology = observation.topology();
-    ArrayNode rows = Json.MAPPER.createArrayNode();
-    topology
-        .groups()
-        .forEach(
-            group ->
-                addRows(
-                    rows,
-                    observation,
-                    group.nodes(),
-                    group.site(),
-                    "group " + group.name(),
-                    group.state()));
-    topology
-        .shards()
-        .forEach(
-            shard ->
-                addRows(
-                    rows,
-                    observation,
-                    shard.replicas(),
-                    "central",
-                    "shard " + shard.id(),
-                    shard.state()));
-    PrintWriter output = new PrintWriter(System.out, true, System.out.charset());
-    output.printf("Cluster %s, version %d%n", topology.clusterId(), topology.version());
-    TextTable.printRows(rows, output);
-    topology
-        .retiredGroups()
-        .forEach(
-            group -> output.printf("Retired: group %s of site %s%n", group.name(), group.site()));
-    topology
-        .dataLosses()
-        .forEach(
-            loss ->
-                output.printf(
-                    "Lost: %s of group %s, declared at %s: %s%n",
-                    loss.wholeGroup() ? "the unmirrored batches" : loss.ranges(),
-                    loss.group(),
-                    Instant.ofEpochMilli(loss.declaredAtMs()),
-                    loss.reason()));
-    output.flush();
-  }
 
   @Command(
       name = "split-shard",
@@ -320,29 +272,5 @@ public final class TopologyCommand {
           "--range=%s is not a non-empty STREAM:START-END of group=%s".formatted(text, groupName));
     }
     return range;
-  }
-
-  private static void addRows(
-      ArrayNode rows,
-      ClusterObservation observation,
-      List<String> nodeNames,
-      String site,
-      String memberOf,
-      Enum<?> state) {
-    for (String name : nodeNames) {
-      NodeSpec node = observation.topology().getNode(name);
-      String health =
-          observation.isReady(name)
-              ? "ready"
-              : observation.isReachable(name) ? "catching up" : "no answer";
-      rows.addObject()
-          .put("node", name)
-          .put("site", site)
-          .put("member_of", memberOf)
-          .put("state", state.name().toLowerCase(Locale.ROOT))
-          .put("generation", node.generation())
-          .put("health", health)
-          .put("url", node.url());
-    }
   }
 }

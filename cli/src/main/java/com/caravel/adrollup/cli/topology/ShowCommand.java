@@ -1,0 +1,122 @@
+package com.caravel.adrollup.cli.topology;
+
+import com.caravel.adrollup.cli.admin.DirectoryOption;
+import com.caravel.adrollup.cli.query.TextTable;
+import com.caravel.adrollup.control.ClusterObservation;
+import com.caravel.adrollup.control.change.AddGroup;
+import com.caravel.adrollup.control.change.CancelSplit;
+import com.caravel.adrollup.control.change.DeclareGroupLost;
+import com.caravel.adrollup.control.change.DeclareRangesLost;
+import com.caravel.adrollup.control.change.RetireGroup;
+import com.caravel.adrollup.control.change.SplitShard;
+import com.caravel.adrollup.control.change.TopologyChange;
+import com.caravel.adrollup.control.change.UpdateSettings;
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.coverage.StreamId;
+import com.caravel.adrollup.model.settings.RetentionSettings;
+import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.model.topology.NodeSpec;
+import com.caravel.adrollup.model.topology.RetiredGroup;
+import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.model.topology.SiteGroup;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.server.Features;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import java.util.concurrent.Callable;
+
+/** {@code adrollup topology show}. */
+@Command(name = "show", description = "Lists the nodes with their group or shard and its state.")
+final class ShowCommand implements Callable<Integer> {
+ @Mixin private DirectoryOption directoryOption = new DirectoryOption();
+
+@Override
+public Integer call() throws IOException, InterruptedException {
+    ClusterObservation observation =
+        new ControlClient(directoryOption.getDirectory()).observeCluster();
+    Topology topology = observation.topology();
+    ArrayNode rows = Json.MAPPER.createArrayNode();
+    topology
+        .groups()
+        .forEach(
+            group ->
+                addRows(
+                    rows,
+                    observation,
+                    group.nodes(),
+                    group.site(),
+                    "group " + group.name(),
+                    group.state()));
+    topology
+        .shards()
+        .forEach(
+            shard ->
+                addRows(
+                    rows,
+                    observation,
+                    shard.replicas(),
+                    "central",
+                    "shard " + shard.id(),
+                    shard.state()));
+    PrintWriter output = new PrintWriter(System.out, true, System.out.charset());
+    output.printf("Cluster %s, version %d%n", topology.clusterId(), topology.version());
+    TextTable.printRows(rows, output);
+    topology
+        .retiredGroups()
+        .forEach(
+            group -> output.printf("Retired: group %s of site %s%n", group.name(), group.site()));
+    topology
+        .dataLosses()
+        .forEach(
+            loss ->
+                output.printf(
+                    "Lost: %s of group %s, declared at %s: %s%n",
+                    loss.wholeGroup() ? "the unmirrored batches" : loss.ranges(),
+                    loss.group(),
+                    Instant.ofEpochMilli(loss.declaredAtMs()),
+                    loss.reason()));
+    output.flush();
+return 0;
+}
+
+  private static void addRows(
+      ArrayNode rows,
+      ClusterObservation observation,
+      List<String> nodeNames,
+      String site,
+      String memberOf,
+      Enum<?> state) {
+    for (String name : nodeNames) {
+      NodeSpec node = observation.topology().getNode(name);
+      String health =
+          observation.isReady(name)
+              ? "ready"
+              : observation.isReachable(name) ? "catching up" : "no answer";
+      rows.addObject()
+          .put("node", name)
+          .put("site", site)
+          .put("member_of", memberOf)
+          .put("state", state.name().toLowerCase(Locale.ROOT))
+          .put("generation", node.generation())
+          .put("health", health)
+          .put("url", node.url());
+    }
+  }
+}
