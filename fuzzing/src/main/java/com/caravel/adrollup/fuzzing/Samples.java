@@ -1,5 +1,6 @@
 package com.caravel.adrollup.fuzzing;
 
+import com.caravel.adrollup.model.Checksums;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.StreamId;
@@ -9,7 +10,6 @@ import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.store.ShardStore;
-import com.caravel.adrollup.store.column.Checksums;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

@@ -1,12 +1,12 @@
 package com.caravel.adrollup.log;
 
+import com.caravel.adrollup.model.Checksums;
 import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -176,8 +176,6 @@ public final class LogRecord {
   }
 
   private static int computeChecksum(ByteBuffer bytes) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes.slice(SIZE_POSITION, bytes.limit() - SIZE_POSITION));
-    return (int) checksum.getValue();
+    return Checksums.computeChecksum(bytes.slice(SIZE_POSITION, bytes.limit() - SIZE_POSITION));
   }
 }

@@ -1,9 +1,9 @@
 package com.caravel.adrollup.transport;
 
+import com.caravel.adrollup.model.Checksums;
 import com.caravel.adrollup.model.Json;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,8 +61,7 @@ public record StateFile<T>(String path, int formatVersion, Class<T> type) {
   }
 
   private static int computeChecksum(byte[] contents) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(contents, CHECKSUMMED_OFFSET, contents.length - CHECKSUMMED_OFFSET);
-    return (int) checksum.getValue();
+    return Checksums.computeChecksum(
+        contents, CHECKSUMMED_OFFSET, contents.length - CHECKSUMMED_OFFSET);
   }
 }

@@ -3,52 +3,26 @@ package com.caravel.adrollup.cli.topology;
 import com.caravel.adrollup.cli.admin.DirectoryOption;
 import com.caravel.adrollup.cli.query.TextTable;
 import com.caravel.adrollup.control.ClusterObservation;
-import com.caravel.adrollup.control.change.AddGroup;
-import com.caravel.adrollup.control.change.CancelSplit;
-import com.caravel.adrollup.control.change.DeclareGroupLost;
-import com.caravel.adrollup.control.change.DeclareRangesLost;
-import com.caravel.adrollup.control.change.RetireGroup;
-import com.caravel.adrollup.control.change.SplitShard;
-import com.caravel.adrollup.control.change.TopologyChange;
-import com.caravel.adrollup.control.change.UpdateSettings;
 import com.caravel.adrollup.model.Json;
-import com.caravel.adrollup.model.coverage.Coverage;
-import com.caravel.adrollup.model.coverage.StreamId;
-import com.caravel.adrollup.model.settings.RetentionSettings;
-import com.caravel.adrollup.model.settings.Settings;
-import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.NodeSpec;
-import com.caravel.adrollup.model.topology.RetiredGroup;
-import com.caravel.adrollup.model.topology.Shard;
-import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.model.topology.Topology;
-import com.caravel.adrollup.server.Features;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.Objects;
-import java.util.function.Function;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
-import java.util.concurrent.Callable;
 
 /** {@code adrollup topology show}. */
 @Command(name = "show", description = "Lists the nodes with their group or shard and its state.")
 final class ShowCommand implements Callable<Integer> {
- @Mixin private DirectoryOption directoryOption = new DirectoryOption();
+  @Mixin private DirectoryOption directoryOption = new DirectoryOption();
 
-@Override
-public Integer call() throws IOException, InterruptedException {
+  @Override
+  public Integer call() throws IOException, InterruptedException {
     ClusterObservation observation =
         new ControlClient(directoryOption.getDirectory()).observeCluster();
     Topology topology = observation.topology();
@@ -93,8 +67,8 @@ public Integer call() throws IOException, InterruptedException {
                     Instant.ofEpochMilli(loss.declaredAtMs()),
                     loss.reason()));
     output.flush();
-return 0;
-}
+    return 0;
+  }
 
   private static void addRows(
       ArrayNode rows,

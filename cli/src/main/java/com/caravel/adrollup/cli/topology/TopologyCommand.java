@@ -1,8 +1,5 @@
 package com.caravel.adrollup.cli.topology;
 
-import com.caravel.adrollup.cli.admin.DirectoryOption;
-import com.caravel.adrollup.cli.query.TextTable;
-import com.caravel.adrollup.control.ClusterObservation;
 import com.caravel.adrollup.control.change.AddGroup;
 import com.caravel.adrollup.control.change.CancelSplit;
 import com.caravel.adrollup.control.change.DeclareGroupLost;
@@ -11,7 +8,6 @@ import com.caravel.adrollup.control.change.RetireGroup;
 import com.caravel.adrollup.control.change.SplitShard;
 import com.caravel.adrollup.control.change.TopologyChange;
 import com.caravel.adrollup.control.change.UpdateSettings;
-import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.model.settings.RetentionSettings;
@@ -23,12 +19,8 @@ import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.server.Features;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.time.Instant;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
@@ -55,7 +47,6 @@ public final class TopologyCommand {
   private static final String REASON_DESCRIPTION =
       "The explanation that every later answer shows, to advertisers too.";
   private static final Pattern RANGE = Pattern.compile("(.+):(\\d{1,18})-(\\d{1,18})");
-
 
   @Command(
       name = "split-shard",

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.engine.result;
 
+import com.caravel.adrollup.model.Checksums;
 import com.caravel.adrollup.model.query.Metric;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -9,7 +10,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.zip.CRC32C;
 
 /**
  * The wire format of a {@link PartialResult}. Numbers are little-endian.
@@ -171,9 +171,7 @@ public final class PartialResultCodec {
   }
 
   private static int computeChecksum(ByteBuffer buffer, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(buffer.slice(0, length));
-    return (int) checksum.getValue();
+    return Checksums.computeChecksum(buffer.slice(0, length));
   }
 
   private static void checkField(String name, int expected, int actual) {

@@ -2,10 +2,10 @@ package com.caravel.adrollup.model.batch;
 
 import static com.caravel.adrollup.model.batch.CorruptBatchException.checkRange;
 
+import com.caravel.adrollup.model.Checksums;
 import com.caravel.adrollup.model.ObjectPool;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.zip.CRC32C;
 
 /**
  * The disk and wire format of an {@link EventBatch}. Thread-safe. Integers are big-endian.
@@ -128,9 +128,7 @@ public final class BatchCodec {
   }
 
   private static int computeChecksum(ByteBuffer encoded) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(encoded.duplicate().position(VERSION_OFFSET));
-    return (int) checksum.getValue();
+    return Checksums.computeChecksum(encoded.duplicate().position(VERSION_OFFSET));
   }
 
   private static final class EncoderBuffers {

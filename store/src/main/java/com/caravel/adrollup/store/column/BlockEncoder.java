@@ -1,5 +1,7 @@
 package com.caravel.adrollup.store.column;
 
+import com.caravel.adrollup.model.Checksums;
+
 /** Writes the format of {@link Block}. Not thread-safe. */
 final class BlockEncoder {
   /** At most one value in this many is an exception. */

@@ -1,9 +1,9 @@
 package com.caravel.adrollup.store.dictionary;
 
+import com.caravel.adrollup.model.Checksums;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.column.ByteOutput;
-import com.caravel.adrollup.store.column.Checksums;
 import com.caravel.adrollup.store.column.LittleEndian;
 import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.file.StoreDirectory;

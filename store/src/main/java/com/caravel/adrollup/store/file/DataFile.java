@@ -1,9 +1,9 @@
 package com.caravel.adrollup.store.file;
 
+import com.caravel.adrollup.model.Checksums;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.column.ByteSource;
-import com.caravel.adrollup.store.column.Checksums;
 import com.caravel.adrollup.store.column.LittleEndian;
 import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.transport.Disk;

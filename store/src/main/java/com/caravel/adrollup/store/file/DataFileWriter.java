@@ -1,10 +1,10 @@
 package com.caravel.adrollup.store.file;
 
+import com.caravel.adrollup.model.Checksums;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.column.ByteOutput;
 import com.caravel.adrollup.store.column.ByteSink;
-import com.caravel.adrollup.store.column.Checksums;
 import com.caravel.adrollup.transport.DiskFile;
 import java.io.Closeable;
 import java.io.IOException;

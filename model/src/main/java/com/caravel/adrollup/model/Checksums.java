@@ -1,0 +1,22 @@
+package com.caravel.adrollup.model;
+
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/** The CRC-32C checksum of all disk and wire formats. */
+public final class Checksums {
+  private Checksums() {}
+
+  public static int computeChecksum(byte[] bytes, int offset, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, offset, length);
+    return (int) checksum.getValue();
+  }
+
+  /** Returns the checksum of the remaining bytes, which it consumes. */
+  public static int computeChecksum(ByteBuffer bytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes);
+    return (int) checksum.getValue();
+  }
+}
