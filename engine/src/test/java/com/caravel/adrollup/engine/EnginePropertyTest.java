@@ -22,10 +22,13 @@ import com.caravel.adrollup.model.query.ReportQueryParser;
 import com.caravel.adrollup.model.query.TimeGrain;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.transport.EventLoop;
+import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.system.ThreadEventLoop;
 import com.caravel.adrollup.workload.Catalog;
 import com.caravel.adrollup.workload.EventGenerator;
 import com.caravel.adrollup.workload.QueryClass;
 import com.caravel.adrollup.workload.QueryGenerator;
+import com.caravel.adrollup.workload.reference.ReferenceEvaluator;
 import com.caravel.adrollup.workload.reference.ReferenceReport;
 import com.caravel.adrollup.workload.reference.RowComparison;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -33,11 +36,14 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -127,6 +133,43 @@ class EnginePropertyTest {
     // The store omits rollups whose sums would overflow, which may be all of them.
     if (!hasExtremeAmounts) {
       assertThat(rollupRowCount).isPositive();
+    }
+  }
+
+  @Test
+  void concurrentQueriesOnThreadsMatchTheReference() throws InterruptedException {
+    long startMs = Instant.parse(START_TIMES.getFirst()).toEpochMilli();
+    long endMs = startMs + Duration.ofHours(6).toMillis();
+    TestShards shards =
+        new TestShards(
+            1,
+            new EventGenerator(CATALOG, EVENT_COUNT, startMs, endMs),
+            2,
+            Settings.DEFAULTS,
+            false);
+    QueryGenerator queries = new QueryGenerator(CATALOG, startMs, endMs);
+    RandomGenerator random = new SplittableRandom(1);
+    try (ThreadEventLoop loop = new ThreadEventLoop(_ -> {})) {
+      ShardEngine engine =
+          new ShardEngine(
+              loop, new Resources(200_000, TINY_TUNING), new ReportGatherer(loop, 1500, 1));
+      List<CompletableFuture<Optional<String>>> differences = new ArrayList<>();
+      for (int index = 0; index < QUERY_COUNT; index++) {
+        ObjectNode request =
+            varyRequest(queries.getQuery(index, QueryClass.AD_HOC).request(), random);
+        ReportQuery query = ReportQueryParser.parseQuery(request.toString());
+        differences.add(
+            gatherReport(engine, shards, query, MAX_ROW_COUNT)
+                .thenApply(
+                    report ->
+                        RowComparison.findDifference(
+                            ReferenceEvaluator.evaluateQuery(request, shards.winningEvents)
+                                .getRows(),
+                            formatRows(query, report))));
+      }
+
+      assertThat(Futures.await(Futures.collectAll(differences))).allMatch(Optional::isEmpty);
+      assertThat(engine.getReservedBytes()).isZero();
     }
   }
 
