@@ -14,7 +14,7 @@ import java.util.SplittableRandom;
  */
 public final class PortAllocator {
   private static final int MIN_PORT = 10_000;
-  private static final int PORT_COUNT = 18_000;
+  private static final int PORT_COUNT = 6_000;
 
   private final Set<Integer> assignedPorts;
   private int nextIndex = new SplittableRandom().nextInt(PORT_COUNT);
