@@ -43,6 +43,14 @@ it. A replica without that coverage cannot use a peer's rows either, so it copie
 The same analysis showed that a split would lose the rollups before the raw floor, so it is refused.
 Giving those partitions to one child would lift the limit.
 
+## Drill on real processes
+
+Six nodes, `log_retention=0s`: 20,000 events of three advertisers, a backup, 10,000 more, a raw floor
+inside those later events, and the purge of one advertiser. After emptying every central disk and
+restoring one node, the report was complete with 10,000 clicks for each remaining advertiser, and a
+full reconciliation found no difference. Both empty replicas tried to copy rows, were refused by the
+check above, and copied files.
+
 ## Not built
 
 Moving old raw partitions to object storage. The store maps every segment, and deduplication reads them

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.caravel.adrollup.backup.BackupId;
+import com.caravel.adrollup.backup.BackupManifest;
 import com.caravel.adrollup.backup.BackupRepository;
 import com.caravel.adrollup.backup.BackupStatus;
 import com.caravel.adrollup.log.SiteLog;
@@ -16,6 +17,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,8 +56,8 @@ class DisasterRecoveryTest {
       assertThat(full.requestError()).isNull();
       sendEvents(cluster, 5_000, 5_010);
       assertTotals(cluster, "central-1", 5_010);
-      assertThat(createBackup(cluster, "central-1").uploadedBytes() - full.uploadedBytes())
-          .isBetween(1L, full.uploadedBytes() / 2);
+      assertIncremental(
+          repository, createBackup(cluster, "central-1").uploadedBytes() - full.uploadedBytes());
 
       // The first ten events of this batch are duplicates of backed-up ones.
       sendEvents(cluster, 5_000, 5_100);
@@ -132,6 +134,41 @@ class DisasterRecoveryTest {
     assertThatThrownBy(() -> NodeRestore.restoreNode(config, repository, null))
         .hasMessageContaining(digest);
     assertThat(Path.of(config.dataDir(), "store", "manifest")).doesNotExist();
+  }
+
+  @Test
+  void newStatementIsBackedUpBeforeTheIntervalEnds(@TempDir Path root, @TempDir Path storage)
+      throws Exception {
+    try (BillingCluster cluster =
+        new BillingCluster(
+            root, Map.of("backup_url", storage.toString(), "backup_interval", "40s"))) {
+      BackupRepository repository = BackupRepository.open(storage.toString());
+      long previousMs = createBackup(cluster, "central-1").lastSuccessMs();
+      String id = cluster.fetchJson("central-2", "/v1/statements", MARCH).get("id").asText();
+      TestCluster.waitUntil(
+          () ->
+              repository.readManifest(repository.listBackups().getLast()).files().stream()
+                  .anyMatch(file -> file.path().contains(id)));
+      assertThat(repository.readManifest(repository.listBackups().getLast()).createdAtMs())
+          .isLessThan(previousMs + 40_000);
+    }
+  }
+
+  /** Compares by file, because compaction decides how many files of the newest backup are new. */
+  private static void assertIncremental(BackupRepository repository, long uploadedBytes)
+      throws IOException {
+    List<BackupId> ids = repository.listBackups();
+    BackupManifest newest = repository.readManifest(ids.getLast());
+    List<BackupManifest.StoredFile> newFiles = new ArrayList<>(newest.files());
+    for (BackupId id : ids.subList(0, ids.size() - 1)) {
+      repository
+          .readManifest(id)
+          .files()
+          .forEach(stored -> newFiles.removeIf(file -> file.chunks().equals(stored.chunks())));
+    }
+    assertThat(uploadedBytes)
+        .isEqualTo(newFiles.stream().mapToLong(BackupManifest.StoredFile::sizeBytes).sum())
+        .isStrictlyBetween(0L, newest.computeSizeBytes());
   }
 
   private static void sendEvents(BillingCluster cluster, int startIndex, int endIndex)
