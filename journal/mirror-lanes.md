@@ -37,6 +37,12 @@ would drift upward during a half-hour replay, and is wrong after a route change.
 In the second half of each replay the maximum is 1.5 s. So the start was the problem: the window
 doubles before the first delay sample returns. The replay ends within 1.2 times the link's limit.
 
+At 1.5 million events/s on a saturated 32-core machine, the watermark stood still for 35 s although
+the backlog was only 9 s of events. The pacer also watches the age of unfetched fresh batches, and
+that age grows when replicas are slow, not only when the link is. So it would shrink the window for
+the very gap that held the watermark. Time spent waiting for readers no longer counts. This cause
+was found by reading the code; the effect of the change is not measured.
+
 ## Failover
 
 Moving to the next candidate after any failure was wrong. At start-up, one refused connection sent
