@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
     mixinStandardHelpOptions = true,
     scope = CommandLine.ScopeType.INHERIT)
 public final class HistoryCheckMain {
-  HistoryCheckMain() {}
+  private HistoryCheckMain() {}
 
   public static void main(String[] arguments) {
     System.exit(Main.createCommandLine(new HistoryCheckMain()).execute(arguments));

@@ -60,9 +60,10 @@ final class FaultSchedule {
       while (!tasks.hasFailed()
           && (isActive.getAsBoolean() || site.hasUnusedKind() || central.hasUnusedKind())) {
         for (Map.Entry<String, List<ClusterFile.Node>> group : listGroups().entrySet()) {
-          if (busyGroups.add(group.getKey())) {
-            boolean isSite = group.getValue().getFirst().role() == NodeRole.SITE;
-            FaultKind kind = (isSite ? site : central).takeNextKind();
+          Rotation rotation = group.getValue().getFirst().role() == NodeRole.SITE ? site : central;
+          if ((isActive.getAsBoolean() || rotation.hasUnusedKind())
+              && busyGroups.add(group.getKey())) {
+            FaultKind kind = rotation.takeNextKind();
             long delayMs = random.nextLong(2 * meanInterval.toMillis() + 1);
             tasks.startTask(
                 () -> {

@@ -69,7 +69,7 @@ final class ReadLoad {
         Grouping.CREATIVE,
         bounded && random.nextBoolean() ? toMs - sampleDurationMs() : Query.MIN_TIME_MS,
         toMs,
-        random.nextInt(4) == 0 ? Block.LARGE_ADVERTISER : null,
+        random.nextBoolean() ? Block.LARGE_ADVERTISER : null,
         random.nextInt(50) == 0 ? List.of() : selectCampaigns(nowMs),
         random.nextInt(4) == 0,
         bounded && random.nextInt(4) == 0,

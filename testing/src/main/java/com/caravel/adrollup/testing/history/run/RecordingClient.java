@@ -14,7 +14,9 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -28,18 +30,20 @@ final class RecordingClient implements AutoCloseable {
 
   private final HistoryFile history;
   private final ClusterFile.Tokens tokens;
-  private final HttpClient httpClient;
+  private final HttpClient.Builder builder =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+
+  // One client for each node, because a client does all its I/O on one thread.
+  private final Map<String, HttpClient> httpClients = new HashMap<>();
   private final AtomicLong nextWriteId;
 
   RecordingClient(ClusterFile cluster, HistoryFile history, long firstWriteId) throws IOException {
     this.history = history;
     this.tokens = cluster.tokens();
     this.nextWriteId = new AtomicLong(firstWriteId);
-    HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
     if (cluster.caFile() != null) {
       builder.sslContext(TlsContexts.createClientContext(Path.of(cluster.caFile())));
     }
-    this.httpClient = builder.build();
   }
 
   Response writeEvents(ClusterFile.Node node, List<Part> parts, Duration timeout)
@@ -78,8 +82,12 @@ final class RecordingClient implements AutoCloseable {
   }
 
   @Override
-  public void close() {
-    httpClient.shutdownNow();
+  public synchronized void close() {
+    httpClients.values().forEach(HttpClient::shutdownNow);
+  }
+
+  private synchronized HttpClient getHttpClient(URI url) {
+    return httpClients.computeIfAbsent(url.getAuthority(), _ -> builder.build());
   }
 
   private static HttpRequest.Builder createRequest(
@@ -88,10 +96,11 @@ final class RecordingClient implements AutoCloseable {
         .header("Authorization", "Bearer " + token);
   }
 
-  private Response sendRequest(HttpRequest.Builder request, Duration timeout)
+  private Response sendRequest(HttpRequest.Builder requestBuilder, Duration timeout)
       throws InterruptedException {
+    HttpRequest request = requestBuilder.build();
     Future<HttpResponse<String>> pending =
-        httpClient.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
+        getHttpClient(request.uri()).sendAsync(request, HttpResponse.BodyHandlers.ofString());
     try {
       HttpResponse<String> response = pending.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
       return new Response(

@@ -8,13 +8,16 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Gatherers;
@@ -24,9 +27,9 @@ import java.util.stream.Gatherers;
  * requests of later blocks, and so reach other nodes and sites in other batches.
  */
 final class WriteLoad {
-  private static final int MIN_REQUESTS_PER_SECOND = 20;
-  private static final int MAX_REQUESTS_IN_FLIGHT = 1024;
-  private static final int MAX_RETRIED_PARTS_PER_REQUEST = 4;
+  private static final int MIN_REQUESTS_PER_SECOND = 10;
+  private static final int MAX_REQUESTS_PER_NODE = 8;
+  private static final int MAX_RETRIED_PARTS_PER_REQUEST = 2;
   private static final int FINAL_PARTS_PER_REQUEST = 32;
   private static final List<Integer> SITE_WEIGHTS = List.of(15, 9, 8, 7, 6, 5);
   private static final long MAX_TIME_STEP_MS = Duration.ofDays(2).toMillis() / Block.SLICE_COUNT;
@@ -34,6 +37,7 @@ final class WriteLoad {
   private final RecordingClient client;
   private final Random random;
   private final List<ClusterFile.Node> weightedNodes = new ArrayList<>();
+  private final Map<ClusterFile.Node, Semaphore> permitsByNode = new HashMap<>();
   private final List<Block> blocks = new ArrayList<>();
   private final NavigableMap<Long, Integer> blockIdsByTime = new ConcurrentSkipListMap<>();
 
@@ -46,6 +50,7 @@ final class WriteLoad {
     var sites = siteNodes.stream().map(ClusterFile.Node::site).distinct().toList();
     for (ClusterFile.Node node : siteNodes) {
       int weight = SITE_WEIGHTS.get(sites.indexOf(node.site()) % SITE_WEIGHTS.size());
+      permitsByNode.put(node, new Semaphore(MAX_REQUESTS_PER_NODE));
       weightedNodes.addAll(Collections.nCopies(weight, node));
     }
   }
@@ -63,7 +68,7 @@ final class WriteLoad {
             eventsPerSecond / MIN_REQUESTS_PER_SECOND / Block.SLICE_COUNT, 1, Block.MAX_SLICE_SIZE);
     long intervalNanos = 1_000_000_000L * sliceSize * Block.SLICE_COUNT / eventsPerSecond;
     long startNanos = System.nanoTime();
-    try (TaskGroup requests = new TaskGroup(MAX_REQUESTS_IN_FLIGHT)) {
+    try (TaskGroup requests = new TaskGroup(permitsByNode.size() * MAX_REQUESTS_PER_NODE)) {
       while (isActive.getAsBoolean()) {
         TimeUnit.NANOSECONDS.sleep(startNanos + blocks.size() * intervalNanos - System.nanoTime());
         List<Part> parts = composeRequest(createBlock(firstBlockId + blocks.size(), sliceSize));
@@ -73,11 +78,10 @@ final class WriteLoad {
   }
 
   void sendUntilAcknowledged(List<Part> parts) throws IOException, InterruptedException {
-    try (TaskGroup requests = new TaskGroup(16)) {
+    try (TaskGroup requests = new TaskGroup(permitsByNode.size())) {
       for (List<Part> batch :
           parts.stream().gather(Gatherers.windowFixed(FINAL_PARTS_PER_REQUEST)).toList()) {
-        Polling.Condition isAcknowledged =
-            () -> client.writeEvents(selectNode(), batch, Duration.ofSeconds(30)).isSuccessful();
+        Polling.Condition isAcknowledged = () -> writeToAnyNode(batch, Duration.ofSeconds(30));
         requests.startTask(() -> Polling.waitUntil("a write succeeds", isAcknowledged));
       }
     }
@@ -112,8 +116,7 @@ final class WriteLoad {
   /** One request in 50 is abandoned early, and one failed request in 10 is not retried. */
   private void sendOnce(List<Part> parts) throws IOException, InterruptedException {
     Duration timeout = Duration.ofMillis(random.nextInt(50) == 0 ? random.nextInt(1, 20) : 5000);
-    if (client.writeEvents(selectNode(), parts, timeout).isSuccessful()
-        || random.nextInt(10) == 0) {
+    if (writeToAnyNode(parts, timeout) || random.nextInt(10) == 0) {
       return;
     }
     int splitMask = random.nextInt(Part.ALL_SLICES);
@@ -125,7 +128,19 @@ final class WriteLoad {
     }
   }
 
-  private ClusterFile.Node selectNode() {
-    return weightedNodes.get(random.nextInt(weightedNodes.size()));
+  /** Returns whether parts were acknowledged. There are never more callers than permits. */
+  private boolean writeToAnyNode(List<Part> parts, Duration timeout)
+      throws IOException, InterruptedException {
+    while (true) {
+      ClusterFile.Node node = weightedNodes.get(random.nextInt(weightedNodes.size()));
+      Semaphore permits = Objects.requireNonNull(permitsByNode.get(node));
+      if (permits.tryAcquire()) {
+        try {
+          return client.writeEvents(node, parts, timeout).isSuccessful();
+        } finally {
+          permits.release();
+        }
+      }
+    }
   }
 }
