@@ -33,7 +33,6 @@ final class SystemRun {
   private static final int COMPARED_QUERY_COUNT = 500;
   private static final int CLIENT_COUNT = 4;
   private static final long SCAN_NANOS = 1_000_000_000;
-  private static final double PEAK_TO_MEAN_RATIO = 3.3;
   private static final double DASHBOARD_P99_MS = 300;
   private static final long THROUGHPUT_STEP_MS = 3_000;
   private static final double INITIAL_QUERY_RATE = 200;
@@ -65,7 +64,7 @@ final class SystemRun {
     measureScans();
     measureThroughput();
     if (workload.eventRate > 0) {
-      measureUnderIngest("mean", workload.eventRate / PEAK_TO_MEAN_RATIO, 2 * PHASE_QUERY_COUNT);
+      measureUnderIngest("mean", workload.getMeanEventRate(), 2 * PHASE_QUERY_COUNT);
       measureUnderIngest("peak", workload.eventRate, 3 * PHASE_QUERY_COUNT);
     }
     return new Measurement(system.getVersion(), figures, answers);

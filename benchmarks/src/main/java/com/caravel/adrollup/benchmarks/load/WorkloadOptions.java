@@ -8,6 +8,7 @@ import picocli.CommandLine.Option;
 /** The size and rates of a benchmark's workload. */
 public final class WorkloadOptions {
   private static final Duration HISTORY_DURATION = Duration.ofDays(35);
+  private static final double PEAK_TO_MEAN_RATIO = 3.3;
 
   @Option(names = "--seed", description = "Seed of the data and the queries (default: random).")
   public long seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
@@ -42,6 +43,11 @@ public final class WorkloadOptions {
   /** Returns the events in one request: 5 ms of traffic, within limits. */
   public int getBatchSize() {
     return Math.clamp(eventRate / 200, 100, 5_000);
+  }
+
+  /** Returns the mean rate of a day whose peak is eventRate. */
+  public double getMeanEventRate() {
+    return eventRate / PEAK_TO_MEAN_RATIO;
   }
 
   @Override

@@ -119,9 +119,12 @@ public final class RunCommand implements Callable<Integer> {
     try (IngestDriver ingest = new IngestDriver(cluster, catalog, workload.getBatchSize());
         QueryDriver reports = new QueryDriver(cluster, queries::getQuery, this::recordAnswer);
         FreshnessDriver freshness = new FreshnessDriver(cluster, cluster)) {
-      ingest.setRate(workload.eventRate);
+      ingest.setRate(workload.getMeanEventRate());
       reports.setRate(workload.queryRate);
       freshness.setRate(PROBES_PER_SECOND);
+      // Code is compiled at the mean rate first; a cold start at the peak rate leaves a backlog.
+      Thread.sleep(Duration.ofSeconds(2L * workload.warmupSeconds));
+      ingest.setRate(workload.eventRate);
       TimeWindow window = TimeWindow.startAfterWarmup(workload);
       monitorCluster(cluster, window);
       ingest.setRate(0);
