@@ -22,8 +22,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,7 +35,8 @@ import org.slf4j.LoggerFactory;
 final class LogAudit {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogAudit.class);
   private static final String DOCUMENT_KIND = "log-audit";
-  private static final int FETCH_BYTES = 2 << 20;
+  private static final int FETCH_BYTES = 8 << 20;
+  private static final int MAX_CONCURRENT_BATCHES = 8;
 
   private record Cursor(long version, Coverage audited) {}
 
@@ -43,7 +45,7 @@ final class LogAudit {
   private final SiteGroup group;
   private final RunState run;
   private final LogClient logClient;
-  private final Set<String> failedReplicas = new TreeSet<>();
+  private final Set<String> failedReplicas = ConcurrentHashMap.newKeySet();
   private Coverage audited = Coverage.EMPTY;
 
   LogAudit(NodeEnvironment environment, DocumentStore documents, SiteGroup group, RunState run) {
@@ -105,16 +107,23 @@ final class LogAudit {
                   () ->
                       logClient.fetchRecords(
                           siteNode, Lane.BACKLOG, request, ReconcileProtocol.TIMEOUT_MS)));
-      for (LogRecord logRecord : records) {
-        auditBatch(
-            BatchCodec.decode(logRecord.getBatch()),
-            Coverage.of(stream, logRecord.getOffset(), logRecord.getOffset() + 1));
-      }
+      audited =
+          records.stream()
+              .gather(
+                  Gatherers.mapConcurrent(
+                      MAX_CONCURRENT_BATCHES,
+                      logRecord ->
+                          auditBatch(
+                              BatchCodec.decode(logRecord.getBatch()),
+                              Coverage.of(
+                                  stream, logRecord.getOffset(), logRecord.getOffset() + 1))))
+              .reduce(audited, Coverage::union);
       offset = records.isEmpty() ? range.end() : records.getLast().getOffset() + 1;
     }
   }
 
-  private void auditBatch(EventBatch batch, Coverage position) throws InterruptedException {
+  /** Returns position once the batch is audited. Thread-safe. */
+  private Coverage auditBatch(EventBatch batch, Coverage position) {
     List<Shard> shards = environment.topology().getActiveShards();
     List<EventBatch> parts = BatchSplitter.split(batch, shards.stream().map(Shard::range).toList());
     for (int index = 0; index < shards.size(); index++) {
@@ -128,12 +137,11 @@ final class LogAudit {
       }
       StatementGate.checkQuorum(shards.get(index), replica -> !failedReplicas.contains(replica));
     }
-    audited = audited.union(position);
     run.addLogEvents(batch.getRowCount());
+    return position;
   }
 
-  private void uniteWithReplica(String replica, Message<ReconcileProtocol.UnionRequest> request)
-      throws InterruptedException {
+  private void uniteWithReplica(String replica, Message<ReconcileProtocol.UnionRequest> request) {
     try {
       long missingCount =
           ReconcileProtocol.callReplica(environment, replica, ReconcileProtocol.UNION, request);
@@ -148,6 +156,8 @@ final class LogAudit {
     } catch (ServiceException | CompletionException e) {
       LOGGER.warn("The log audit skips replica={}: {}", replica, e.getMessage());
       failedReplicas.add(replica);
+    } catch (InterruptedException e) {
+      throw new CompletionException(e);
     }
   }
 }

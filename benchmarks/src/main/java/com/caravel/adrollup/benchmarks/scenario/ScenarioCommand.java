@@ -12,15 +12,18 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -125,35 +128,46 @@ public final class ScenarioCommand implements Callable<Integer> {
     load.getClient().waitUntilVisible(ScenarioLoad.TIMEOUT);
     load.setLoad(1, 1);
     Thread.sleep(Duration.ofSeconds(workload.warmupSeconds));
+    output.printf("%s%n%s%n", workload, LatencyChart.LEGEND);
     List<Outcome> outcomes = new ArrayList<>();
+    // A scenario is printed after the next baseline, by which time its requests have finished.
+    Queue<Outcome> unprinted = new ArrayDeque<>();
     try {
       for (String name : names) {
         load.waitForWatermark();
         double startCpuSeconds = load.readCpuSeconds();
         TimeWindow baseline = load.runPhase();
+        printOutcome(load, unprinted.poll());
         output.printf(
-            "Running %s; the peak uses %.1f cores%n",
+            "%nRunning %s; the peak uses %.1f cores%n",
             name, (load.readCpuSeconds() - startCpuSeconds) / workload.durationSeconds);
         Supplier<String> description =
             Objects.requireNonNull(SCENARIOS.get(name)).execute(load, baseline);
         outcomes.add(new Outcome(name, baseline, System.currentTimeMillis(), description));
+        unprinted.add(outcomes.getLast());
       }
     } catch (IOException | TimeoutException e) {
       output.println("The scenario failed: " + e);
     }
     load.drainDrivers();
-    output.printf("%n%s%n%s%n", workload, LatencyChart.LEGEND);
-    for (Outcome outcome : outcomes) {
-      output.printf(
-          "%n%s: %s%n  before: %s%n%s",
-          outcome.name(),
-          outcome.description().get(),
-          load.getLatencies(outcome.baseline()),
-          LatencyChart.drawChart(
-              load.getTimingsBySeries(),
-              new TimeWindow(outcome.baseline().startMs(), outcome.endMs())));
-    }
+    printOutcome(load, unprinted.poll());
     return outcomes.size() == names.size();
+  }
+
+  private void printOutcome(ScenarioLoad load, @Nullable Outcome outcome) {
+    if (outcome != null) {
+      command
+          .commandLine()
+          .getOut()
+          .printf(
+              "%s: %s%n  before: %s%n%s",
+              outcome.name(),
+              outcome.description().get(),
+              load.getLatencies(outcome.baseline()),
+              LatencyChart.drawChart(
+                  load.getTimingsBySeries(),
+                  new TimeWindow(outcome.baseline().startMs(), outcome.endMs())));
+    }
   }
 
   /**
