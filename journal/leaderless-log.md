@@ -46,3 +46,12 @@ These were decided by estimate; the alternatives were not built.
 - The first version released an append's share of `log_max_pending_bytes` at its timeout while the record
   stayed queued, so a stalled disk leaked 32 MiB every 10 s. Review found this; the simulator does not
   check memory.
+
+## Roofline
+
+The busiest site's peak is 450,000 events a second, by estimate 15 to 20 MB/s of encoded batches. The floor of
+an acknowledgement is one fsync. With all three nodes on one disk, the median was 1.26 ms against a bare fsync
+of 0.36 ms, and group commit raised throughput from 35 MB/s with one client to 224 MB/s with 64. A worse run,
+on another machine and four times as long, gave 1.81 ms against 0.84 ms, and 26 and 87 MB/s. A silent peer
+lowered the median, because the shared disk had one writer fewer. With that margin nothing was tuned; the
+copies in `LogRecord` and in reads are about half of a site node's allocation and would be the first target.

@@ -40,3 +40,7 @@ The first bug needs `store_dictionary_size=16KB`, which half of the seeds had; t
 without it while the fix was pending. With it restored, the first attempt at 100,000 seeds stalled before
 5,000: 31 threads allocated off-heap dictionary buffers faster than the JVM's one cleaner thread freed
 them (80 million pending, 44 GB resident). One seed in 64 now has that size.
+
+After that, and with most runs shortened from 15 to 10 simulated seconds, 100,000 seeds passed at 0.14 s of
+CPU each. Two of 3,000 seeds with topology changes did not finish their change; whether the harness or the
+product is at fault is open. `LongOutageTest` without skipping idle time was stopped unfinished after six minutes.
