@@ -172,9 +172,12 @@ public final class Reconciler implements AutoCloseable {
    * Runs action at intervals that are up to 10% longer than the setting, so that nodes take turns.
    */
   private void runPeriodically(Setting<Duration> interval, Callable<?> action) {
+    // A short first delay lets a node that restarts often still do the work.
+    long maxDelayMs = Duration.ofHours(1).toMillis();
     while (closed.getCount() > 0) {
       try {
-        long delayMs = Math.max(1_000, environment.settings().getMillis(interval));
+        long delayMs = Math.clamp(environment.settings().getMillis(interval), 1_000L, maxDelayMs);
+        maxDelayMs = Long.MAX_VALUE;
         if (!closed.await(
             delayMs + environment.random().nextLong(delayMs / 10), TimeUnit.MILLISECONDS)) {
           action.call();

@@ -34,6 +34,9 @@ public record RequestValue(String path, JsonNode node) {
           .reader()
           .with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION);
+  // The years 2000 to 2286 in seconds. As milliseconds they would silently select no event.
+  private static final long MIN_EPOCH_SECONDS = 946_684_800L;
+  private static final long MAX_EPOCH_SECONDS = 10_000_000_000L;
   private static final long MIN_TIME_MS = Instant.parse("0001-01-01T00:00:00Z").toEpochMilli();
   private static final long MAX_TIME_MS = Instant.parse("9999-12-31T23:59:59.999Z").toEpochMilli();
   private static final int DATE_LENGTH = "2027-01-01".length();
@@ -175,6 +178,11 @@ public record RequestValue(String path, JsonNode node) {
       long timeMs = parseTimeMs(node.asText(), zone);
       if (timeMs < MIN_TIME_MS || timeMs > MAX_TIME_MS) {
         throw createMismatchError(expected);
+      }
+      if (timeMs >= MIN_EPOCH_SECONDS
+          && timeMs < MAX_EPOCH_SECONDS
+          && node.asText().equals(Long.toString(timeMs))) {
+        throw createMismatchError("epoch milliseconds, not epoch seconds");
       }
       return timeMs;
     } catch (DateTimeException | NumberFormatException | ArithmeticException e) {

@@ -9,10 +9,13 @@ import com.caravel.adrollup.backup.BackupRepository;
 import com.caravel.adrollup.backup.BackupStatus;
 import com.caravel.adrollup.log.SiteLog;
 import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.server.Features;
 import com.caravel.adrollup.server.TestCluster;
 import com.caravel.adrollup.server.billing.BillingCluster;
 import com.caravel.adrollup.server.config.NodeConfig;
+import com.caravel.adrollup.server.node.NodeContext;
+import com.caravel.adrollup.transport.Futures;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -52,12 +55,19 @@ class DisasterRecoveryTest {
           "central-2",
           "/v1/catalog",
           Map.of("advertisers", List.of(Map.of("id", "7", "name", "Acme"))));
+      NodeContext central = cluster.nodes.getContext("central-1");
+      Futures.await(
+          Futures.composeOn(
+              central.getEnvironment().loop(),
+              () -> central.getComponent(Replica.class).getStore().compact()));
       BackupStatus full = createBackup(cluster, "central-1");
       assertThat(full.requestError()).isNull();
       sendEvents(cluster, 5_000, 5_010);
       assertTotals(cluster, "central-1", 5_010);
-      assertIncremental(
-          repository, createBackup(cluster, "central-1").uploadedBytes() - full.uploadedBytes());
+      long incrementalBytes =
+          createBackup(cluster, "central-1").uploadedBytes() - full.uploadedBytes();
+      assertIncremental(repository, incrementalBytes);
+      assertThat(incrementalBytes).isLessThan(full.uploadedBytes() / 2);
 
       // The first ten events of this batch are duplicates of backed-up ones.
       sendEvents(cluster, 5_000, 5_100);
