@@ -1,0 +1,54 @@
+# History check
+
+**Problem.** The simulator has no HTTP, threads or real files. A black-box check on real processes
+must judge every answer at hundreds of thousands of events a second, mid-run ones included.
+
+## The oracle
+
+| Option | Verdict |
+|---|---|
+| Record each event, and recount for each answer | Not built: 30M events are about 10 GB, scanned once per answer. |
+| Compare counts with bounds | Not built: a loss and a double count cancel. |
+| One bit of a sum for each event | Not built: exact, but one report row per 63 events. |
+| Blocks of up to 2,000 events, each a function of a seed, with its own creative | Chosen. A request is one line of the history, and a block is one report row. |
+
+Revenue has a 13-bit field for each of five bodies of an identity, so a row says how many events count
+with each body. Cost is a 32-bit hash. When a row's count is at either bound, the set of events is
+determined and the cost sum must match. That applied to 97% of rows. A write is synced to the history
+before it is sent. Only unacknowledged events are sent again at the end, as more would conceal a loss.
+
+## Runs on a 32-core machine
+
+Six sites and two shards. The clients share the machine.
+
+| Run | Events/s offered | Result |
+|---|---|---|
+| 1. TLS, split, backup, reconciliation, faults | 400,000 | Stopped: over 90% of writes timed out. |
+| 2. The same, with the client changes below | 250,000 | Stopped after 43M events: the split never ended. The 1,763 answers until then were right. |
+| 3. Two power losses of the whole machine | 500,000 | Passed: 29.6M events, 867 answers. |
+| 4. As run 2, with 10 queries a second instead of 20, and 8 s between a group's faults instead of 3 s | 250,000 | Passed: 28.8M events, 40 faults, 818 answers. The split took 97 s, and all 24 backups verified. |
+| 5. Faults, with `log_retention=0s` | 500,000 | Stopped: the last replicas never reached the final watermark. Its answers were not checked. |
+
+**Run 1** had one JDK HTTP client with 1,024 requests of 600 KB or more in flight, and its process
+grew to 9 GB. Up to 30 JVMs each sized their pools for 32 cores. One client per node, eight requests
+per node, `ActiveProcessorCount` and lower rates were changed together, so their separate gains are unknown.
+
+**Run 2** found a product bug. `local` picked ports up to 27999, assuming that ephemeral ports start
+at 32768. That machine's start at 16384, and a new node's port was taken before it could bind. Ports
+are now below 16000.
+
+**Run 4** shows that scheduled backups and reconciliation often fail, and are repeated later, while two
+or more central nodes are unreachable. Reconciliation logged no difference, but many of its runs were
+incomplete.
+
+**Run 5.** A restarted replica copied a peer's files in 4 to 10 s. Meanwhile the sites deleted the next
+batches, so it then needed a row repair: 55 s for 10.5M rows, and 68 s for 13.3M. Seven seconds after
+the latter, the check began to pause replicas. A replica that lacks deleted batches has no source while
+both peers are paused, and the queries were refused with `watermark_not_reached`. This cause is inferred
+from the nodes' logs. A very short `log_retention` thus makes restarts under load slow.
+
+## The public contract
+
+A separate script made 185 assertions on formats, limits, error codes, scopes, conflict order, 64-bit
+extremes, time zones, completeness and `max_outage` against a one-site cluster. None failed. It did not
+cover results of a million rows.
