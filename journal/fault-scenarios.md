@@ -1,0 +1,22 @@
+# Fault scenarios
+
+One cluster runs all scenarios, because starting and warming 24 JVMs takes longer than most of them. The figures are in
+`docs/scenarios.md`.
+
+## Runs that gave no figures
+
+1. The first printed only at the end, and was stopped by its time limit. It did show that the log audit was slow: it
+   sent one batch at a time and waited for each replica's fold queue. Eight batches now overlap; the gain is unmeasured.
+   Scenarios now print as they end.
+2. The second was killed on a machine where another cluster was still running, probably for lack of memory.
+
+## Open misses
+
+No fix has been tried for these.
+
+- **Query flood.** The simulated overload test predicted 81 to 122 ms for other advertisers; real processes gave 45 to
+  6,205 ms, and slow refusals. That test does not model CPU contention. Six central nodes and the driver each size their
+  pools for all 32 cores, so fair queues may be undone by the kernel's run queue. Planning before admission and garbage
+  collection are other candidates. Pinning each node to its own cores would tell these apart.
+- **Narrow link.** Fresh events took 6.6 s, against 2.5 s in simulation, so the backlog probably takes too much of the link.
+- **Replay.** The drain's 5.7 s include the second cut of 1 s, which is a quarter of the scaled-down target.
