@@ -133,9 +133,13 @@ public final class ChangeExecutor {
   private boolean executeStep(TopologyChange change, List<NodeSpec> newNodes)
       throws IOException, InterruptedException {
     ClusterObservation observation = client.observeCluster();
-    if (observation.topology().version() < directory.readTopology().version()) {
+    Topology lastPublished = directory.readTopology();
+    if (observation.topology().version() < lastPublished.version()) {
+      // The node that published it may have lost its disk before another node fetched it. The
+      // acceptors still have their votes, so they choose the same topology again.
+      client.publishTopology(lastPublished, skipVote);
       throw new IOException(
-          "The central node has topology version=%d, which is older than %s"
+          "The central node had topology version=%d, which is older than %s"
               .formatted(observation.topology().version(), directory.getTopologyFile()));
     }
     Step step = change.planStep(observation);
@@ -143,7 +147,7 @@ public final class ChangeExecutor {
     switch (step) {
       case Step.Publish(Topology successor, String description) -> {
         provisioner.prepareTopology(observation.topology(), successor);
-        client.publishTopology(successor, skipVote);
+        client.publishTopology(directory.signTopology(successor), skipVote);
         printProgress("%s (version %d)".formatted(description, successor.version()));
       }
       case Step.Wait(String description) -> {

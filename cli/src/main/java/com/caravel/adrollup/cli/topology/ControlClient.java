@@ -28,9 +28,7 @@ record ControlClient(ClusterDirectory directory) {
     return observation;
   }
 
-  void publishTopology(Topology successor, boolean skipVote)
-      throws IOException, InterruptedException {
-    Topology signed = directory.signTopology(successor);
+  void publishTopology(Topology signed, boolean skipVote) throws IOException, InterruptedException {
     String path =
         "%s?%s=%s"
             .formatted(

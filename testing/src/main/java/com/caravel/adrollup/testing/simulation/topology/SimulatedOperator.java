@@ -6,6 +6,7 @@ import com.caravel.adrollup.control.change.Step;
 import com.caravel.adrollup.control.change.TopologyChange;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.testing.simulation.cluster.SimulatedCluster;
 import java.util.concurrent.CompletableFuture;
@@ -46,25 +47,26 @@ public final class SimulatedOperator {
     TopologyService service =
         cluster.pickRandom(cluster.getNodes(NodeRole.CENTRAL)).getTopologyService();
     if (service != null) {
-      long minVersion = cluster.getTopology().version();
-
+      Topology lastPublished = cluster.getTopology();
       // Planning is a task of its own, so that no future captures an unexpected exception.
       var _ =
           service
               .observeCluster()
               .thenAccept(
-                  observation -> {
-                    if (observation.topology().version() >= minVersion) {
+                  observation ->
                       simulation
                           .getScheduler()
-                          .schedule(0, () -> executeStep(service, observation));
-                    }
-                  });
+                          .schedule(0, () -> executeStep(service, observation, lastPublished)));
     }
   }
 
-  private void executeStep(TopologyService service, ClusterObservation observation) {
+  private void executeStep(
+      TopologyService service, ClusterObservation observation, Topology lastPublished) {
     if (outcome.isDone()) {
+      return;
+    } else if (observation.topology().version() < lastPublished.version()) {
+      addTrace("publishing version %d again".formatted(lastPublished.version()));
+      var _ = service.publishTopology(lastPublished, false);
       return;
     }
     try {

@@ -86,6 +86,23 @@ class TopologyChangeTest {
   }
 
   @Test
+  void finishesChangeAfterTheOnlyNodeWithTheNewVersionLosesItsDisk() {
+    var outcome = SimulatedOperator.startChange(cluster, new RetireGroup("west"));
+    simulation.runUntil(() -> cluster.getTopology().version() == 2, SETTLING_TIME_MS);
+    List<SimulatedNode> publishers =
+        cluster.getNodes().stream()
+            .filter(node -> Objects.requireNonNull(node.getEnvironment()).topology().version() == 2)
+            .toList();
+    assertThat(publishers).hasSize(1);
+    publishers.getFirst().markDamaged();
+    publishers.getFirst().getMachine().replaceDisk(new SimulatedDisk(1));
+    cluster.startNodes();
+    assertThat(simulation.await(outcome)).contains("retired");
+    run.runTraffic(30);
+    run.awaitConvergence();
+  }
+
+  @Test
   void refusesQueriesOnReplicaThatMissedTheEndOfRetiredGroup() {
     SimulatedNode lagging = cluster.getNodes(NodeRole.CENTRAL).getLast();
     lagging.getMachine().setPaused(true);
