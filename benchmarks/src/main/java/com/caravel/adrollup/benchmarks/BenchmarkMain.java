@@ -3,6 +3,7 @@ package com.caravel.adrollup.benchmarks;
 import com.caravel.adrollup.benchmarks.compare.CompareCommand;
 import com.caravel.adrollup.benchmarks.kafka.CompareKafkaCommand;
 import com.caravel.adrollup.benchmarks.run.RunCommand;
+import com.caravel.adrollup.benchmarks.scale.ScaleCommand;
 import com.caravel.adrollup.benchmarks.scenario.ScenarioCommand;
 import com.caravel.adrollup.cli.Main;
 import picocli.CommandLine;
@@ -16,6 +17,7 @@ import picocli.CommandLine.Command;
     scope = CommandLine.ScopeType.INHERIT,
     subcommands = {
       RunCommand.class,
+      ScaleCommand.class,
       ScenarioCommand.class,
       CompareCommand.class,
       CompareKafkaCommand.class,

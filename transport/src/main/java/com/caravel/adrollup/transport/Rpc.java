@@ -14,6 +14,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +52,7 @@ public final class Rpc {
   private final Network network;
   private final TopologyStore topologyStore;
   private final Map<String, Registration<?, ?>> registrations = new ConcurrentHashMap<>();
+  private final LongAdder sentBytes = new LongAdder();
 
   public Rpc(
       String nodeName,
@@ -69,6 +71,11 @@ public final class Rpc {
   /** Returns the names of the registered endpoints, in order. */
   public List<String> getEndpointNames() {
     return registrations.keySet().stream().sorted().toList();
+  }
+
+  /** Returns the size of all requests and responses to other nodes, without framing and TLS. */
+  public long getSentBytes() {
+    return sentBytes.sum();
   }
 
   public <Q, R> void register(Endpoint<Q, R> endpoint, Handler<Q, R> handler) {
@@ -255,9 +262,17 @@ public final class Rpc {
   private List<ByteBuffer> encodeMessage(String subject, Message<?> message) {
     Topology topology = topologyStore.getTopology();
     ByteBuffer body = ByteBuffer.wrap(Json.toBytes(message.body()));
-    return new Envelope(
-            topology.clusterId(), generation, topology.version(), subject, body, message.payload())
-        .encode();
+    List<ByteBuffer> buffers =
+        new Envelope(
+                topology.clusterId(),
+                generation,
+                topology.version(),
+                subject,
+                body,
+                message.payload())
+            .encode();
+    buffers.forEach(buffer -> sentBytes.add(buffer.remaining()));
+    return buffers;
   }
 
   private List<ByteBuffer> encodeFailure(Throwable failure) {

@@ -9,7 +9,7 @@ import java.util.Arrays;
 import java.util.Locale;
 
 /** Raw scans of all of the large advertiser's history, each returning the top 100 by cost. */
-enum ScanShape {
+public enum ScanShape {
   FEW_GROUPS("country device", "[]"),
   MANY_GROUPS("publisher", "[]"),
   SELECTIVE(
@@ -40,7 +40,7 @@ enum ScanShape {
   }
 
   /** Returns a request for the totals of the rows that every shape scans. */
-  static ObjectNode createTotalsRequest(EventGenerator history) {
+  public static ObjectNode createTotalsRequest(EventGenerator history) {
     return Json.MAPPER
         .createObjectNode()
         .put("advertiser", history.getCatalog().getAdvertiserId(0))
@@ -51,7 +51,7 @@ enum ScanShape {
         .put("source", "raw");
   }
 
-  ObjectNode createRequest(EventGenerator history) throws IOException {
+  public ObjectNode createRequest(EventGenerator history) throws IOException {
     ObjectNode request = createTotalsRequest(history).put("limit", 100);
     Arrays.stream(keys.split(" ", -1)).forEach(request.putArray("group_by")::add);
     request.putArray("order_by").addObject().put("field", "cost_micros").put("direction", "desc");

@@ -24,8 +24,9 @@ public final class LocalCluster {
   public static final List<String> DEFAULT_SITES =
       List.of("us-east", "us-west", "eu-west", "eu-central", "ap-south", "ap-northeast");
 
-  // Not a valid node name, so it cannot collide with one.
-  private static final String PROXY_NAME = "link.proxy";
+  /** The name of the link proxy's process, which is not a valid node name. */
+  public static final String PROXY_NAME = "link.proxy";
+
   private static final String PID_SUFFIX = ".pid";
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);

@@ -49,6 +49,10 @@ final class NodeMetrics implements Consumer<MetricSink> {
         "adrollup_topology_version",
         "The newest topology version that the node has stored.",
         topology.version());
+    sink.addCounter(
+        "adrollup_rpc_sent_bytes_total",
+        "Requests and responses sent to other nodes, without framing and TLS.",
+        environment.rpc().getSentBytes());
     try {
       sink.addGauge(
           "adrollup_disk_usable_bytes",

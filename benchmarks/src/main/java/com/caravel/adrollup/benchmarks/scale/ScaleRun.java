@@ -1,0 +1,147 @@
+package com.caravel.adrollup.benchmarks.scale;
+
+import com.caravel.adrollup.benchmarks.compare.ScanShape;
+import com.caravel.adrollup.benchmarks.load.AnswerChecker;
+import com.caravel.adrollup.benchmarks.load.ClusterClient;
+import com.caravel.adrollup.benchmarks.load.ClusterMetrics;
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.workload.Catalog;
+import com.caravel.adrollup.workload.DeliveryPlan;
+import com.caravel.adrollup.workload.EventGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.DoubleSummaryStatistics;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
+
+/** The measurements of one cluster size. */
+final class ScaleRun {
+  private static final Duration TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration HISTORY_DURATION = Duration.ofDays(2);
+  private static final Duration IDLE_DURATION = Duration.ofSeconds(5);
+  private static final int BATCH_SIZE = 5_000;
+  private static final int SCAN_CLIENT_COUNT = 18;
+  private static final String CPU_METRIC = "process_cpu_seconds_total";
+  private static final List<ScanShape> SHAPES =
+      List.of(ScanShape.FEW_GROUPS, ScanShape.MANY_GROUPS, ScanShape.UNSELECTIVE, ScanShape.TOP_N);
+
+  private final PinnedCluster cluster;
+  private final ClusterClient client;
+  private final ResultTable.Column column;
+  private final EventGenerator history;
+  private final DeliveryPlan plan;
+
+  ScaleRun(
+      PinnedCluster cluster,
+      ClusterClient client,
+      ResultTable.Column column,
+      Catalog catalog,
+      long eventCount) {
+    this.cluster = cluster;
+    this.client = client;
+    this.column = column;
+    long endMs = System.currentTimeMillis();
+    history = new EventGenerator(catalog, eventCount, endMs - HISTORY_DURATION.toMillis(), endMs);
+    plan = new DeliveryPlan(history, BATCH_SIZE);
+  }
+
+  void measureCluster(Duration queryDuration)
+      throws IOException, InterruptedException, TimeoutException {
+    long warmupBatchCount = plan.getBatchCount() / 2;
+    client.sendHistory(plan, 0, warmupBatchCount, TIMEOUT);
+    client.waitUntilCompacted(TIMEOUT);
+    measureIngest(warmupBatchCount);
+    measureScans(queryDuration);
+    measureIdleTraffic();
+  }
+
+  /**
+   * Times the replay of events that the sites saved while their links were cut. With live writes,
+   * the CPUs that are left for the sites would set the rate.
+   */
+  private void measureIngest(long firstBatchIndex)
+      throws IOException, InterruptedException, TimeoutException {
+    double eventCount = (double) history.getEventCount() - firstBatchIndex * BATCH_SIZE;
+    cluster.setLinksCut(true);
+    client.sendHistory(plan, firstBatchIndex, plan.getBatchCount(), TIMEOUT);
+    long linkBytes = cluster.fetchLinkBytes();
+    ClusterMetrics before = client.readMetrics(NodeRole.CENTRAL);
+    long startNanos = System.nanoTime();
+    cluster.setLinksCut(false);
+    client.waitUntilVisible(TIMEOUT);
+    double seconds = (System.nanoTime() - startNanos) / 1e9;
+    linkBytes = cluster.fetchLinkBytes() - linkBytes;
+    client.waitUntilCompacted(TIMEOUT);
+    DoubleSummaryStatistics cpuSeconds = measureIncrease(CPU_METRIC, before);
+    column.addThroughput("Events/s until visible on every replica", eventCount / seconds);
+    column.addThroughput(
+        "Events per CPU second of the busiest node, compacted", eventCount / cpuSeconds.getMax());
+    column.addValue("Central CPU microseconds per event", cpuSeconds.getSum() * 1e6 / eventCount);
+    column.addValue("Busiest node's CPU / mean", cpuSeconds.getMax() / cpuSeconds.getAverage());
+    column.addValue("Link bytes per event", linkBytes / eventCount);
+  }
+
+  /** Times raw scans of all of the large advertiser's events, and checks every answer. */
+  private void measureScans(Duration duration) throws IOException, InterruptedException {
+    AnswerChecker checker = new AnswerChecker();
+    ObjectNode totals = ScanShape.createTotalsRequest(history);
+    long rowCount =
+        Json.MAPPER.readTree(client.executeQuery(totals)).at("/stats/raw_rows_scanned").asLong();
+    totals.remove(List.of("advertiser", "source")).putArray("group_by").add("advertiser");
+    checker.addAnswer(totals, client.executeQuery(totals));
+    Set<List<JsonNode>> distinctAnswers = ConcurrentHashMap.newKeySet();
+    TimedLoop loop =
+        new TimedLoop(
+            SCAN_CLIENT_COUNT,
+            index -> {
+              JsonNode request = SHAPES.get((int) (index % SHAPES.size())).createRequest(history);
+              String answer = client.executeQuery(request);
+              if (distinctAnswers.add(
+                  List.of(request, Json.MAPPER.readTree(answer).path("rows")))) {
+                checker.addAnswer(request, answer);
+              }
+            });
+    loop.runFor(duration.multipliedBy(2));
+    ClusterMetrics before = client.readMetrics(NodeRole.CENTRAL);
+    TimedLoop.Result result = loop.runFor(duration);
+    DoubleSummaryStatistics cpuSeconds = measureIncrease(CPU_METRIC, before);
+    column.addThroughput("Large queries, million rows/s", result.getRate() * rowCount / 1e6);
+    column.addValue(
+        "Central CPU nanoseconds per row",
+        cpuSeconds.getSum() * 1e9 / result.operationCount() / rowCount);
+    List<String> differences = checker.checkAnswers(history, List.of()).differences();
+    if (!differences.isEmpty()) {
+      throw new IOException("An answer is wrong: " + differences.getFirst());
+    }
+  }
+
+  private void measureIdleTraffic() throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    ClusterMetrics before = client.readMetrics(NodeRole.CENTRAL);
+    Thread.sleep(IDLE_DURATION);
+    double seconds = (System.nanoTime() - startNanos) / 1e9;
+    DoubleSummaryStatistics sentBytes = measureIncrease("adrollup_rpc_sent_bytes_total", before);
+    column.addValue("Idle bytes/s per central node, mean", sentBytes.getAverage() / seconds);
+    column.addValue("Idle bytes/s per central node, maximum", sentBytes.getMax() / seconds);
+  }
+
+  /** Summarizes, over the central nodes, the increase of a counter since before was read. */
+  private DoubleSummaryStatistics measureIncrease(String series, ClusterMetrics before)
+      throws IOException, InterruptedException {
+    ClusterMetrics after = client.readMetrics(NodeRole.CENTRAL);
+    return IntStream.range(0, after.pages().size())
+        .mapToDouble(
+            index -> getNodeValue(after, index, series) - getNodeValue(before, index, series))
+        .summaryStatistics();
+  }
+
+  private static double getNodeValue(ClusterMetrics metrics, int nodeIndex, String series) {
+    return new ClusterMetrics(List.of(metrics.pages().get(nodeIndex))).getSum(series);
+  }
+}
