@@ -8,6 +8,15 @@ import org.jspecify.annotations.Nullable;
  * snapshot is open. One worker at a time may use it.
  */
 public interface RowExport {
-  /** Returns the next 1 to maxRowCount rows, at most about 16 MB, or null after the last row. */
+  /**
+   * Returns the next 1 to maxRowCount rows, at most about 16 MB, or null after the last row. With a
+   * {@link RowFilter}, a call examines a bounded number of rows, so a batch may be empty.
+   */
   @Nullable EventBatch readBatch(int maxRowCount);
+
+  /**
+   * Hashes the next rows into target, whatever the hash range and filter; returns false after the
+   * last row.
+   */
+  boolean readHashes(RowHashes target);
 }

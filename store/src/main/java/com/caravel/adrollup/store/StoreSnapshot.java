@@ -1,9 +1,12 @@
 package com.caravel.adrollup.store;
 
+import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.error.ServiceException;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable view of a store, readable by any number of threads until it is closed. Methods that
@@ -18,8 +21,11 @@ public interface StoreSnapshot extends AutoCloseable {
   /** Returns the watermarks by site group, in epoch milliseconds, sorted by group. */
   Map<String, Long> getWatermarksMs();
 
-  /** Returns the latest 1,000 conflicts that this replica has folded, oldest first. */
-  List<Conflict> getConflicts();
+  /**
+   * Returns the conflicts that this replica has recorded, oldest first, for {@link
+   * Conflict#fromRow}. Call it on a worker.
+   */
+  Stream<EventBatch> streamConflicts();
 
   /**
    * Returns non-empty scans that together count each event of request exactly once, from the
@@ -33,7 +39,18 @@ public interface StoreSnapshot extends AutoCloseable {
    * Returns the digests of all non-empty hours from the raw floor on, ascending. Call it on a
    * worker.
    */
-  List<HourDigest> computeHourDigests();
+  default List<HourDigest> computeHourDigests() {
+    return computeHourDigests(Long.MIN_VALUE, Long.MAX_VALUE);
+  }
+
+  /** Returns the digests of the whole hours that make up [fromMs, toMs). Call it on a worker. */
+  List<HourDigest> computeHourDigests(long fromMs, long toMs);
+
+  /**
+   * Returns the hashes among probes that are not those of winning bodies, except where retention
+   * has dropped the rows. Call it on a worker.
+   */
+  long[] findAbsentBodies(List<BodyProbes> probes);
 
   /** Lists the rollups of one UTC day whose raw rows have not expired. Call it on a worker. */
   List<RollupSet> listRollupSets(long dayStartMs);
@@ -42,7 +59,12 @@ public interface StoreSnapshot extends AutoCloseable {
    * Opens a cursor over the winning bodies that request selects, void ones included. Call it on a
    * worker.
    */
-  RowExport exportRows(ExportRequest request);
+  default RowExport exportRows(ExportRequest request) {
+    return exportRows(request, null);
+  }
+
+  /** Works like {@link #exportRows(ExportRequest)}, without the rows that filter rejects. */
+  RowExport exportRows(ExportRequest request, @Nullable RowFilter filter);
 
   /** Releases the files. No read may be running or follow. Idempotent. */
   @Override

@@ -45,6 +45,21 @@ class CorruptionAndTransferTest {
   }
 
   @Test
+  void staysCorruptAcrossRestartsUntilRepaired() throws IOException {
+    StoreFixture target = createCompactedStore(2);
+    target.getStore().reportCorruption("A row is doubled");
+    target.getSimulation().runFor(1000);
+
+    target.restartAfterPowerCut();
+    assertThat(target.getStore().getCorruption()).isEqualTo("A row is doubled");
+    assertThatThrownBy(target.getStore()::pinSnapshot).isInstanceOf(CorruptStoreException.class);
+
+    assertThat(installSource(target, false)).isTrue();
+    target.restartAfterPowerCut();
+    target.assertContents(events);
+  }
+
+  @Test
   void scrubFindsMissingFile() throws IOException {
     source.getMachine().getDisk().delete(source.listPaths(".segment").getFirst());
 

@@ -82,7 +82,7 @@ class RetentionTest {
       }
       assertThat(new StoreModel(StoreModel.exportEvents(snapshot, ExportRequest.ALL)).countEvents())
           .isEqualTo(countRawEvents(events));
-      assertThat(snapshot.getConflicts())
+      assertThat(snapshot.streamConflicts().map(Conflict::listConflicts).flatMap(List::stream))
           .isNotEmpty()
           .noneMatch(conflict -> conflict.winner().advertiser() == PURGED_ADVERTISER);
     }

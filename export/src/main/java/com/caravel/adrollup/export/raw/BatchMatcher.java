@@ -3,6 +3,7 @@ package com.caravel.adrollup.export.raw;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.batch.TupleTable;
 import com.caravel.adrollup.model.event.EventIds;
+import com.caravel.adrollup.model.event.Tuples;
 import com.caravel.adrollup.model.query.Filter;
 import com.caravel.adrollup.model.query.ReportQuery;
 import java.time.Instant;
@@ -28,6 +29,21 @@ final class BatchMatcher {
     return evaluateFilter(query.filter(), batch).stream()
         .filter(row -> matchesRow(batch, row))
         .toArray();
+  }
+
+  /** Evaluates a filter whose dimensions are all in the tuple that starts at bytes[start]. */
+  static boolean matchesTuple(Filter filter, byte[] bytes, int start) {
+    return switch (filter) {
+      case Filter.All all ->
+          all.operands().stream().allMatch(operand -> matchesTuple(operand, bytes, start));
+      case Filter.Any any ->
+          any.operands().stream().anyMatch(operand -> matchesTuple(operand, bytes, start));
+      case Filter.Not not -> !matchesTuple(not.operand(), bytes, start);
+      case Filter.IdIn ids ->
+          ids.matchesId(Tuples.readLong(bytes, start, ids.dimension().getIndexInGroup()));
+      case Filter.TextLeaf texts ->
+          texts.matchesText(Tuples.readString(bytes, start, texts.dimension().getIndexInGroup()));
+    };
   }
 
   private boolean matchesRow(EventBatch batch, int row) {
@@ -86,12 +102,7 @@ final class BatchMatcher {
   private static boolean[] evaluateLeaf(Filter.Leaf leaf, TupleTable tuples) {
     boolean[] matchesByTuple = new boolean[tuples.getTupleCount()];
     for (int code = 0; code < matchesByTuple.length; code++) {
-      matchesByTuple[code] =
-          switch (leaf) {
-            case Filter.IdIn ids -> ids.matchesId(tuples.getLong(code, leaf.dimension()));
-            case Filter.TextLeaf texts ->
-                texts.matchesText(tuples.getString(code, leaf.dimension()));
-          };
+      matchesByTuple[code] = matchesTuple(leaf, tuples.getBytes(), tuples.getStart(code));
     }
     return matchesByTuple;
   }

@@ -12,6 +12,7 @@ import com.caravel.adrollup.store.Conflict;
 import com.caravel.adrollup.store.StoreSnapshot;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -39,9 +40,7 @@ final class ConflictOperation extends ShardOperation<EventPageScan, ConflictOper
   public CompletableFuture<ShardTask<Result>> planTask(
       ShardRequest<EventPageScan> request, StoreSnapshot snapshot) {
     return CompletableFuture.completedFuture(
-        new ShardTask<>(
-            COST_MICROS,
-            _ -> engine.runTask(() -> findConflicts(request, snapshot.getConflicts()))));
+        new ShardTask<>(COST_MICROS, _ -> engine.runTask(() -> findConflicts(request, snapshot))));
   }
 
   @Override
@@ -72,15 +71,28 @@ final class ConflictOperation extends ShardOperation<EventPageScan, ConflictOper
         conflictsByIdentity.values().stream().limit(identityCount).flatMap(List::stream).toList());
   }
 
-  private static Result findConflicts(
-      ShardRequest<EventPageScan> request, List<Conflict> conflicts) {
+  private static Result findConflicts(ShardRequest<EventPageScan> request, StoreSnapshot snapshot) {
     EventPageScan page = request.parameters();
-    EventBatch winners = EventBatch.of(conflicts.stream().map(Conflict::winner).toList());
-    int[] rows = new BatchMatcher(request.query(), page.selector()).findRows(winners);
+    BatchMatcher matcher = new BatchMatcher(request.query(), page.selector());
+    TreeMap<EventIdentity, List<Conflict>> conflictsByIdentity =
+        new TreeMap<>(EventPageScan.IDENTITY_ORDER);
+    for (Iterator<EventBatch> batches = snapshot.streamConflicts().iterator();
+        batches.hasNext(); ) {
+      EventBatch batch = batches.next();
+      for (int row :
+          Arrays.stream(matcher.findRows(batch)).filter(index -> index % 2 == 0).toArray()) {
+        EventIdentity identity = batch.getEvent(row).getIdentity();
+        if (page.isOnPage(identity)) {
+          List<Conflict> conflicts =
+              conflictsByIdentity.computeIfAbsent(identity, _ -> new ArrayList<>());
+          if (conflictsByIdentity.size() <= page.maxCount()
+              || !conflictsByIdentity.pollLastEntry().getKey().equals(identity)) {
+            conflicts.add(Conflict.fromRow(batch, row));
+          }
+        }
+      }
+    }
     return selectLeading(
-        Arrays.stream(rows)
-            .mapToObj(conflicts::get)
-            .filter(conflict -> page.isOnPage(conflict.winner().getIdentity())),
-        page.maxCount());
+        conflictsByIdentity.values().stream().flatMap(List::stream), page.maxCount());
   }
 }

@@ -15,6 +15,13 @@ interface EventScan<R> {
      */
     boolean addRows(EventBatch batch, int[] rows);
 
+    /**
+     * Returns false if {@link #addRows} would ignore rows with this id, so they need no decoding.
+     */
+    default boolean needsId(long advertiser, int typeCode, byte[] id) {
+      return true;
+    }
+
     R buildResult();
   }
 

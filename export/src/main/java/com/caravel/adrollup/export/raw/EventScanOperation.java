@@ -73,7 +73,8 @@ final class EventScanOperation<S extends EventScan<R>, R> extends ShardOperation
             () ->
                 snapshot.exportRows(
                     new ExportRequest(
-                        query.fromMs(), query.toMs(), query.advertiser(), HashRange.FULL)))
+                        query.fromMs(), query.toMs(), query.advertiser(), HashRange.FULL),
+                    new ScanPrefilter(query.filter(), request.parameters().selector(), collector)))
         .thenCompose(
             rows ->
                 StepLoop.repeatStep(

@@ -3,6 +3,7 @@ package com.caravel.adrollup.export.raw;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -18,18 +19,27 @@ record IdHashScan(EventSelector selector, long startHash, int maxCount)
   private static final Hasher64 HASHER = Hashing.komihash5_0();
 
   static long hashId(EventBatch batch, int row) {
-    int start = batch.getIdOffsets()[row];
-    long textHash =
-        HASHER.hashBytesToLong(batch.getIdBytes(), start, batch.getIdOffsets()[row + 1] - start);
-    return HASHER.hashLongLongLongToLong(
-            textHash, batch.getAdvertisers()[row], batch.getTypeCodes()[row])
-        >>> 2;
+    int[] offsets = batch.getIdOffsets();
+    return hashId(
+        batch.getAdvertisers()[row],
+        batch.getTypeCodes()[row],
+        Arrays.copyOfRange(batch.getIdBytes(), offsets[row], offsets[row + 1]));
+  }
+
+  static long hashId(long advertiser, int typeCode, byte[] id) {
+    return HASHER.hashLongLongLongToLong(HASHER.hashBytesToLong(id), advertiser, typeCode) >>> 2;
   }
 
   @Override
   public Collector<IdHashSet> createCollector() {
     IdHashSet hashes = new IdHashSet(maxCount, HASH_LIMIT);
     return new Collector<>() {
+      @Override
+      public boolean needsId(long advertiser, int typeCode, byte[] id) {
+        long hash = hashId(advertiser, typeCode, id);
+        return hash >= startHash && hash < hashes.getEndHash();
+      }
+
       @Override
       public boolean addRows(EventBatch batch, int[] rows) {
         for (int row : rows) {

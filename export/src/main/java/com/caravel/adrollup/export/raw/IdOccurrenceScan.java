@@ -23,6 +23,11 @@ record IdOccurrenceScan(EventSelector selector, List<Long> hashes)
     long[] sortedHashes = hashes.stream().mapToLong(Long::longValue).toArray();
     return new Collector<>() {
       @Override
+      public boolean needsId(long advertiser, int typeCode, byte[] id) {
+        return Arrays.binarySearch(sortedHashes, IdHashScan.hashId(advertiser, typeCode, id)) >= 0;
+      }
+
+      @Override
       public boolean addRows(EventBatch batch, int[] rows) {
         for (int row : rows) {
           if (Arrays.binarySearch(sortedHashes, IdHashScan.hashId(batch, row)) >= 0) {

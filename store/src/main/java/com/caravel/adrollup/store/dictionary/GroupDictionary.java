@@ -30,6 +30,16 @@ public final class GroupDictionary {
     Arrays.setAll(projections, _ -> new NativeBuffer());
   }
 
+  /** Returns the hash that {@link #getTupleHashes} would have for each tuple of a batch. */
+  public static long[] hashTuples(TupleTable table) {
+    long[] hashes = new long[table.getTupleCount()];
+    for (int code = 0; code < hashes.length; code++) {
+      hashes[code] =
+          ByteDictionary.computeHash(table.getBytes(), table.getStart(code), table.getEnd(code));
+    }
+    return hashes;
+  }
+
   public int getTupleCount() {
     return tuples.getEntryCount();
   }

@@ -1,30 +1,34 @@
 package com.caravel.adrollup.store.fold;
 
-import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.batch.EventBatchBuilder;
 import com.caravel.adrollup.store.Conflict;
 import com.caravel.adrollup.store.FoldResult;
 import com.caravel.adrollup.store.memtable.Memtable;
 import com.caravel.adrollup.store.row.RowBuffer;
 import com.caravel.adrollup.store.row.RowCodec;
 import com.caravel.adrollup.store.row.Sections;
+import com.caravel.adrollup.store.version.ConflictLog;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The serial stage of a fold: adds the new and the winning rows of prepared chunks to a memtable.
  */
 public final class ChunkInserter {
-  private static final int MAX_REPORTED_CONFLICTS = 1000;
 
   private final Memtable memtable;
   private final List<Conflict> conflicts = new ArrayList<>();
+  private ConflictLog conflictLog;
+  private @Nullable EventBatchBuilder conflictBuilder;
   private long[] scratchWords = new long[0];
   private long addedCount;
   private long replacedCount;
   private long conflictCount;
 
-  public ChunkInserter(Memtable memtable) {
+  public ChunkInserter(Memtable memtable, ConflictLog conflictLog) {
+    this.conflictLog = conflictLog;
     this.memtable = memtable;
   }
 
@@ -44,7 +48,12 @@ public final class ChunkInserter {
         addedCount, rowCount - addedCount - replacedCount, replacedCount, conflictCount);
   }
 
-  /** Returns the first conflicts of all inserted chunks. */
+  /** Returns the initial log with the conflicts of all inserted chunks. */
+  public ConflictLog buildConflictLog() {
+    return conflictLog.addConflicts(conflicts);
+  }
+
+  /** Returns the last conflicts of all inserted chunks. */
   public List<Conflict> getConflicts() {
     return conflicts;
   }
@@ -89,11 +98,10 @@ public final class ChunkInserter {
     boolean displaces = chunk.isBetterBody(chunk.rows, row, winnerRows, winnerRow);
     if (chunk.rows.getRevision(row) == winnerRows.getRevision(winnerRow)) {
       conflictCount++;
-      if (conflicts.size() < MAX_REPORTED_CONFLICTS) {
-        Event candidate = RowCodec.decodeEvent(chunk.rows, row, memtable.getDictionary());
-        Event stored = RowCodec.decodeEvent(winnerRows, winnerRow, memtable.getDictionary());
-        conflicts.add(
-            displaces ? new Conflict(candidate, stored) : new Conflict(stored, candidate));
+      if (displaces) {
+        recordConflict(chunk.rows, row, winnerRows, winnerRow);
+      } else {
+        recordConflict(winnerRows, winnerRow, chunk.rows, row);
       }
     }
     if (displaces) {
@@ -106,5 +114,20 @@ public final class ChunkInserter {
           winner);
     }
     return displaces;
+  }
+
+  private void recordConflict(
+      RowBuffer winnerRows, int winnerRow, RowBuffer loserRows, int loserRow) {
+    if (conflicts.size() == ConflictLog.CHUNK_CONFLICT_COUNT) {
+      conflictLog = buildConflictLog();
+      conflicts.clear();
+    }
+    if (conflictBuilder == null) {
+      conflictBuilder = new EventBatchBuilder();
+    }
+    conflictBuilder.clear();
+    RowCodec.decodeRow(winnerRows, winnerRow, memtable.getDictionary(), conflictBuilder);
+    RowCodec.decodeRow(loserRows, loserRow, memtable.getDictionary(), conflictBuilder);
+    conflicts.add(Conflict.fromRow(conflictBuilder.build(), 0));
   }
 }

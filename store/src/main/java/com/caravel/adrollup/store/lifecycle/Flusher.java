@@ -150,15 +150,15 @@ final class Flusher {
             .findDictionaryFile(dictionary)
             .orElseGet(() -> DictionaryFile.createEmpty(state.getDirectory(), dictionary));
     ConflictLog conflictLog = state.getView().conflictLog();
-    boolean hasNewConflicts = !conflictLog.equals(writtenConflictLog);
+    ConflictLog previousConflictLog = writtenConflictLog;
     writtenConflictLog = conflictLog;
     return state
         .getLoop()
         .offload(
             WorkerPool.DISK,
             () -> {
-              if (hasNewConflicts) {
-                conflictLog.write(state.getDirectory().getDisk());
+              if (!conflictLog.equals(previousConflictLog)) {
+                conflictLog.write(state.getDirectory().getDisk(), previousConflictLog);
               }
               return partitions.isEmpty() ? oldFile : appendDictionary(oldFile);
             })

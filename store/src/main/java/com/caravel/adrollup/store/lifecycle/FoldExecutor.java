@@ -9,6 +9,7 @@ import com.caravel.adrollup.store.fold.ChunkInserter;
 import com.caravel.adrollup.store.fold.PreparedChunk;
 import com.caravel.adrollup.store.memtable.Memtable;
 import com.caravel.adrollup.store.memtable.MemtableView;
+import com.caravel.adrollup.store.version.ConflictLog;
 import com.caravel.adrollup.store.version.Progress;
 import com.caravel.adrollup.store.version.StoreView;
 import com.caravel.adrollup.transport.EventLoop;
@@ -34,7 +35,10 @@ final class FoldExecutor {
   private static final int MAX_LOGGED_CONFLICTS_PER_SECOND = 10;
 
   private record Outcome(
-      MemtableView memtable, List<FoldResult> results, List<Conflict> conflicts) {}
+      MemtableView memtable,
+      List<FoldResult> results,
+      List<Conflict> conflicts,
+      ConflictLog conflictLog) {}
 
   private final StoreState state;
   private volatile FoldResult totals = FoldResult.EMPTY;
@@ -61,7 +65,10 @@ final class FoldExecutor {
         batches.isEmpty()
             ? CompletableFuture.completedFuture(
                 new Outcome(
-                    active, Collections.nCopies(requests.size(), FoldResult.EMPTY), List.of()))
+                    active,
+                    Collections.nCopies(requests.size(), FoldResult.EMPTY),
+                    List.of(),
+                    state.getView().conflictLog()))
             : state.runPinned(view -> foldBatches(view, requests, batches));
     return outcome.thenApply(result -> publishOutcome(requests, result));
   }
@@ -69,12 +76,12 @@ final class FoldExecutor {
   private CompletableFuture<Outcome> foldBatches(
       StoreView view, List<FoldRequest> requests, List<EventBatch> batches) {
     EventLoop loop = state.getLoop();
-    Memtable memtable = view.active().getMemtable();
+
     List<List<EventBatch>> tasks = divideBatches(batches);
     if (tasks.size() == 1) {
       return loop.offload(
           WorkerPool.FOLD,
-          () -> insertChunks(memtable, requests, BatchPreparer.prepareBatches(view, batches)));
+          () -> insertChunks(view, requests, BatchPreparer.prepareBatches(view, batches)));
     }
     return Futures.collectAll(
             tasks.stream()
@@ -89,7 +96,7 @@ final class FoldExecutor {
                     WorkerPool.FOLD,
                     () ->
                         insertChunks(
-                            memtable, requests, results.stream().flatMap(List::stream).toList())));
+                            view, requests, results.stream().flatMap(List::stream).toList())));
   }
 
   private List<List<EventBatch>> divideBatches(List<EventBatch> batches) {
@@ -113,8 +120,9 @@ final class FoldExecutor {
   }
 
   private static Outcome insertChunks(
-      Memtable memtable, List<FoldRequest> requests, List<List<PreparedChunk>> chunksByBatch) {
-    ChunkInserter inserter = new ChunkInserter(memtable);
+      StoreView view, List<FoldRequest> requests, List<List<PreparedChunk>> chunksByBatch) {
+    Memtable memtable = view.active().getMemtable();
+    ChunkInserter inserter = new ChunkInserter(memtable, view.conflictLog());
     List<FoldResult> results = new ArrayList<>();
     int start = 0;
     for (FoldRequest request : requests) {
@@ -124,13 +132,14 @@ final class FoldExecutor {
               chunksByBatch.subList(start, end).stream().flatMap(List::stream).toList()));
       start = end;
     }
-    return new Outcome(memtable.createView(), results, inserter.getConflicts());
+    return new Outcome(
+        memtable.createView(), results, inserter.getConflicts(), inserter.buildConflictLog());
   }
 
   private List<FoldResult> publishOutcome(List<FoldRequest> requests, Outcome outcome) {
     Progress progress =
         requests.stream().map(FoldRequest::progress).reduce(Progress::union).orElseThrow();
-    state.setView(state.getView().addFold(outcome.memtable(), progress, outcome.conflicts()));
+    state.setView(state.getView().addFold(outcome.memtable(), progress, outcome.conflictLog()));
     totals = outcome.results().stream().reduce(getTotals(), FoldResult::plus);
     outcome.conflicts().forEach(this::logConflict);
     return outcome.results();

@@ -132,7 +132,7 @@ public final class LogStructuredStore implements ShardStore {
   public StoreStatus getStatus() {
     StoreView view = state.getView();
     Version.Sizes sizes = view.version().getSizes();
-    List<Conflict> conflicts = view.conflictLog().conflicts();
+    List<Conflict> conflicts = view.conflictLog().latest();
     return new StoreStatus(
         sizes.eventCount()
             + view.listMemtables().stream().mapToLong(MemtableView::getEventCount).sum(),
@@ -277,9 +277,9 @@ public final class LogStructuredStore implements ShardStore {
                         ? view.progress().union(contents.progress())
                         : contents.progress(),
                     view.conflictLog()))
+        .thenCompose(_ -> state.clearCorruption())
         .thenApply(
             _ -> {
-              state.clearCorruption();
               state.getDirectory().deleteLater(unusableFileNames);
               compactor.addPartitions(contents.partitions());
               return true;

@@ -6,6 +6,7 @@ import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.version.ConflictLog;
 import com.caravel.adrollup.store.version.Contents;
+import com.caravel.adrollup.store.version.CorruptionMarker;
 import com.caravel.adrollup.store.version.Manifest;
 import com.caravel.adrollup.store.version.Progress;
 import com.caravel.adrollup.store.version.StoreView;
@@ -40,6 +41,7 @@ final class StoreState {
   private volatile @Nullable String corruption;
   private volatile boolean closed;
   private CompletableFuture<?> lastCommit = CompletableFuture.completedFuture(true);
+  private CompletableFuture<?> markerWrite = CompletableFuture.completedFuture(true);
   private Settings settings;
   private StoreLimits limits;
 
@@ -153,11 +155,31 @@ final class StoreState {
           "node={} stops answering until its store is repaired: {}",
           environment.nodeName(),
           message);
+      if (!closed) {
+        markerWrite = getLoop().offload(WorkerPool.DISK, () -> writeMarker(message));
+      }
     }
   }
 
-  void clearCorruption() {
-    corruption = null;
+  /** Makes the store usable, once a restart would also find it so. */
+  synchronized CompletableFuture<?> clearCorruption() {
+    if (corruption == null) {
+      return CompletableFuture.completedFuture(true);
+    }
+    CompletableFuture<?> cleared =
+        markerWrite
+            .thenCompose(
+                _ ->
+                    getLoop()
+                        .offload(
+                            WorkerPool.DISK,
+                            () -> {
+                              CorruptionMarker.delete(environment.disk());
+                              return true;
+                            }))
+            .thenRun(() -> corruption = null);
+    getLoop().haltOnFailure(cleared);
+    return cleared;
   }
 
   synchronized void close() {
@@ -177,5 +199,15 @@ final class StoreState {
             .collect(Collectors.toCollection(TreeSet::new));
     manifest.listFiles().forEach(entry -> unusedNames.remove(entry.name()));
     return unusedNames;
+  }
+
+  private boolean writeMarker(String description) {
+    try {
+      new CorruptionMarker(description).write(environment.disk());
+      return true;
+    } catch (IOException e) {
+      LOG.error("Cannot record the corruption of node={} on its disk", environment.nodeName(), e);
+      return false;
+    }
   }
 }

@@ -1,22 +1,25 @@
 package com.caravel.adrollup.store.read;
 
+import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
-import com.caravel.adrollup.store.Conflict;
+import com.caravel.adrollup.store.BodyProbes;
 import com.caravel.adrollup.store.ExportRequest;
 import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.RollupSet;
 import com.caravel.adrollup.store.RowExport;
+import com.caravel.adrollup.store.RowFilter;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.ScanRequest;
 import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.store.row.DigestAccumulator;
 import com.caravel.adrollup.store.segment.Segment;
-import com.caravel.adrollup.store.version.Partition;
 import com.caravel.adrollup.store.version.StoreView;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link StoreSnapshot} that owns one reference to its view's version. */
 public final class PinnedSnapshot implements StoreSnapshot {
@@ -43,8 +46,8 @@ public final class PinnedSnapshot implements StoreSnapshot {
   }
 
   @Override
-  public List<Conflict> getConflicts() {
-    return view.conflictLog().conflicts();
+  public Stream<EventBatch> streamConflicts() {
+    return view.conflictLog().streamBatches();
   }
 
   @Override
@@ -53,15 +56,19 @@ public final class PinnedSnapshot implements StoreSnapshot {
   }
 
   @Override
-  public List<HourDigest> computeHourDigests() {
-    DigestAccumulator digests =
-        Segment.sumDigests(Partition.listSegments(view.version().getContents().partitions()));
+  public List<HourDigest> computeHourDigests(long fromMs, long toMs) {
+    long startMs = Math.max(fromMs, getRetention().rawFloorMs());
+    DigestAccumulator digests = Segment.sumDigests(view.version().findSegments(startMs, toMs));
     view.listMemtables()
-        .forEach(
-            memtable -> digests.addRuns(memtable.createRuns(null, Long.MIN_VALUE, Long.MAX_VALUE)));
+        .forEach(memtable -> digests.addRuns(memtable.createRuns(null, startMs, toMs)));
     return digests.getDigests().stream()
-        .filter(digest -> digest.hourStartMs() >= getRetention().rawFloorMs())
+        .filter(digest -> digest.hourStartMs() >= startMs && digest.hourStartMs() < toMs)
         .toList();
+  }
+
+  @Override
+  public long[] findAbsentBodies(List<BodyProbes> probes) {
+    return BodyLookup.findAbsentBodies(view, probes);
   }
 
   @Override
@@ -70,8 +77,8 @@ public final class PinnedSnapshot implements StoreSnapshot {
   }
 
   @Override
-  public RowExport exportRows(ExportRequest request) {
-    return new ViewExport(view, request);
+  public RowExport exportRows(ExportRequest request, @Nullable RowFilter filter) {
+    return new ViewExport(view, request, filter);
   }
 
   @Override

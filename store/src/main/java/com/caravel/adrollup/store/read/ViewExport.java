@@ -7,6 +7,8 @@ import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.store.ExportRequest;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.RowExport;
+import com.caravel.adrollup.store.RowFilter;
+import com.caravel.adrollup.store.RowHashes;
 import com.caravel.adrollup.store.column.Table;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.row.Grain;
@@ -28,10 +30,12 @@ import org.jspecify.annotations.Nullable;
 /** Exports the winning rows of a view by merging its segments and memtables, one day at a time. */
 final class ViewExport implements RowExport {
   private static final long MAX_BATCH_BYTES = 12 << 20;
+  private static final int MAX_FILTERED_BLOCK_COUNT = 128;
 
   private final Version version;
   private final Retention retention;
   private final ExportRequest request;
+  private final @Nullable RowFilter filter;
   private final List<RowRun> memtableRuns = new ArrayList<>();
   private final EventBatchBuilder builder = new EventBatchBuilder();
 
@@ -40,11 +44,13 @@ final class ViewExport implements RowExport {
 
   private long nextDayFromMs;
   private @Nullable AdvertiserRows current;
+  private @Nullable CodedRowFilter codedFilter;
 
   private record AdvertiserRows(
       long advertiser, Dictionary dictionary, RowDifference rows, RowBuffer block) {}
 
-  ViewExport(StoreView view, ExportRequest request) {
+  ViewExport(StoreView view, ExportRequest request, @Nullable RowFilter filter) {
+    this.filter = filter;
     this.request = request;
     version = view.version();
     retention = view.progress().retention();
@@ -59,26 +65,51 @@ final class ViewExport implements RowExport {
   @Override
   public @Nullable EventBatch readBatch(int maxRowCount) {
     builder.clear();
-    while (builder.getRowCount() < maxRowCount && builder.getByteCount() < MAX_BATCH_BYTES) {
-      if (current != null
-          && current
-              .rows()
-              .readRows(
-                  current.block(),
-                  Math.min(Table.BLOCK_ROW_COUNT, maxRowCount - builder.getRowCount()))) {
-        addBlock(current);
-      } else if (!startNextAdvertiser()) {
+    for (int blockCount = 0;
+        builder.getRowCount() < maxRowCount && builder.getByteCount() < MAX_BATCH_BYTES;
+        blockCount++) {
+      if (filter != null && blockCount == MAX_FILTERED_BLOCK_COUNT) {
+        return builder.build();
+      }
+      AdvertiserRows source =
+          readBlock(Math.min(Table.BLOCK_ROW_COUNT, maxRowCount - builder.getRowCount()));
+      if (source == null) {
         break;
       }
+      addBlock(source);
     }
     return builder.getRowCount() == 0 ? null : builder.build();
   }
 
+  @Override
+  public boolean readHashes(RowHashes target) {
+    AdvertiserRows source = readBlock(Table.BLOCK_ROW_COUNT);
+    if (source != null) {
+      target.hashRows(source.block(), source.advertiser(), source.dictionary());
+    }
+    return source != null;
+  }
+
+  /** Reads the next rows into the block of the result, which is null after the last row. */
+  private @Nullable AdvertiserRows readBlock(int maxRowCount) {
+    while (current == null || !current.rows().readRows(current.block(), maxRowCount)) {
+      if (!startNextAdvertiser()) {
+        return null;
+      }
+    }
+    return current;
+  }
+
   private void addBlock(AdvertiserRows source) {
     RowBuffer block = source.block();
+    if (filter != null
+        && (codedFilter == null || codedFilter.getDictionary() != source.dictionary())) {
+      codedFilter = new CodedRowFilter(filter, source.dictionary());
+    }
     boolean selectsAllHashes = request.hashRange().equals(HashRange.FULL);
     for (int row = 0; row < block.getRowCount(); row++) {
-      if (selectsAllHashes || isInHashRange(block, row, source.advertiser())) {
+      if ((selectsAllHashes || isInHashRange(block, row, source.advertiser()))
+          && (codedFilter == null || codedFilter.acceptsRow(block, row, source.advertiser()))) {
         RowCodec.decodeRow(block, row, source.dictionary(), builder);
       }
     }

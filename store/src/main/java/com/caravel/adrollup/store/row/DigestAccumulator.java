@@ -1,11 +1,8 @@
 package com.caravel.adrollup.store.row;
 
-import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.HourDigest;
-import com.caravel.adrollup.store.column.LittleEndian;
 import com.caravel.adrollup.store.column.Table;
 import com.caravel.adrollup.store.dictionary.Dictionary;
-import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -26,20 +23,14 @@ public final class DigestAccumulator {
    */
   public void addRows(RowBuffer rows, long[] hashes, Dictionary dictionary, int weight) {
     int rowCount = rows.getRowCount();
-    for (DimensionGroup group : DimensionGroup.ALL) {
-      addTupleHashes(rows, dictionary.getGroup(group).getTupleHashes(), group.getIndex(), hashes);
-    }
+    BodyHasher.hashRows(rows, dictionary, hashes);
     for (int row = 0; row < rowCount; ) {
       long hourStartMs = Grain.HOUR.getCellStart(rows.getTimeMs(row));
       long hourEndMs = hourStartMs + Grain.HOUR.getWidthMs();
       long firstRow = row;
       long digest = 0;
       for (; row < rowCount && rows.getTimeMs(row) < hourEndMs; row++) {
-        long hash = RowBuffer.mixHash(hashes[row], rows.getWord(row, RowBuffer.HEADER_WORD));
-        hash = RowBuffer.mixHash(hash, rows.getWord(row, RowBuffer.COST_WORD));
-        digest +=
-            RowBuffer.mixHash(
-                RowBuffer.mixHash(hash, rows.getWord(row, RowBuffer.REVENUE_WORD)), 0);
+        digest += hashes[row];
       }
       addSums(hourStartMs, weight * (row - firstRow), weight * digest);
     }
@@ -65,17 +56,6 @@ public final class DigestAccumulator {
         .map(entry -> new HourDigest(entry.getKey(), entry.getValue()[0], entry.getValue()[1]))
         .filter(digest -> digest.rowCount() != 0 || digest.digest() != 0)
         .toList();
-  }
-
-  private static void addTupleHashes(
-      RowBuffer rows, MemorySegment tupleHashes, int groupIndex, long[] hashes) {
-    int rowCount = rows.getRowCount();
-    for (int row = 0; row < rowCount; row++) {
-      hashes[row] =
-          RowBuffer.mixHash(
-              hashes[row],
-              tupleHashes.getAtIndex(LittleEndian.LONG_LAYOUT, rows.getTupleCode(row, groupIndex)));
-    }
   }
 
   private void addSums(long hourStartMs, long rowCount, long digest) {

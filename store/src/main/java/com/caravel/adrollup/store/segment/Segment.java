@@ -121,7 +121,11 @@ public final class Segment {
 
   /** Returns one run per section of advertiser, or of all if it is null, for use by one thread. */
   public List<RowRun> createRuns(@Nullable Long advertiser) {
-    ReadBuffers buffers = new ReadBuffers();
+    return createRuns(advertiser, new ReadBuffers());
+  }
+
+  /** Works like {@link #createRuns(Long)}, with runs that read through buffers. */
+  public List<RowRun> createRuns(@Nullable Long advertiser, ReadBuffers buffers) {
     SortedRows reader = new SortedSegmentRows(rows, getIdWordCount(), buffers);
     IntStream sectionIds =
         advertiser == null

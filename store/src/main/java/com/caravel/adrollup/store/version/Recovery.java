@@ -24,6 +24,9 @@ public record Recovery(
   /** Startup verifies the newest files up to this size. Reads and scrubs verify the rest. */
   private static final long VERIFIED_BYTES = 256 << 20;
 
+  private static final Set<String> STATE_FILE_NAMES =
+      Set.of(Manifest.FILE_NAME, ConflictLog.DIRECTORY_NAME, CorruptionMarker.FILE_NAME);
+
   /** Opens the files that the manifest names, and deletes all others. */
   public static Recovery recoverStore(StoreDirectory directory) throws IOException {
     Disk disk = directory.getDisk();
@@ -34,11 +37,14 @@ public record Recovery(
     try {
       manifest = Objects.requireNonNullElse(Manifest.FILE.read(disk), manifest);
       deleteUnusedFiles(disk, manifest);
+      CorruptionMarker marker = CorruptionMarker.read(disk);
+      if (marker != null) {
+        return createCorrupt(disk, manifest, marker.description());
+      }
       verifyNewestFiles(disk, manifest);
       return new Recovery(manifest.openFiles(directory), null, List.of());
     } catch (IOException e) {
-      return new Recovery(
-          Contents.createEmpty(manifest.progress()), describeCorruption(e), listDataFiles(disk));
+      return createCorrupt(disk, manifest, describeCorruption(e));
     }
   }
 
@@ -51,9 +57,14 @@ public record Recovery(
     };
   }
 
+  private static Recovery createCorrupt(Disk disk, Manifest manifest, String corruption)
+      throws IOException {
+    return new Recovery(Contents.createEmpty(manifest.progress()), corruption, listDataFiles(disk));
+  }
+
   private static List<String> listDataFiles(Disk disk) throws IOException {
     return disk.list(StoreDirectory.PATH).stream()
-        .filter(name -> !name.equals(Manifest.FILE_NAME) && !name.equals(ConflictLog.FILE_NAME))
+        .filter(name -> !STATE_FILE_NAMES.contains(name))
         .toList();
   }
 

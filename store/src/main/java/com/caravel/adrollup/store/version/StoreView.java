@@ -1,7 +1,6 @@
 package com.caravel.adrollup.store.version;
 
 import com.caravel.adrollup.model.coverage.Coverage;
-import com.caravel.adrollup.store.Conflict;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.dictionary.DictionaryFile;
@@ -53,12 +52,12 @@ public record StoreView(
   }
 
   public StoreView addFold(
-      MemtableView newActive, Progress addedProgress, List<Conflict> conflicts) {
+      MemtableView newActive, Progress addedProgress, ConflictLog newConflictLog) {
     return new StoreView(
         version,
         flushing,
         newActive,
         progress.union(addedProgress),
-        conflictLog.addConflicts(conflicts).removePurged(addedProgress.retention()));
+        newConflictLog.removePurged(addedProgress.retention()));
   }
 }

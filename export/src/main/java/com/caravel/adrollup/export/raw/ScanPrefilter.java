@@ -1,0 +1,49 @@
+package com.caravel.adrollup.export.raw;
+
+import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.model.event.EventIds;
+import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.query.Filter;
+import com.caravel.adrollup.store.RowFilter;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rejects rows before they are decoded, by id and by the conjuncts that read one dimension group.
+ * {@link BatchMatcher} decides on the rest.
+ */
+final class ScanPrefilter implements RowFilter {
+  private final Map<DimensionGroup, Filter> filtersByGroup = new EnumMap<>(DimensionGroup.class);
+  private final byte @Nullable [] encodedId;
+  private final @Nullable EventType type;
+  private final EventScan.Collector<?> collector;
+
+  ScanPrefilter(Filter filter, EventSelector selector, EventScan.Collector<?> collector) {
+    this.collector = collector;
+    type = selector.type();
+    encodedId = selector.eventId() == null ? null : EventIds.encode(selector.eventId());
+    for (DimensionGroup group : DimensionGroup.ALL) {
+      filtersByGroup.put(
+          group,
+          new Filter.All(
+              filter.getConjuncts().stream()
+                  .filter(conjunct -> group.getDimensions().containsAll(conjunct.getDimensions()))
+                  .toList()));
+    }
+  }
+
+  @Override
+  public boolean acceptsTuple(DimensionGroup group, byte[] tuple) {
+    return BatchMatcher.matchesTuple(Objects.requireNonNull(filtersByGroup.get(group)), tuple, 0);
+  }
+
+  @Override
+  public boolean acceptsId(long advertiser, int typeCode, byte[] id) {
+    return (encodedId == null || Arrays.equals(id, encodedId))
+        && (type == null || type.getCode() == typeCode)
+        && collector.needsId(advertiser, typeCode, id);
+  }
+}

@@ -1,0 +1,12 @@
+package com.caravel.adrollup.store;
+
+import com.caravel.adrollup.model.event.DimensionGroup;
+
+/** Conditions that an export tests before it decodes a row. One worker at a time calls it. */
+public interface RowFilter {
+  /** Tests a tuple in the form of {@code Tuples}. The export remembers the result. */
+  boolean acceptsTuple(DimensionGroup group, byte[] tuple);
+
+  /** Tests a row whose tuples are accepted, by its id in the form of {@code EventIds}. */
+  boolean acceptsId(long advertiser, int typeCode, byte[] id);
+}

@@ -1,0 +1,92 @@
+package com.caravel.adrollup.store.read;
+
+import com.caravel.adrollup.store.BodyProbes;
+import com.caravel.adrollup.store.RowHashes;
+import java.util.stream.LongStream;
+
+/**
+ * Counts the stored rows, less their retractions, that have the hash of each of {@link BodyProbes}.
+ */
+final class ProbeCounts {
+  private final BodyProbes probes;
+  private final long[] timesMs;
+
+  /** An open-addressing table of the body hashes with their lowest bit set, so that 0 is free. */
+  private final long[] keys;
+
+  private final int[] rowCounts;
+
+  ProbeCounts(BodyProbes probes) {
+    this.probes = probes;
+    timesMs = probes.timesMs();
+    keys = new long[Integer.highestOneBit(6 * timesMs.length)];
+    rowCounts = new int[keys.length];
+    for (long hash : probes.bodyHashes()) {
+      keys[findSlot(hash)] = hash | 1;
+    }
+  }
+
+  long getAdvertiser() {
+    return probes.advertiser();
+  }
+
+  int getProbeCount() {
+    return timesMs.length;
+  }
+
+  long getTimeMs(int probe) {
+    return timesMs[probe];
+  }
+
+  long getMinTimeMs() {
+    return timesMs[0];
+  }
+
+  long getMaxTimeMs() {
+    return timesMs[timesMs.length - 1];
+  }
+
+  /** Returns the first probe from start whose time is at least timeMs, or else the probe count. */
+  int findProbe(int start, long timeMs) {
+    int low = start;
+    int high = timesMs.length;
+    while (low < high && timesMs[low] < timeMs) {
+      int middle = (low + high) >>> 1;
+      if (timesMs[middle] < timeMs) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** Adds weight for each row. A row without a probe counts in a free slot, which is never read. */
+  void countRows(RowHashes rows, int weight) {
+    long[] hashes = rows.getBodyHashes();
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      rowCounts[findSlot(hashes[row])] += weight;
+    }
+  }
+
+  /** Returns the hashes of the probes from fromMs on that have no row. */
+  LongStream streamAbsentHashes(long fromMs) {
+    LongStream.Builder absentHashes = LongStream.builder();
+    long[] hashes = probes.bodyHashes();
+    for (int probe = findProbe(0, fromMs); probe < hashes.length; probe++) {
+      if (rowCounts[findSlot(hashes[probe])] <= 0) {
+        absentHashes.add(hashes[probe]);
+      }
+    }
+    return absentHashes.build();
+  }
+
+  private int findSlot(long hash) {
+    int mask = keys.length - 1;
+    int slot = (int) (hash >>> Integer.SIZE) & mask;
+    while (keys[slot] != (hash | 1) && keys[slot] != 0) {
+      slot = (slot + 1) & mask;
+    }
+    return slot;
+  }
+}

@@ -1,0 +1,84 @@
+package com.caravel.adrollup.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.caravel.adrollup.model.batch.EventBatch;
+import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.settings.Settings;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ConflictAndLookupTest {
+  @Test
+  void keepsSeveralChunksOfConflictsAcrossARestart() {
+    StoreFixture fixture = new StoreFixture(1, Settings.DEFAULTS);
+    List<Event> winners =
+        IntStream.range(0, 2_500)
+            .mapToObj(
+                index ->
+                    Event.builder("e" + index, 1_800_000_000_000L + index, EventType.CLICK, 1)
+                        .build())
+            .toList();
+    List<Event> losers =
+        winners.stream().map(event -> event.toBuilder().setCostMicros(5).build()).toList();
+    fixture.foldEvents(0, winners);
+    fixture.foldEvents(1, losers.subList(0, 2_400));
+    fixture.await(fixture.getStore().flush());
+    fixture.restartAfterPowerCut();
+    fixture.foldEvents(2, losers.subList(2_400, 2_500));
+
+    try (StoreSnapshot snapshot = fixture.getStore().pinSnapshot()) {
+      List<Conflict> conflicts =
+          snapshot.streamConflicts().map(Conflict::listConflicts).flatMap(List::stream).toList();
+      assertThat(conflicts).map(Conflict::winner).isEqualTo(winners);
+      assertThat(conflicts).map(Conflict::loser).isEqualTo(losers);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void findsExactlyTheBodiesThatAreNotWinners(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    StoreFixture fixture = new StoreFixture(seed, StoreFixture.createSmallSettings(random));
+    List<Event> events = new RandomEvents(random).createEvents(2_000);
+    for (int offset = 0; offset < 9; offset++) {
+      fixture.foldEvents(offset, events.subList(200 * offset, 200 * (offset + 1)));
+    }
+    List<Event> probed =
+        events.stream()
+            .filter(_ -> random.nextLong(seed * seed) == 0)
+            .sorted(Comparator.comparingLong(Event::eventTimeMs))
+            .toList();
+    List<BodyProbes> probes =
+        probed.stream().collect(Collectors.groupingBy(Event::advertiser)).values().stream()
+            .map(EventBatch::of)
+            .map(
+                batch ->
+                    new BodyProbes(
+                        batch.getAdvertisers()[0],
+                        Arrays.copyOf(batch.getEventTimesMs(), batch.getRowCount()),
+                        RowHashes.computeBodyHashes(batch)))
+            .toList();
+
+    try (StoreSnapshot snapshot = fixture.getStore().pinSnapshot()) {
+      Set<Event> winners = new HashSet<>(StoreModel.exportEvents(snapshot, ExportRequest.ALL));
+      assertThat(snapshot.findAbsentBodies(probes))
+          .isNotEmpty()
+          .hasSizeLessThan(probed.size())
+          .containsExactlyInAnyOrder(
+              RowHashes.computeBodyHashes(
+                  EventBatch.of(
+                      probed.stream().filter(event -> !winners.contains(event)).toList())));
+    }
+  }
+}
