@@ -14,6 +14,9 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The backups of one cluster. Methods block.
@@ -23,6 +26,7 @@ import java.util.Set;
  * writes and deletes only its own objects, so the storage needs no lock or conditional write.
  */
 public record BackupRepository(ObjectStorage storage) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BackupRepository.class);
   private static final String MANIFEST_DIRECTORY = "manifests";
 
   /** Opens a value of {@code backup_url} with the credentials in this process's environment. */
@@ -46,6 +50,27 @@ public record BackupRepository(ObjectStorage storage) {
   public BackupManifest readManifest(BackupId id) throws IOException {
     StateFile<BackupManifest> file = getManifestFile(id);
     return file.decode(storage.getObject(file.path()));
+  }
+
+  /** Returns the manifest of id, or null if it is corrupt. Any other failure is thrown. */
+  public @Nullable BackupManifest findIntactManifest(BackupId id) throws IOException {
+    try {
+      return readManifest(id);
+    } catch (CorruptFileException e) {
+      LOGGER.warn("Ignoring backup={}: {}", id, e.getMessage());
+      return null;
+    }
+  }
+
+  /** Returns the last intact manifest of ids, or null if there is none. */
+  public @Nullable BackupManifest findNewestManifest(List<BackupId> ids) throws IOException {
+    for (BackupId id : ids.reversed()) {
+      BackupManifest manifest = findIntactManifest(id);
+      if (manifest != null) {
+        return manifest;
+      }
+    }
+    return null;
   }
 
   /** Reads every object of the backups once, and describes each missing or corrupt one. */
@@ -110,7 +135,10 @@ public record BackupRepository(ObjectStorage storage) {
       if (index < ids.size() - retainedCount) {
         storage.deleteObject(getManifestFile(id).path());
       } else {
-        readChunkDigests(id).forEach(unusedChunks::remove);
+        BackupManifest manifest = findIntactManifest(id);
+        if (manifest != null) {
+          listChunkDigests(manifest).forEach(unusedChunks::remove);
+        }
       }
     }
     for (String digest : unusedChunks) {
@@ -121,7 +149,7 @@ public record BackupRepository(ObjectStorage storage) {
   private List<IOException> findFailures(BackupId id, Set<String> intactKeys) {
     List<String> digests;
     try {
-      digests = readChunkDigests(id);
+      digests = listChunkDigests(readManifest(id));
     } catch (IOException e) {
       return List.of(e);
     }
@@ -140,8 +168,8 @@ public record BackupRepository(ObjectStorage storage) {
     return failures;
   }
 
-  private List<String> readChunkDigests(BackupId id) throws IOException {
-    return readManifest(id).files().stream().flatMap(file -> file.chunks().stream()).toList();
+  private static List<String> listChunkDigests(BackupManifest manifest) {
+    return manifest.files().stream().flatMap(file -> file.chunks().stream()).toList();
   }
 
   private byte[] readChunk(String nodeName, String digest) throws IOException {

@@ -62,6 +62,9 @@ public final class BackupService implements AutoCloseable {
   /** The monotonic time of the newest backup or, without one, of the change of url. */
   private long scheduleStartMs;
 
+  /** The highest sequence number in the repository, corrupt backups included. */
+  private long lastSequence;
+
   private @Nullable BackupId lastCleanupBackup;
 
   public BackupService(NodeEnvironment environment, Replica replica, DocumentStore documents) {
@@ -158,7 +161,7 @@ public final class BackupService implements AutoCloseable {
     }
   }
 
-  /** Opens the configured repository, and reads the shard's newest manifest if it has changed. */
+  /** Opens the configured repository, and reads the shard's newest intact manifest. */
   private BackupRepository openRepository() throws IOException {
     Clock clock = environment.clock();
     String configuredUrl = environment.settings().get(CommonSettings.BACKUP_URL);
@@ -169,11 +172,13 @@ public final class BackupService implements AutoCloseable {
     }
     BackupRepository repository = BackupRepository.open(url);
     List<BackupId> ids = repository.listBackups(shard.id());
+    lastSequence = ids.isEmpty() ? 0 : ids.getLast().sequence();
+    // Sites delete what the newest backup covers, so each round checks that it is still intact.
+    BackupManifest manifest = repository.findNewestManifest(ids);
     BackupManifest known = newest;
-    if (ids.isEmpty()) {
+    if (manifest == null) {
       newest = null;
-    } else if (known == null || !known.id().equals(ids.getLast())) {
-      BackupManifest manifest = repository.readManifest(ids.getLast());
+    } else if (known == null || !known.id().equals(manifest.id())) {
       manifest.checkCluster(environment.topology());
       newest = manifest;
       // The limits keep a wrong wall clock from postponing backups or causing a takeover.
@@ -227,11 +232,7 @@ public final class BackupService implements AutoCloseable {
           "The replica lacks batches of backup=%s; it must catch up or be restored first"
               .formatted(previous.id()));
     }
-    BackupId id =
-        new BackupId(
-            shard.id(),
-            previous == null ? 1 : previous.id().sequence() + 1,
-            environment.nodeName());
+    BackupId id = new BackupId(shard.id(), lastSequence + 1, environment.nodeName());
     BackupWriter writer =
         new BackupWriter(repository, id.node(), previous == null ? List.of() : previous.files());
     writer.addDocuments(documents);

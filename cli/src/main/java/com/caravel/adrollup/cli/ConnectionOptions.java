@@ -95,7 +95,11 @@ public final class ConnectionOptions {
     ClusterFile cluster = ClusterFile.read(dataDirectory);
     return mergeDefaults(
         cluster.getNodes(role).stream().map(ClusterFile.Node::url),
-        cluster.tokens().getToken(scope),
+        scope == Scope.MONITOR
+            ? new ClusterDirectory(dataDirectory)
+                .createTokenIssuer()
+                .createToken("local", List.of(scope), List.of(), Duration.ofDays(1))
+            : cluster.tokens().getToken(scope),
         cluster.caFile());
   }
 

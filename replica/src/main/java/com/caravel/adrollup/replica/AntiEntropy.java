@@ -54,7 +54,11 @@ final class AntiEntropy {
 
   /** Returns false while folding would keep a peer's files from containing this coverage. */
   boolean allowsFolding() {
-    return decided && !filesRequired && !(repair instanceof FileRepair) && !context.isCorrupt();
+    return decided
+        && !filesRequired
+        && !(repair instanceof FileRepair)
+        && !context.isCorrupt()
+        && !context.awaitsInheritance();
   }
 
   /** Returns the batches of group that mirrors should supply, given those that its mirror knows. */
@@ -79,6 +83,9 @@ final class AntiEntropy {
           peers.stream().filter(PeerMonitor::isSameShard).allMatch(PeerMonitor::isReady);
       selectPeer(PeerMonitor::isSameShard)
           .ifPresent(peer -> startRepair(new FileRepair(context, peer, discardLocal), true));
+    } else if (context.awaitsInheritance()) {
+      selectPeer(peer -> !peer.getCoverage().isEmpty())
+          .ifPresent(peer -> startRepair(new FileRepair(context, peer, false), true));
     } else if (filesRequired) {
       selectPeer(PeerMonitor::isSameShard)
           .ifPresent(peer -> startRepair(new FileRepair(context, peer, false), true));

@@ -27,17 +27,26 @@ final class FileRepair extends Repair {
   /** Whether the copy may lack batches of the local coverage. */
   private final boolean discardLocal;
 
+  /** A replica of the parent shard supplies only its retention and long-term rollups. */
+  private final boolean fromParent;
+
   private final Deque<FileEntry> remainingFiles = new ArrayDeque<>();
 
   FileRepair(ReplicaContext context, PeerMonitor source, boolean discardLocal) {
     super(context, source, "bytes");
     this.discardLocal = discardLocal;
+    fromParent = !source.isSameShard();
   }
 
   @Override
   CompletableFuture<Boolean> copySnapshot() {
-    return callSource(ReplicaProtocol.OPEN_FILES, new SessionRequest(sessionId))
-        .thenCompose(response -> importFiles(response.body()));
+    CompletableFuture<Message<SnapshotDescriptor>> opened =
+        fromParent
+            ? callSource(
+                ReplicaProtocol.OPEN_INHERITANCE,
+                new ReplicaProtocol.InheritanceRequest(sessionId, context.range()))
+            : callSource(ReplicaProtocol.OPEN_FILES, new SessionRequest(sessionId));
+    return opened.thenCompose(response -> importFiles(response.body()));
   }
 
   private CompletableFuture<Boolean> importFiles(SnapshotDescriptor descriptor) {

@@ -54,6 +54,16 @@ record ReplicaContext(NodeEnvironment environment, int shardId, HashRange range,
     return getSettledCoverage().containsAll(environment.settings().get(RetentionSettings.BARRIER));
   }
 
+  /**
+   * Returns whether the store must start from another's files. One child of the split holds the
+   * rollups of all events before the raw floor, so folding such an event would count it twice.
+   */
+  boolean awaitsInheritance() {
+    return environment.settings().get(RetentionSettings.INHERITING_SHARDS).contains((long) shardId)
+        && !isCorrupt()
+        && getRetention().rawFloorMs() == RetentionSettings.NO_FLOOR;
+  }
+
   Retention getRetention() {
     try (StoreSnapshot snapshot = store.pinSnapshot()) {
       return snapshot.getRetention();

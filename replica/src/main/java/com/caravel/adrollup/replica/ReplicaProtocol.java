@@ -29,6 +29,15 @@ public final class ReplicaProtocol {
   static final Endpoint<SessionRequest, SnapshotDescriptor> OPEN_FILES =
       new Endpoint<>(
           "replica.open_files", SessionRequest.class, SnapshotDescriptor.class, Access.CENTRAL);
+
+  /** Like {@link #OPEN_FILES}, for a child shard that has yet to fold anything. */
+  static final Endpoint<InheritanceRequest, SnapshotDescriptor> OPEN_INHERITANCE =
+      new Endpoint<>(
+          "replica.open_inheritance",
+          InheritanceRequest.class,
+          SnapshotDescriptor.class,
+          Access.CENTRAL);
+
   static final Endpoint<ReadFileRequest, Empty> READ_FILE =
       new Endpoint<>("replica.read_file", ReadFileRequest.class, Empty.class, Access.CENTRAL);
   static final Endpoint<SessionRequest, Empty> CLOSE_SESSION =
@@ -52,6 +61,8 @@ public final class ReplicaProtocol {
 
   /** Identifies a pinned snapshot by a random number that the caller chose. */
   record SessionRequest(long sessionId) {}
+
+  record InheritanceRequest(long sessionId, HashRange range) {}
 
   /** Selects the rows of range in every hour for which digests has no equal digest. */
   record OpenRowsRequest(long sessionId, HashRange range, List<HourDigest> digests) {}

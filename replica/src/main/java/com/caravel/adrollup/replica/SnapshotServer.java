@@ -2,6 +2,7 @@ package com.caravel.adrollup.replica;
 
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.replica.ReplicaProtocol.OpenRowsRequest;
 import com.caravel.adrollup.replica.ReplicaProtocol.OpenRowsResponse;
 import com.caravel.adrollup.replica.ReplicaProtocol.ReadFileRequest;
@@ -16,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Pins snapshots for repairing peers, and serves their rows and files. Event loop only. */
@@ -70,7 +72,10 @@ final class SnapshotServer {
     Rpc rpc = context.environment().rpc();
     rpc.register(ReplicaProtocol.OPEN_ROWS, (_, request) -> openRows(request.body()));
     rpc.register(ReplicaProtocol.READ_ROWS, (_, request) -> readRows(request.body()));
-    rpc.register(ReplicaProtocol.OPEN_FILES, (_, request) -> openFiles(request.body().sessionId()));
+    rpc.register(
+        ReplicaProtocol.OPEN_FILES,
+        (_, request) -> openFiles(request.body().sessionId(), FileSnapshot::getDescriptor));
+    rpc.register(ReplicaProtocol.OPEN_INHERITANCE, (_, request) -> openInheritance(request.body()));
     rpc.register(ReplicaProtocol.READ_FILE, (_, request) -> readFile(request.body()));
     rpc.register(
         ReplicaProtocol.CLOSE_SESSION,
@@ -125,12 +130,21 @@ final class SnapshotServer {
     return session.trackRead(session.latestPage);
   }
 
-  private CompletableFuture<Message<SnapshotDescriptor>> openFiles(long sessionId) {
+  private CompletableFuture<Message<SnapshotDescriptor>> openInheritance(
+      ReplicaProtocol.InheritanceRequest request) {
+    long rawFloorMs = context.environment().settings().get(RetentionSettings.RAW_FLOOR);
+    boolean firstChild = request.range().start() == context.range().start();
+    return openFiles(
+        request.sessionId(), files -> files.describeInheritance(rawFloorMs, firstChild));
+  }
+
+  private CompletableFuture<Message<SnapshotDescriptor>> openFiles(
+      long sessionId, Function<FileSnapshot, SnapshotDescriptor> selection) {
     return openSession(
             sessionId,
             () ->
                 context.store().flush().thenApply(_ -> new FileSource(context.store().pinFiles())))
-        .thenApply(source -> Message.of(((FileSource) source).files().getDescriptor()));
+        .thenApply(source -> Message.of(selection.apply(((FileSource) source).files())));
   }
 
   private CompletableFuture<Message<Empty>> readFile(ReadFileRequest request) {

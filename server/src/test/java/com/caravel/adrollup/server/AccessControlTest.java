@@ -53,6 +53,8 @@ class AccessControlTest {
           Set.of("billing", "admin"),
           "monitor",
           Set.of("monitor", "admin"),
+          "site",
+          Set.of("site"),
           "admin",
           Set.of("admin"));
 
@@ -208,7 +210,7 @@ class AccessControlTest {
 
   @Test
   void operationsAreAuditedWithTheirCaller() throws Exception {
-    String token = cluster.createToken(Scope.ADMIN);
+    String token = cluster.createToken(Scope.SITE);
     assertThat(
             getOutcome(
                 sendRequest(
@@ -230,7 +232,7 @@ class AccessControlTest {
             line ->
                 assertThat(line)
                     .contains(
-                        "\"subject\":\"test-admin\"", "POST /v1/outage-extension", "extended_until")
+                        "\"subject\":\"test-site\"", "POST /v1/outage-extension", "extended_until")
                     .doesNotContain(token));
   }
 

@@ -5,6 +5,7 @@ import com.caravel.adrollup.client.ApiRequest;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.setup.ClusterDirectory;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -62,7 +63,7 @@ public final class SiteCommand {
       try (ApiClient client =
           new ApiClient(
               OperatorConnections.createConfig(
-                  directory, group.nodes().stream().map(topology::getNode).toList()))) {
+                  directory, group.nodes().stream().map(topology::getNode).toList(), Scope.SITE))) {
         System.out.printf("%s: %s%n", group.name(), client.sendRequest(request).getText());
       } catch (IOException e) {
         failures.add("group=%s: %s".formatted(group.name(), e.getMessage()));

@@ -50,13 +50,17 @@ public final class BackupCommand {
     BackupRepository repository = BackupRepository.open(url);
     ArrayNode rows = Json.MAPPER.createArrayNode();
     for (BackupId id : repository.listBackups()) {
-      BackupManifest manifest = repository.readManifest(id);
+      BackupManifest manifest = repository.findIntactManifest(id);
       rows.addObject()
           .put("backup", id.toString())
           .put("shard", id.shard())
-          .put("created_at", Instant.ofEpochMilli(manifest.createdAtMs()).toString())
-          .put("files", manifest.files().size())
-          .put("bytes", manifest.computeSizeBytes());
+          .put(
+              "created_at",
+              manifest == null
+                  ? "corrupt"
+                  : Instant.ofEpochMilli(manifest.createdAtMs()).toString())
+          .put("files", manifest == null ? 0 : manifest.files().size())
+          .put("bytes", manifest == null ? 0 : manifest.computeSizeBytes());
     }
     PrintWriter output = new PrintWriter(System.out, true, System.out.charset());
     TextTable.printRows(rows, output);

@@ -5,11 +5,7 @@ import com.caravel.adrollup.control.change.RaiseRetentionFloors;
 import com.caravel.adrollup.control.change.UpdateSettings;
 import com.caravel.adrollup.metadata.catalog.AdvertiserEntry;
 import com.caravel.adrollup.model.settings.RetentionSettings;
-import com.caravel.adrollup.model.settings.Settings;
 import java.io.IOException;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -58,15 +54,11 @@ public final class RetentionCommand {
     checkConfirmed(confirmed);
     options
         .createExecutor()
-        .executeChange(new UpdateSettings(settings -> addPurgedAdvertiser(settings, advertiser)));
-  }
-
-  private static Settings addPurgedAdvertiser(Settings settings, long advertiser) {
-    Set<Long> advertisers = new TreeSet<>(settings.get(RetentionSettings.PURGED_ADVERTISERS));
-    advertisers.add(advertiser);
-    return settings.with(
-        RetentionSettings.PURGED_ADVERTISERS.key(),
-        advertisers.stream().map(String::valueOf).collect(Collectors.joining(",")));
+        .executeChange(
+            new UpdateSettings(
+                settings ->
+                    RetentionSettings.addId(
+                        settings, RetentionSettings.PURGED_ADVERTISERS, advertiser)));
   }
 
   private static void checkConfirmed(boolean confirmed) {

@@ -7,11 +7,13 @@ import com.caravel.adrollup.client.EventProducer;
 import com.caravel.adrollup.client.ProducerOptions;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.server.auth.Scope;
+import com.caravel.adrollup.server.auth.TokenIssuer;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -25,9 +27,15 @@ final class CorrectionOptions {
       names = "--site-url",
       split = ",",
       paramLabel = "URL",
-      description =
-          "Site nodes that take the corrections, with a token that has the backfill scope too. Not needed with --data-dir.")
+      description = "Site nodes that take the corrections. Not needed with --data-dir.")
   private List<URI> siteUrls = new ArrayList<>();
+
+  @Option(
+      names = "--site-token",
+      paramLabel = "TOKEN",
+      defaultValue = "${env:ADROLLUP_SITE_TOKEN}",
+      description = "A backfill token for the site nodes. Default: $ADROLLUP_SITE_TOKEN.")
+  private @Nullable String siteToken;
 
   @Option(names = "--dry-run", description = "Show the amounts, and change nothing.")
   private boolean dryRun;
@@ -44,6 +52,13 @@ final class CorrectionOptions {
       throw new IllegalArgumentException("Corrections are events, so they need --site-url");
     }
     ConnectionConfig site = connection.createConfig(NodeRole.SITE, Scope.BACKFILL);
+    if (siteToken != null) {
+      site = ConnectionConfig.of(site.urls(), siteToken).withTrustFile(site.trustFile());
+    }
+    if (TokenIssuer.mayReadReports(site.tokenSupplier().get())) {
+      throw new IllegalArgumentException(
+          "Site nodes must not receive a token that reads reports; pass --site-token with the scope backfill alone");
+    }
     return siteUrls.isEmpty() ? site : site.withUrls(siteUrls);
   }
 }

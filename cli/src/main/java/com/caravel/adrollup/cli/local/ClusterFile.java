@@ -36,6 +36,7 @@ public record ClusterFile(List<Node> nodes, Tokens tokens, @Nullable String caFi
         case INGEST -> ingest;
         case BACKFILL -> backfill;
         case REPORT, BILLING, MONITOR, ADMIN -> admin;
+        case SITE -> throw new IllegalArgumentException(FILE_NAME + " has no token of scope=site");
       };
     }
   }

@@ -9,6 +9,7 @@ import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.server.auth.Scope;
+import com.caravel.adrollup.server.auth.TokenIssuer;
 import com.caravel.adrollup.server.health.ClusterStatus;
 import com.caravel.adrollup.server.health.NodeStatus;
 import com.caravel.adrollup.server.setup.ClusterDirectory;
@@ -28,12 +29,17 @@ record ClusterReader(ConnectionConfig connection) {
 
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(8);
 
+  /** Connects to the central nodes only. With --data-dir it has the admin token. */
+  static ClusterReader createForAdmin(ConnectionOptions options) throws IOException {
+    return new ClusterReader(options.createConfig(NodeRole.CENTRAL, Scope.ADMIN));
+  }
+
   /** Connects to the central nodes and, should none answer, to the site nodes. */
-  static ClusterReader create(ConnectionOptions options) throws IOException {
-    ConnectionConfig connection = options.createConfig(NodeRole.CENTRAL, Scope.ADMIN);
+  static ClusterReader createForMonitoring(ConnectionOptions options) throws IOException {
+    ConnectionConfig connection = options.createConfig(NodeRole.CENTRAL, Scope.MONITOR);
     Path dataDirectory = options.getDataDirectory();
     List<NodeSpec> knownNodes =
-        dataDirectory == null
+        dataDirectory == null || !isSafeForSites(connection)
             ? List.of()
             : new ClusterDirectory(dataDirectory).readTopology().nodes();
     return new ClusterReader(
@@ -90,6 +96,12 @@ record ClusterReader(ConnectionConfig connection) {
     if (member.status() != null || node == null) {
       return new NodeView(member.name(), member.status(), member.error());
     }
+    if (node.role() == NodeRole.SITE && !isSafeForSites(connection)) {
+      return new NodeView(
+          member.name(),
+          null,
+          "%s; only a monitor token is sent to a site node directly".formatted(member.error()));
+    }
     try {
       return new NodeView(
           member.name(),
@@ -102,5 +114,10 @@ record ClusterReader(ConnectionConfig connection) {
 
   private static ApiClient createClient(ConnectionConfig config) throws IOException {
     return new ApiClient(config, REQUEST_TIMEOUT, Duration.ZERO);
+  }
+
+  /** A compromised site node could use any token that it receives. */
+  private static boolean isSafeForSites(ConnectionConfig config) {
+    return !TokenIssuer.mayReadReports(config.tokenSupplier().get());
   }
 }

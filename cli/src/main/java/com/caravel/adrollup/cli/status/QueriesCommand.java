@@ -32,7 +32,7 @@ public final class QueriesCommand {
   @Command(name = "list", description = "Lists the running queries.")
   void listQueries(@Mixin ConnectionOptions connection) throws IOException, InterruptedException {
     ArrayNode rows = Json.MAPPER.createArrayNode();
-    for (RunningQuery query : fetchQueries(ClusterReader.create(connection))) {
+    for (RunningQuery query : fetchQueries(ClusterReader.createForAdmin(connection))) {
       rows.addObject()
           .put("id", query.getId())
           .put("node", query.node().name())
@@ -50,7 +50,7 @@ public final class QueriesCommand {
       @Mixin ConnectionOptions connection,
       @Parameters(paramLabel = "ID", description = "The id from 'queries list'.") String queryId)
       throws IOException, InterruptedException {
-    ClusterReader reader = ClusterReader.create(connection);
+    ClusterReader reader = ClusterReader.createForAdmin(connection);
     RunningQuery query =
         fetchQueries(reader).stream()
             .filter(running -> running.getId().equals(queryId))

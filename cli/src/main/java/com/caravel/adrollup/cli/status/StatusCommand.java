@@ -51,7 +51,7 @@ public final class StatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    ClusterReader reader = ClusterReader.create(connection);
+    ClusterReader reader = ClusterReader.createForMonitoring(connection);
     Instant deadline = Instant.now().plus(timeout);
     ClusterView view = reader.fetchView();
     while (!findProblems(view).isEmpty() && Instant.now().isBefore(deadline)) {

@@ -56,11 +56,8 @@ public record SplitShard(int shardId, List<NodeSpec> nodes) implements TopologyC
               .formatted(shardId, grandparent.id()));
     }
     Settings settings = topology.settings();
-    if (settings.get(RetentionSettings.RAW_FLOOR) > settings.get(RetentionSettings.ROLLUP_FLOOR)) {
-      throw TopologyRules.createConflict(
-          "Splitting shard=%d would lose the rollups before retention_raw_floor, because children copy raw rows"
-              .formatted(shardId));
-    }
+    boolean hasLongTermRollups =
+        settings.get(RetentionSettings.RAW_FLOOR) > settings.get(RetentionSettings.ROLLUP_FLOOR);
     TopologyBuilder builder = ChangeChecks.addNodes(topology, nodes, NODE_COUNT);
     int firstId = topology.shards().getLast().id() + 1;
     List<HashRange> ranges = parent.range().split(2);
@@ -74,9 +71,15 @@ public record SplitShard(int shardId, List<NodeSpec> nodes) implements TopologyC
               ranges.get(index),
               ChangeChecks.getNames(replicas),
               ShardState.JOINING));
+      if (hasLongTermRollups) {
+        settings =
+            RetentionSettings.addId(
+                settings, RetentionSettings.INHERITING_SHARDS, firstId + (long) index);
+      }
     }
     return new Step.Publish(
-        builder.build(), "Adding shards %d and %d".formatted(firstId, firstId + 1));
+        builder.setSettings(settings).build(),
+        "Adding shards %d and %d".formatted(firstId, firstId + 1));
   }
 
   private Step activateChildren(

@@ -2,7 +2,12 @@ package com.caravel.adrollup.model.batch;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 
@@ -82,5 +87,17 @@ public enum BatchCompression {
   /** Loads the native library on first use. */
   private static final class Lz4Holder {
     static final LZ4Factory FACTORY = LZ4Factory.fastestInstance();
+
+    // The library deletes its extracted copy only at a normal exit. A mapped file can be unlinked.
+    static {
+      try (Stream<String> mappings = Files.lines(Path.of("/proc/self/maps"))) {
+        for (String mapping :
+            mappings.filter(line -> line.matches(".*/liblz4-java-\\d+\\.so")).toList()) {
+          Files.deleteIfExists(Path.of(mapping.substring(mapping.indexOf('/'))));
+        }
+      } catch (IOException | UncheckedIOException _) {
+        // Without procfs, a later process deletes the file once it is old.
+      }
+    }
   }
 }

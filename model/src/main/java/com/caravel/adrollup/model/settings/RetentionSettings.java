@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * What the cluster no longer keeps. Floors are dates that the operator publishes, not ages, so no
@@ -38,11 +39,19 @@ public final class RetentionSettings {
           "purged_advertisers",
           "",
           "Comma-separated advertisers of which no event is kept.",
-          RetentionSettings::parseAdvertisers);
+          RetentionSettings::parseIds);
 
-  /** Only {@code adrollup retention} changes these. */
+  public static final Setting<Set<Long>> INHERITING_SHARDS =
+      new Setting<>(
+          "retention_inheriting_shards",
+          "",
+          "Comma-separated shards that were split from one with rollups of expired raw rows.",
+          RetentionSettings::parseIds);
+
+  /** Only {@code adrollup retention} and shard splits change these. */
   public static final List<Setting<?>> ALL =
-      List.of(INGEST_FLOOR, RAW_FLOOR, ROLLUP_FLOOR, BARRIER, PURGED_ADVERTISERS);
+      List.of(
+          INGEST_FLOOR, RAW_FLOOR, ROLLUP_FLOOR, BARRIER, PURGED_ADVERTISERS, INHERITING_SHARDS);
 
   private RetentionSettings() {}
 
@@ -54,6 +63,14 @@ public final class RetentionSettings {
             "invalid_setting", "Change %s with 'adrollup retention'".formatted(setting.key()));
       }
     }
+  }
+
+  /** Returns settings with id added to the value of setting. */
+  public static Settings addId(Settings settings, Setting<Set<Long>> setting, long id) {
+    Set<Long> ids = new TreeSet<>(settings.get(setting));
+    ids.add(id);
+    return settings.with(
+        setting.key(), ids.stream().map(String::valueOf).collect(Collectors.joining(",")));
   }
 
   private static Setting<Long> declareFloor(String key, String description) {
@@ -78,7 +95,7 @@ public final class RetentionSettings {
     }
   }
 
-  private static Set<Long> parseAdvertisers(String text) {
+  private static Set<Long> parseIds(String text) {
     return Collections.unmodifiableSet(
         new TreeSet<>(
             Arrays.stream(text.split(",", -1))

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.model.topology;
 
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.settings.Settings;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,9 +16,11 @@ public final class TopologyBuilder {
   private final Map<Integer, Shard> shardsById = new TreeMap<>();
   private final List<DataLoss> dataLosses;
   private final List<RetiredGroup> retiredGroups;
+  private Settings settings;
 
   public TopologyBuilder(Topology base) {
     this.base = base;
+    settings = base.settings();
     base.nodes().forEach(this::putNode);
     base.groups().forEach(this::putGroup);
     base.shards().forEach(this::putShard);
@@ -60,6 +63,11 @@ public final class TopologyBuilder {
     return this;
   }
 
+  public TopologyBuilder setSettings(Settings newSettings) {
+    settings = newSettings;
+    return this;
+  }
+
   public Topology build() {
     return new Topology(
         base.clusterId(),
@@ -67,7 +75,7 @@ public final class TopologyBuilder {
         List.copyOf(nodesByName.values()),
         List.copyOf(groupsByName.values()),
         List.copyOf(shardsById.values()),
-        base.settings(),
+        settings,
         dataLosses,
         retiredGroups);
   }

@@ -16,6 +16,8 @@ public enum Scope {
   BILLING,
   /** Reads metrics and node status. */
   MONITOR,
+  /** Operates a cut-off site. Site nodes receive such tokens, so it reads nothing. */
+  SITE,
   /** Includes {@link #BILLING} and {@link #MONITOR}, and runs operations. */
   ADMIN;
 
@@ -26,7 +28,7 @@ public enum Scope {
           case BACKFILL -> requiredScope == INGEST;
           case BILLING -> requiredScope == REPORT;
           case ADMIN -> BILLING.implies(requiredScope) || requiredScope == MONITOR;
-          case INGEST, REPORT, MONITOR -> false;
+          case INGEST, REPORT, MONITOR, SITE -> false;
         };
   }
 

@@ -10,6 +10,7 @@ import com.nimbusds.jwt.SignedJWT;
 import java.text.ParseException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Date;
 import java.util.Optional;
@@ -46,6 +47,22 @@ public final class TokenIssuer {
                       "The token has no jti claim, so only removing its key revokes it"));
     } catch (ParseException e) {
       throw new IllegalArgumentException("The token is not a signed JWT: " + e.getMessage(), e);
+    }
+  }
+
+  /**
+   * Returns whether token, which is not verified, claims a scope that reads reports or is
+   * malformed.
+   */
+  public static boolean mayReadReports(String token) {
+    try {
+      String scopes = SignedJWT.parse(token.strip()).getJWTClaimsSet().getStringClaim(SCOPE_CLAIM);
+      return scopes == null
+          || Arrays.stream(scopes.split(" ", -1))
+              .map(Scope::findByName)
+              .anyMatch(scope -> scope != null && scope.implies(Scope.REPORT));
+    } catch (ParseException e) {
+      return true;
     }
   }
 

@@ -18,7 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class NodeRestore {
   private NodeRestore() {}
 
-  /** Restores the backup selectedId or, if it is null, the newest one of the node's shard. */
+  /**
+   * Restores the backup selectedId or, if it is null, the newest intact one of the node's shard.
+   */
   public static BackupManifest restoreNode(
       NodeConfig config, BackupRepository repository, @Nullable BackupId selectedId)
       throws IOException {
@@ -32,7 +34,12 @@ public final class NodeRestore {
               .formatted(config.name(), shardId, ids));
     }
     BackupManifest manifest =
-        repository.readManifest(selectedId == null ? ids.getLast() : selectedId);
+        selectedId == null
+            ? repository.findNewestManifest(ids)
+            : repository.readManifest(selectedId);
+    if (manifest == null) {
+      throw new IOException("The manifests of the backups %s are all corrupt".formatted(ids));
+    }
     manifest.checkCluster(topology);
     Path dataDirectory = Path.of(config.dataDir());
     Disk disk = new LocalDisk(dataDirectory);

@@ -100,8 +100,9 @@ public final class RequestObserver implements Consumer<CompletedRequest> {
 
   /** Refused tokens are only counted: they must not be able to fill the disk with audit entries. */
   private static boolean isOperation(Route route, Principal principal) {
-    return route.scope() == Scope.ADMIN
+    Scope scope = route.scope();
+    return (scope == Scope.ADMIN || scope == Scope.SITE)
         && !route.method().equals("GET")
-        && principal.hasScope(Scope.ADMIN);
+        && principal.hasScope(scope);
   }
 }

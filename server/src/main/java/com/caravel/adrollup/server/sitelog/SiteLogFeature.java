@@ -62,13 +62,13 @@ public final class SiteLogFeature implements Feature {
         .addRoute(
             "POST",
             "/v1/outage-extension",
-            Scope.ADMIN,
+            Scope.SITE,
             exchange -> extendOutage(exchange, log, clock));
     node.getRouter()
         .addRoute(
             "POST",
             "/v1/topology/installation",
-            Scope.ADMIN,
+            Scope.SITE,
             exchange -> installTopology(exchange, node.getEnvironment()));
   }
 

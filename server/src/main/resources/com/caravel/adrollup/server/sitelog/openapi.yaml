@@ -4,7 +4,7 @@ paths:
       operationId: extendOutage
       summary: Suspends max_outage for this site node's group, without the central site.
       description: The disk reserve still applies. An extension cannot be shortened.
-      security: [{token: [admin]}]
+      security: [{token: [site]}]
       requestBody:
         required: true
         content:
@@ -29,7 +29,7 @@ paths:
     post:
       operationId: installTopology
       summary: Gives a cut-off site node a topology that the central nodes have already published.
-      security: [{token: [admin]}]
+      security: [{token: [site]}]
       requestBody:
         required: true
         content: {application/json: {schema: {type: object}}}

@@ -164,6 +164,39 @@ class DisasterRecoveryTest {
     }
   }
 
+  @Test
+  void corruptNewestManifestBlocksNeitherBackupNorRestore(@TempDir Path root, @TempDir Path storage)
+      throws Exception {
+    BackupRepository repository = BackupRepository.open(storage.toString());
+    try (BillingCluster cluster =
+        new BillingCluster(root, Map.of("backup_url", storage.toString()))) {
+      sendEvents(cluster, 0, 10);
+      BackupId corruptId = createBackup(cluster, "central-1").newestBackup();
+      Files.writeString(storage.resolve("manifests", corruptId.toString()), "corrupt");
+      cluster.nodes.stopNode("central-1");
+      cluster.nodes.startNode("central-1", Features.ALL);
+      TestCluster.waitUntil(
+          () -> cluster.nodes.getContext("central-1").collectNotReadyReasons().isEmpty());
+
+      BackupStatus next = createBackup(cluster, "central-1");
+      assertThat(next.requestError()).isNull();
+      assertThat(next.newestBackup().sequence()).isGreaterThan(corruptId.sequence());
+      assertThat(repository.verifyBackups(repository.listBackups()))
+          .singleElement()
+          .asString()
+          .contains(corruptId.toString());
+
+      Files.writeString(
+          storage.resolve(
+              "manifests", createBackup(cluster, "central-1").newestBackup().toString()),
+          "corrupt");
+      destroyCentralNodes(cluster);
+      assertThat(
+              NodeRestore.restoreNode(cluster.nodes.readConfig("central-1"), repository, null).id())
+          .isEqualTo(next.newestBackup());
+    }
+  }
+
   /** Compares by file, because compaction decides how many files of the newest backup are new. */
   private static void assertIncremental(BackupRepository repository, long uploadedBytes)
       throws IOException {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.caravel.adrollup.control.ClusterObservation;
 import com.caravel.adrollup.control.change.RaiseRetentionFloors;
-import com.caravel.adrollup.control.change.SplitShard;
 import com.caravel.adrollup.control.change.Step;
 import com.caravel.adrollup.control.change.TopologyChange;
 import com.caravel.adrollup.control.change.UpdateSettings;
@@ -73,8 +72,6 @@ class RetentionTest {
           .contains("event_expired");
       assertThatThrownBy(() -> executeChange(cluster, new RaiseRetentionFloors("2026-03-20", null)))
           .hasMessageContaining("cannot be lowered");
-      assertThatThrownBy(() -> executeChange(cluster, new SplitShard(0, List.of())))
-          .hasMessageContaining("would lose the rollups");
 
       executeChange(
           cluster,

@@ -1,12 +1,19 @@
 package com.caravel.adrollup.store.transfer;
 
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.error.ErrorCategory;
+import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.store.FileSnapshot;
+import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.SnapshotDescriptor;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
+import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.file.StoreDirectory;
+import com.caravel.adrollup.store.version.Contents;
 import com.caravel.adrollup.store.version.Manifest;
 import com.caravel.adrollup.store.version.Partition;
+import com.caravel.adrollup.store.version.Progress;
 import com.caravel.adrollup.store.version.Version;
 import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.DiskFile;
@@ -16,8 +23,11 @@ import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 
 /** A {@link FileSnapshot} that owns one reference to a version. */
 public final class PinnedFiles implements FileSnapshot {
@@ -31,12 +41,7 @@ public final class PinnedFiles implements FileSnapshot {
   public PinnedFiles(Disk disk, Version version) {
     this.disk = disk;
     this.version = version;
-    Manifest manifest = Manifest.describeContents(version.getContents());
-    descriptor =
-        new SnapshotDescriptor(
-            manifest.progress().coverage(),
-            manifest.listFiles(),
-            Base64.getEncoder().encodeToString(Manifest.FILE.encode(manifest)));
+    descriptor = describeContents(version.getContents());
     descriptor.files().forEach(entry -> entriesByName.put(entry.name(), entry));
     Partition.listFiles(version.getContents().partitions())
         .forEach(file -> mappedFilesByName.put(file.getEntry().name(), file));
@@ -49,6 +54,32 @@ public final class PinnedFiles implements FileSnapshot {
   @Override
   public SnapshotDescriptor getDescriptor() {
     return descriptor;
+  }
+
+  @Override
+  public SnapshotDescriptor describeInheritance(long rawFloorMs, boolean includesRollups) {
+    Contents contents = version.getContents();
+    Retention retention = contents.progress().retention();
+    if (retention.rawFloorMs() != rawFloorMs
+        || !version.findSegments(Long.MIN_VALUE, rawFloorMs).isEmpty()) {
+      throw new ServiceException(
+          ErrorCategory.CONFLICT,
+          "retention_pending",
+          "The store has yet to expire the raw rows before rawFloorMs=" + rawFloorMs);
+    }
+    List<Partition> partitions =
+        contents.partitions().stream()
+            .filter(partition -> includesRollups && partition.hasExpired())
+            .toList();
+    Set<Dictionary> dictionaries =
+        partitions.stream().map(Partition::getDictionary).collect(Collectors.toSet());
+    return describeContents(
+        new Contents(
+            new Progress(Coverage.EMPTY, Map.of(), retention),
+            contents.dictionaries().stream()
+                .filter(file -> dictionaries.contains(file.dictionary()))
+                .toList(),
+            partitions));
   }
 
   @Override
@@ -83,5 +114,13 @@ public final class PinnedFiles implements FileSnapshot {
     if (closed.compareAndSet(false, true)) {
       version.release();
     }
+  }
+
+  private static SnapshotDescriptor describeContents(Contents contents) {
+    Manifest manifest = Manifest.describeContents(contents);
+    return new SnapshotDescriptor(
+        manifest.progress().coverage(),
+        manifest.listFiles(),
+        Base64.getEncoder().encodeToString(Manifest.FILE.encode(manifest)));
   }
 }
