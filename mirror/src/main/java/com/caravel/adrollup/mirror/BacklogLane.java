@@ -1,7 +1,9 @@
 package com.caravel.adrollup.mirror;
 
+import com.caravel.adrollup.log.LogRecord;
 import com.caravel.adrollup.mirror.MirrorProtocol.BacklogResponse;
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.transport.Lane;
 import com.caravel.adrollup.transport.Message;
 import java.util.ArrayDeque;
@@ -21,6 +23,11 @@ final class BacklogLane implements ChunkFetcher.Listener {
   /** The time without a request after which a reader no longer holds chunks in the cache. */
   private static final long READER_TIMEOUT_MS = 4_000;
 
+  /**
+   * The time without any request after which fetching stops: the readers may use another mirror.
+   */
+  private static final long PREFETCH_TIMEOUT_MS = 750;
+
   private static final class Reader {
     final Delivery delivery;
     final long requestTimeMs;
@@ -38,11 +45,12 @@ final class BacklogLane implements ChunkFetcher.Listener {
   private final FreshLane freshLane;
   private final ChunkFetcher fetcher;
   private final BacklogPacer pacer = new BacklogPacer();
+  private final RecentBatches recentBatches = new RecentBatches();
   private final Map<String, Reader> readersByNode = new TreeMap<>();
   private final Deque<Chunk> chunks = new ArrayDeque<>();
   private long cachedBytes;
   private long capacityBytes;
-  private boolean limitedByPacer;
+  private long prefetchExpiryMs;
   private boolean fetchScheduled;
 
   BacklogLane(MirrorContext context, FreshLane freshLane) {
@@ -55,6 +63,7 @@ final class BacklogLane implements ChunkFetcher.Listener {
   CompletableFuture<Message<BacklogResponse>> readBatches(
       String nodeName, Coverage missing, Delivery delivery) {
     Reader reader = new Reader(missing, delivery, context.getNowMs());
+    prefetchExpiryMs = context.getNowMs() + context.scaleTimeoutMs(PREFETCH_TIMEOUT_MS);
     Reader previous = readersByNode.put(nodeName, reader);
     if (previous != null) {
       sendResponse(previous);
@@ -82,12 +91,9 @@ final class BacklogLane implements ChunkFetcher.Listener {
                     && nowMs - reader.requestTimeMs > context.scaleTimeoutMs(READER_TIMEOUT_MS));
     if (readersByNode.isEmpty()) {
       evictChunks(Coverage.EMPTY, 0);
+      recentBatches.clear();
       return;
     }
-    // An increment needs a round trip plus its own transfer, so half its age is comparable.
-    long delayMs = Math.max(context.poller().getRoundTripMs(), freshLane.getDelayMs() / 2);
-    pacer.recordDelay(
-        nowMs, delayMs, context.environment().settings().getMillis(MirrorSettings.MAX_ROUND_TRIP));
     resumeFetching();
   }
 
@@ -113,16 +119,31 @@ final class BacklogLane implements ChunkFetcher.Listener {
   }
 
   long getWindowBytes() {
-    return Math.min(pacer.getWindowBytes(), capacityBytes / 4);
+    long maxRoundTripMs = context.environment().settings().getMillis(MirrorSettings.MAX_ROUND_TRIP);
+    // A link that drops packets or queues per connection gives each lane half, whatever its queue.
+    // An increment needs a round trip plus its own transfer, hence the factor.
+    if (freshLane.getDelayMs() > 2 * maxRoundTripMs) {
+      return Math.min(BacklogPacer.MIN_WINDOW_BYTES, capacityBytes / 4);
+    }
+    return Math.min(pacer.getWindowBytes(context.getNowMs(), maxRoundTripMs), capacityBytes / 4);
   }
 
   @Override
-  public void acceptChunk(Chunk chunk, long fetchedBytes) {
+  public Coverage selectPriorityBatches(Coverage remaining) {
+    return recentBatches.selectRecent(remaining);
+  }
+
+  @Override
+  public void recordResponse(
+      StreamId stream, List<LogRecord> records, long laneBytes, long durationMs) {
+    pacer.recordDelivery(context.getNowMs(), laneBytes, durationMs);
+    recentBatches.recordAges(stream, records, context.environment().clock().getWallTimeMs());
+  }
+
+  @Override
+  public void acceptChunk(Chunk chunk) {
     chunks.add(chunk);
     cachedBytes += chunk.getSizeBytes();
-    if (limitedByPacer) {
-      pacer.recordTransfer(fetchedBytes);
-    }
     readersByNode.values().forEach(this::respondIfCached);
   }
 
@@ -139,10 +160,9 @@ final class BacklogLane implements ChunkFetcher.Listener {
     fetchScheduled = false;
     Coverage demand = getDemand();
     evictChunks(demand, capacityBytes / 2);
-    boolean limitedByWindow =
-        cachedBytes <= capacityBytes / 2
-            && fetcher.fetchBatches(demand.difference(freshLane.getUnfetched()), getWindowBytes());
-    limitedByPacer = limitedByWindow && getWindowBytes() == pacer.getWindowBytes();
+    if (cachedBytes <= capacityBytes / 2 && context.getNowMs() < prefetchExpiryMs) {
+      fetcher.fetchBatches(demand.difference(freshLane.getUnfetched()), getWindowBytes());
+    }
   }
 
   private void evictChunks(Coverage demand, long targetBytes) {

@@ -1,8 +1,13 @@
 package com.caravel.adrollup.mirror;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+
 /**
- * Sizes the backlog's window of outstanding bytes by the delay that other traffic experiences, as
- * LEDBAT does. TCP alone would fill the link's queue, and fresh batches would wait behind it.
+ * Sizes the backlog's window of outstanding bytes from the highest recent delivery rate, as BBR
+ * does. The window is what the link has been seen to deliver within a target delay, so it grows
+ * several times per round trip on an empty link, and queues no more than that delay on a full one.
+ * TCP alone would fill the link's queue, and fresh batches would wait behind it.
  */
 final class BacklogPacer {
   /** The backlog's guaranteed share: this many bytes per round trip. */
@@ -11,27 +16,38 @@ final class BacklogPacer {
   private static final long INITIAL_WINDOW_BYTES = 64 << 10;
   private static final long MAX_WINDOW_BYTES = 64 << 20;
 
-  private long windowBytes = INITIAL_WINDOW_BYTES;
-  private long nextDecreaseMs;
-  private double growthRate = 1;
+  /** A rate limiter lets short bursts pass, so a shorter sample can overstate the rate. */
+  private static final long MIN_SAMPLE_DURATION_MS = 75;
 
-  long getWindowBytes() {
-    return windowBytes;
-  }
+  /** The age at which a sample yields to a lower one. */
+  private static final long SAMPLE_LIFETIME_MS = 1_000;
 
-  /** Records the current delay of the other lanes, and the delay that they tolerate. */
-  void recordDelay(long nowMs, long delayMs, long maxDelayMs) {
-    double headroom = Math.max(0, 1 - (double) delayMs / Math.max(1, maxDelayMs));
-    growthRate = Math.min(1, 2 * headroom * headroom);
-    if (delayMs > maxDelayMs && nowMs >= nextDecreaseMs) {
-      windowBytes = Math.max(MIN_WINDOW_BYTES, windowBytes * maxDelayMs / delayMs * 7 / 8);
-      // The queue drains within one delay, and a measurement takes another.
-      nextDecreaseMs = nowMs + 2 * delayMs;
+  /** The time without a sample after which the link's rate is unknown again. */
+  private static final long IDLE_TIMEOUT_MS = 10_000;
+
+  private record Sample(long timeMs, double bytesPerMs) {}
+
+  /** A sliding-window maximum: times increase and rates decrease. */
+  private final Deque<Sample> samples = new ArrayDeque<>();
+
+  long getWindowBytes(long nowMs, long targetDelayMs) {
+    if (samples.isEmpty() || nowMs - samples.getLast().timeMs() > IDLE_TIMEOUT_MS) {
+      return INITIAL_WINDOW_BYTES;
     }
+    return Math.clamp(
+        (long) (samples.getFirst().bytesPerMs() * targetDelayMs),
+        MIN_WINDOW_BYTES,
+        MAX_WINDOW_BYTES);
   }
 
-  /** Records a fetch that completed while the window limited the backlog. */
-  void recordTransfer(long byteCount) {
-    windowBytes = Math.min(MAX_WINDOW_BYTES, windowBytes + (long) (growthRate * byteCount));
+  /**
+   * Records that the lane received byteCount bytes during a fetch of durationMs, which just ended.
+   */
+  void recordDelivery(long nowMs, long byteCount, long durationMs) {
+    double bytesPerMs = (double) byteCount / Math.max(MIN_SAMPLE_DURATION_MS, durationMs);
+    samples.removeIf(
+        sample ->
+            sample.bytesPerMs() <= bytesPerMs || nowMs - sample.timeMs() > SAMPLE_LIFETIME_MS);
+    samples.add(new Sample(nowMs, bytesPerMs));
   }
 }

@@ -30,20 +30,34 @@ final class ChunkFetcher {
   private static final long MAX_TIMEOUT_MS = 120_000;
   private static final long RETRY_DELAY_MS = 200;
 
-  /** One fetch in this many takes a stream's newest batches, so that a recent gap closes early. */
-  private static final int NEWEST_FIRST_PERIOD = 3;
+  /** One fetch in this many ignores priority, so that the watermark always advances. */
+  private static final int OLDEST_FIRST_PERIOD = 8;
 
-  /** Receives results on the event loop. */
+  /** Orders fetches and receives their results, on the event loop. */
   interface Listener {
+    /** Returns the part of remaining to fetch before the rest, from its newest batch backward. */
+    default Coverage selectPriorityBatches(Coverage remaining) {
+      return Coverage.EMPTY;
+    }
+
+    /** Observes a response, during whose durationMs the lane received laneBytes in all. */
+    default void recordResponse(
+        StreamId stream, List<LogRecord> records, long laneBytes, long durationMs) {}
+
     /** Takes ownership of a chunk that was just added to the index. */
-    void acceptChunk(Chunk chunk, long fetchedBytes);
+    void acceptChunk(Chunk chunk);
 
     /** Starts further fetches, now that the window has room. */
     void resumeFetching();
   }
 
   private record Fetch(
-      long number, String nodeName, BatchRun run, long estimatedBytes, long startMs) {}
+      long number,
+      String nodeName,
+      BatchRun run,
+      long estimatedBytes,
+      long startMs,
+      long fetchedBytesAtStart) {}
 
   private final MirrorContext context;
   private final Lane lane;
@@ -60,15 +74,11 @@ final class ChunkFetcher {
     this.listener = listener;
   }
 
-  /**
-   * Starts fetches for the batches of requested that are neither cached nor outstanding.
-   *
-   * @return whether windowBytes kept a fetch from starting
-   */
-  boolean fetchBatches(Coverage requested, long windowBytes) {
+  /** Starts fetches for the batches of requested that are neither cached nor outstanding. */
+  void fetchBatches(Coverage requested, long windowBytes) {
     Coverage remaining = requested.difference(context.index().getCoverage());
     if (remaining.isEmpty()) {
-      return false;
+      return;
     }
     Map<String, Inventory> inventories = context.poller().getInventories();
     // Another node takes over from one that stopped answering, long before the fetch times out.
@@ -85,7 +95,6 @@ final class ChunkFetcher {
       remaining = remaining.difference(fetch.run().toCoverage());
       startFetch(fetch, 2 * chunkBytes);
     }
-    return !remaining.isEmpty();
   }
 
   Coverage getOutstanding() {
@@ -102,9 +111,14 @@ final class ChunkFetcher {
 
   /** Chooses a random stream, so that streams advance together, and a random node that has it. */
   private Fetch planFetch(Coverage remaining, Map<String, Inventory> inventories, int chunkBytes) {
-    StreamId stream = selectRandomElement(List.copyOf(remaining.getStreams()));
-    Coverage candidates = remaining.filterStreams(stream::equals);
-    boolean newestFirst = fetchCount++ % NEWEST_FIRST_PERIOD == 0 && lane == Lane.BACKLOG;
+    Coverage priority =
+        ++fetchCount % OLDEST_FIRST_PERIOD == 0
+            ? Coverage.EMPTY
+            : listener.selectPriorityBatches(remaining);
+    boolean newestFirst = !priority.isEmpty();
+    Coverage eligible = newestFirst ? priority : remaining;
+    StreamId stream = selectRandomElement(List.copyOf(eligible.getStreams()));
+    Coverage candidates = eligible.filterStreams(stream::equals);
     long firstOffset =
         newestFirst
             ? candidates.getEndOffset(stream) - 1
@@ -124,7 +138,8 @@ final class ChunkFetcher {
         source.getKey(),
         new BatchRun(stream, startOffset, startOffset + batchCount),
         (long) (batchCount * meanBatchBytes),
-        context.getNowMs());
+        context.getNowMs(),
+        fetchedBytes);
   }
 
   private void startFetch(Fetch fetch, int maxBytes) {
@@ -170,11 +185,11 @@ final class ChunkFetcher {
     double batchBytes = (double) byteCount / records.size();
     meanBatchBytes = fetchedBytes == 0 ? batchBytes : (meanBatchBytes + batchBytes) / 2;
     fetchedBytes += byteCount;
+    long durationMs = context.getNowMs() - fetch.startMs();
+    listener.recordResponse(
+        fetch.run().stream(), records, fetchedBytes - fetch.fetchedBytesAtStart(), durationMs);
     timeoutMs =
-        Math.clamp(
-            4 * (context.getNowMs() - fetch.startMs()),
-            Math.max(MIN_TIMEOUT_MS, timeoutMs * 7 / 8),
-            MAX_TIMEOUT_MS);
+        Math.clamp(4 * durationMs, Math.max(MIN_TIMEOUT_MS, timeoutMs * 7 / 8), MAX_TIMEOUT_MS);
     Supplier<Chunk> splitter = () -> Chunk.create(fetch.run().stream(), records, context.ranges());
     CompletableFuture<Chunk> result =
         context.ranges().size() == 1
@@ -184,7 +199,7 @@ final class ChunkFetcher {
         result.thenAccept(
             chunk -> {
               if (context.index().addChunk(chunk)) {
-                listener.acceptChunk(chunk, byteCount);
+                listener.acceptChunk(chunk);
               }
               finishFetch(fetch);
             }));

@@ -118,7 +118,7 @@ final class FreshLane implements ChunkFetcher.Listener {
   }
 
   @Override
-  public void acceptChunk(Chunk chunk, long fetchedBytes) {
+  public void acceptChunk(Chunk chunk) {
     entriesBySequence.put(nextSequence++, new Entry(context.getNowMs(), chunk));
     cachedBytes += chunk.getSizeBytes();
     boolean completed =

@@ -24,7 +24,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Mirrors one site group for one fixed list of shards. Event loop only. */
 final class GroupMirror {
-  private static final long READER_TIMEOUT_MS = 3_000;
+  /**
+   * Readers ask again at once. Those that do not have left, and fetching for them wastes the link.
+   */
+  private static final long READER_TIMEOUT_MS = 500;
+
   private static final long UNUSED_TIMEOUT_MS = 5_000;
   private static final long IDLE_TIMEOUT_MS = 5_000;
 
@@ -71,7 +75,6 @@ final class GroupMirror {
 
   CompletableFuture<Message<FreshResponse>> readFresh(String nodeName, FreshRequest request) {
     getShardIndex(request.shardId());
-    readerExpiryMs = context.getNowMs() + context.scaleTimeoutMs(READER_TIMEOUT_MS);
     Cursor cursor = request.cursor();
     boolean resumed = cursor.sessionId() == sessionId;
     Waiter waiter =
@@ -148,8 +151,8 @@ final class GroupMirror {
 
   /** Answers all waiting readers. Their next requests reach a new instance. */
   void close() {
-    readerExpiryMs = 0;
     notifyReaders();
+    readerExpiryMs = 0;
     backlogLane.close();
   }
 
@@ -176,7 +179,7 @@ final class GroupMirror {
   }
 
   private boolean hasReaders() {
-    return context.getNowMs() < readerExpiryMs;
+    return !waitersByNode.isEmpty() || context.getNowMs() < readerExpiryMs;
   }
 
   /** Returns to the normal poll interval. */
@@ -219,6 +222,7 @@ final class GroupMirror {
   }
 
   private void sendResponse(Waiter waiter) {
+    readerExpiryMs = context.getNowMs() + context.scaleTimeoutMs(READER_TIMEOUT_MS);
     FreshRequest request = waiter.request();
     Delivery delivery = new Delivery(getShardIndex(request.shardId()), request.maxBytes());
     long sequence = freshLane.fillDelivery(waiter.sequence(), delivery);

@@ -80,13 +80,7 @@ class MirroringTest {
     fixture.setLinkCut(true);
     fixture.writeFor(cutMs);
     assertThat(fixture.getGroupStatus("central-1").holdReason()).contains("east-1 does not answer");
-    fixture
-        .simulation
-        .getNetwork()
-        .setBandwidth(
-            fixture.siteNodes,
-            fixture.centralNodes,
-            bandwidthFactor * fixture.getSavedBytes() * 1_000 / cutMs);
+    fixture.setBandwidth(bandwidthFactor * fixture.getSavedBytes() * 1_000 / cutMs);
     fixture.setLinkCut(false);
     long idealDrainMs = cutMs / (bandwidthFactor - 1);
 
@@ -97,6 +91,19 @@ class MirroringTest {
     assertThat(fixture.writeFor(idealDrainMs * 7 / 10)).isLessThan(3_000);
     fixture.awaitConvergence(2_000);
     assertThat(fixture.getLinkAmplification()).isLessThan(1.02);
+  }
+
+  /** A real link is back for about a second before the mirror has connected again. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void fetchesBatchesSavedJustBeforeReconnectingFirst(long seed) {
+    int cutMs = 30_000;
+    var fixture = new ReplicationFixture(seed, 1, Settings.DEFAULTS);
+    fixture.setLinkCut(true);
+    fixture.writeFor(cutMs);
+    fixture.setBandwidth(2 * fixture.getSavedBytes() * 1_000 / cutMs);
+    fixture.simulation.getScheduler().schedule(1_000, () -> fixture.setLinkCut(false));
+    assertThat(fixture.writeFor(10_000)).isLessThan(5_000);
   }
 
   @Test

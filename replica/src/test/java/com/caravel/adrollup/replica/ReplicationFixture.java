@@ -92,6 +92,11 @@ final class ReplicationFixture {
     simulation.getNetwork().setPartitioned(siteNodes, centralNodes, cut);
   }
 
+  /** Limits the link from the site to the central nodes. */
+  void setBandwidth(long bytesPerSecond) {
+    simulation.getNetwork().setBandwidth(siteNodes, centralNodes, bytesPerSecond);
+  }
+
   Replica getReplica(String nodeName) {
     return Objects.requireNonNull(replicas.get(nodeName));
   }

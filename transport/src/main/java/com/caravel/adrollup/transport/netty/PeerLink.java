@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 final class PeerLink {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerLink.class);
   private static final long MIN_BACKOFF_MS = 25;
-  private static final long MAX_BACKOFF_MS = 1_000;
+  private static final long MAX_BACKOFF_MS = 200;
 
   private final String peerName;
   private final Lane lane;
