@@ -4,6 +4,7 @@ import com.caravel.adrollup.mirror.BatchFrames;
 import com.caravel.adrollup.mirror.BatchRun;
 import com.caravel.adrollup.model.batch.BatchCodec;
 import com.caravel.adrollup.model.batch.CorruptBatchException;
+import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.OffsetRange;
 import com.caravel.adrollup.transport.Futures;
@@ -14,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -141,11 +143,8 @@ final class FoldQueue {
       context
           .getLoop()
           .haltOnFailure(
-              context
-                  .getLoop()
-                  .offload(
-                      WorkerPool.FOLD,
-                      () -> task.batches().stream().map(BatchCodec::decode).toList())
+              waitForStore(queue)
+                  .thenCompose(_ -> decodeBatches(task))
                   .thenCompose(
                       batches -> context.store().fold(batches, task.run().toCoverage(), Map.of()))
                   .handle(
@@ -159,6 +158,19 @@ final class FoldQueue {
       queue.waiters.clear();
       waiters.forEach(Runnable::run);
     }
+  }
+
+  /** The backlog yields to compaction before fresh batches have to. */
+  private CompletableFuture<Boolean> waitForStore(LaneQueue queue) {
+    return queue == backlogQueue
+        ? context.store().waitForCapacity()
+        : CompletableFuture.completedFuture(true);
+  }
+
+  private CompletableFuture<List<EventBatch>> decodeBatches(Task task) {
+    return context
+        .getLoop()
+        .offload(WorkerPool.FOLD, () -> task.batches().stream().map(BatchCodec::decode).toList());
   }
 
   private void finishTask(LaneQueue queue, Task task, @Nullable Throwable failure) {

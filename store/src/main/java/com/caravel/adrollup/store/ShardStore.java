@@ -39,6 +39,12 @@ public interface ShardStore extends AutoCloseable {
       List<EventBatch> batches, Coverage coverage, Map<String, Long> watermarksMs);
 
   /**
+   * Completes once compaction keeps up. A bulk load waits for it before each fold. Otherwise the
+   * backlog of compactions may double, and then all folds wait.
+   */
+  CompletableFuture<Boolean> waitForCapacity();
+
+  /**
    * Makes every completed fold durable, and returns the durable coverage. Watermarks alone cause no
    * write, so they may be older after a restart.
    */

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param rawBytes size of the segment files without their deduplication filters
  * @param filterBytes size of the deduplication filters
  * @param runningJobCount compactions and rollup builds in progress
+ * @param compactionBacklog partitions whose merge waits for a worker
+ * @param pendingDayCount UTC days whose merges and rollups are running, waiting or not yet due
  * @param foldTotals the sum of all fold results
  * @param recentConflicts the latest conflicts, oldest first
  */
@@ -25,6 +27,8 @@ public record StoreStatus(
     long flushCount,
     long compactionCount,
     int runningJobCount,
+    int compactionBacklog,
+    int pendingDayCount,
     FoldResult foldTotals,
     List<Conflict> recentConflicts,
     @Nullable String corruption) {}

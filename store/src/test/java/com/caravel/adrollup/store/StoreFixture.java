@@ -8,12 +8,15 @@ import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.simulation.SimulatedMachine;
 import com.caravel.adrollup.simulation.Simulation;
+import com.caravel.adrollup.transport.EventLoop;
+import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 
 /** A store on a simulated machine. */
 final class StoreFixture {
@@ -24,9 +27,24 @@ final class StoreFixture {
   private ShardStore store;
 
   StoreFixture(long seed, Settings settings) {
+    this(seed, settings, UnaryOperator.identity());
+  }
+
+  StoreFixture(long seed, Settings settings, UnaryOperator<EventLoop> loopDecorator) {
     simulation = new Simulation(seed, Simulation.createTopology(List.of("us-east"), 1, settings));
     machine = simulation.getMachine("central-1");
-    store = simulation.await(ShardStore.open(machine.start()));
+    NodeEnvironment node = machine.start();
+    store =
+        simulation.await(
+            ShardStore.open(
+                new NodeEnvironment(
+                    node.nodeName(),
+                    loopDecorator.apply(node.loop()),
+                    node.clock(),
+                    node.disk(),
+                    node.rpc(),
+                    node.topologyStore(),
+                    node.random())));
   }
 
   /** Returns settings under which a few thousand events exercise every kind of job. */

@@ -32,7 +32,7 @@ public final class ClusterClient implements EventSink, QueryTarget, AutoCloseabl
   private static final Duration INGEST_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
-  private static final int IDLE_POLL_COUNT = 8;
+  private static final int IDLE_POLL_COUNT = 2;
 
   private final ClusterFile cluster;
   private final Map<ClusterFile.Node, ApiClient> clients = new ConcurrentHashMap<>();
@@ -145,7 +145,7 @@ public final class ClusterClient implements EventSink, QueryTarget, AutoCloseabl
     }
   }
 
-  /** Waits until all acknowledged events are flushed and no compaction has run for 2 s. */
+  /** Waits until all acknowledged events are flushed and compacted, and have their rollups. */
   public void waitUntilCompacted(Duration timeout)
       throws IOException, InterruptedException, TimeoutException {
     long startNanos = System.nanoTime();
@@ -154,10 +154,10 @@ public final class ClusterClient implements EventSink, QueryTarget, AutoCloseabl
     while (idleCount < IDLE_POLL_COUNT) {
       ClusterMetrics metrics = readMetrics(NodeRole.CENTRAL);
       double rowCount = metrics.getSum("adrollup_store_unflushed_rows");
-      double jobCount = metrics.getSum("adrollup_store_running_jobs");
-      idleCount = rowCount + jobCount == 0 ? idleCount + 1 : 0;
+      double dayCount = metrics.getSum("adrollup_store_pending_days");
+      idleCount = rowCount + dayCount == 0 ? idleCount + 1 : 0;
       sleepUnlessExpired(
-          startNanos, timeout, "unflushedRows=%.0f runningJobs=%.0f".formatted(rowCount, jobCount));
+          startNanos, timeout, "unflushedRows=%.0f pendingDays=%.0f".formatted(rowCount, dayCount));
     }
   }
 

@@ -142,6 +142,14 @@ final class ReplicaMetrics {
         "adrollup_store_running_jobs",
         "Compactions and rollup builds in progress.",
         store.runningJobCount());
+    sink.addGauge(
+        "adrollup_store_compaction_backlog",
+        "Partitions whose merge waits for a worker. Replays wait from 256, and all folds from 512.",
+        store.compactionBacklog());
+    sink.addGauge(
+        "adrollup_store_pending_days",
+        "UTC days whose merges and rollups are not complete.",
+        store.pendingDayCount());
     sink.addCounter("adrollup_store_flushes_total", "Completed flushes.", store.flushCount());
     sink.addCounter(
         "adrollup_store_compactions_total", "Completed compactions.", store.compactionCount());

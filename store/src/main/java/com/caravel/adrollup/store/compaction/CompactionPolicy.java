@@ -4,21 +4,36 @@ import com.caravel.adrollup.store.row.Grain;
 import com.caravel.adrollup.store.segment.Segment;
 import com.caravel.adrollup.store.version.Partition;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /**
- * Size-tiered compaction within one UTC day. Small segments are merged until they are full, which
- * is half of maxSegmentRows. Full segments are not rewritten; only their rollups are merged
- * further.
+ * Size-tiered compaction within one UTC day. Small segments are merged, mostly in one pass. Large
+ * ones, such as those of a full memtable, are not rewritten; only their rollups are merged.
  */
 public record CompactionPolicy(int maxSegmentRows, int minRollupRows) {
   /** While a day receives rows, a merge must be this many times its largest input. */
   private static final double BUSY_GROWTH_FACTOR = 8;
 
+  /** Dense segments do not overlap, so many can wait for one merge without slowing lookups. */
+  private static final double DENSE_GROWTH_FACTOR = 32;
+
   private static final double IDLE_GROWTH_FACTOR = 1.2;
+
+  /** Dense segments of at least this share of maxSegmentRows, as a divisor, are not rewritten. */
+  private static final int LARGE_SEGMENT_DIVISOR = 12;
+
+  /** An idle day always merges its partitions below this share of maxSegmentRows, as a divisor. */
+  private static final int TINY_PARTITION_DIVISOR = 64;
+
+  /** An idle day keeps up to this many other segments that are not large. */
+  private static final int MAX_IDLE_SMALL_SEGMENTS = 12;
+
+  /** Large segments get rollups once they have this share of maxSegmentRows, as a divisor. */
+  private static final int FIRST_ROLLUP_DIVISOR = 4;
 
   /** Segments below this share of maxSegmentRows, as a divisor, all count as equally large. */
   private static final int SMALLEST_TIER_DIVISOR = 1024;
@@ -32,24 +47,40 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows) {
   private static final int MAX_OVERLAP = 12;
 
   /**
-   * Returns a job that merges some of partitions, which share a day and a dictionary.
+   * Returns a job for some of partitions, which share a dictionary and a day that receives rows.
    *
-   * @param idle whether the day has stopped receiving rows, so that smaller gains are worth a merge
+   * @param isOverdue whether a partition has waited so long for a merge that it gets rollups first
    */
-  public Optional<CompactionJob> selectMerge(List<Partition> partitions, boolean idle) {
-    double growthFactor = idle ? IDLE_GROWTH_FACTOR : BUSY_GROWTH_FACTOR;
-    boolean fitsOneSegment = idle && Partition.countRows(partitions) <= maxSegmentRows;
-    List<Partition> full = new ArrayList<>();
-    List<Partition> dense = new ArrayList<>();
-    List<Partition> sparse = new ArrayList<>();
-    for (Partition partition : partitions) {
-      List<Partition> category = isFull(partition) ? full : isDense(partition) ? dense : sparse;
-      (fitsOneSegment ? sparse : category).add(partition);
-    }
-    return selectTier(dense, growthFactor, maxSegmentRows / 2)
-        .or(() -> selectTier(sparse, growthFactor, maxSegmentRows))
-        .map(job -> idle ? job : deferRollups(job))
-        .or(() -> selectTier(full, growthFactor, Long.MAX_VALUE));
+  public Optional<CompactionJob> selectBusyJob(
+      List<Partition> partitions, Predicate<Partition> isOverdue) {
+    List<Partition> large = filterPartitions(partitions, this::isLarge);
+    List<Partition> small = filterPartitions(partitions, Predicate.not(this::isLarge));
+    List<Partition> dense = filterPartitions(small, this::isDense);
+    List<Partition> sparse = filterPartitions(small, Predicate.not(this::isDense));
+    boolean hasManyRawRows =
+        Partition.countRows(listWithoutRollups(large)) >= maxSegmentRows / FIRST_ROLLUP_DIVISOR;
+    return selectSegmentMerge(dense, DENSE_GROWTH_FACTOR, maxSegmentRows / 2)
+        .or(() -> selectSegmentMerge(sparse, BUSY_GROWTH_FACTOR, maxSegmentRows))
+        .or(() -> selectFirstRollups(large, isOverdue.or(_ -> hasManyRawRows)))
+        .or(() -> selectFirstRollups(dense, isOverdue))
+        .or(() -> selectFirstRollups(sparse, isOverdue))
+        .or(
+            () ->
+                createRollupJob(
+                    selectRollupTier(
+                        filterPartitions(large, partition -> partition.rollups() != null),
+                        BUSY_GROWTH_FACTOR)));
+  }
+
+  /** Works like {@link #selectBusyJob} for a day that has stopped receiving rows. */
+  public Optional<CompactionJob> selectIdleJob(List<Partition> partitions) {
+    List<Partition> tiny =
+        filterPartitions(
+            partitions,
+            partition -> partition.getRowCount() < maxSegmentRows / TINY_PARTITION_DIVISOR);
+    return selectSegmentMerge(tiny, IDLE_GROWTH_FACTOR, maxSegmentRows)
+        .or(() -> selectSurplusMerge(filterPartitions(partitions, Predicate.not(this::isLarge))))
+        .or(() -> selectIdleRollups(partitions));
   }
 
   /**
@@ -68,21 +99,63 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows) {
     return partition.rollups() == null && partition.getRowCount() >= minRollupRows;
   }
 
-  /**
-   * Leaves the rollups out of a merge whose result is not full, unless most of its rows had them.
-   */
-  private CompactionJob deferRollups(CompactionJob job) {
-    long rowCount = Partition.countRows(job.inputs());
-    long rolledUpCount =
-        Partition.countRows(
-            job.inputs().stream().filter(input -> input.rollups() != null).toList());
-    return 2 * rowCount >= maxSegmentRows || 2 * rolledUpCount > rowCount
-        ? job
-        : new CompactionJob(job.inputs(), CompactionJob.Kind.MERGE_SEGMENTS_ONLY);
+  private Optional<CompactionJob> selectSurplusMerge(List<Partition> small) {
+    if (Partition.listSegments(small).size() <= MAX_IDLE_SMALL_SEGMENTS) {
+      return Optional.empty();
+    }
+    Predicate<Partition> staysApart =
+        Partition.countRows(small) <= maxSegmentRows ? _ -> false : this::isDense;
+    return selectSegmentMerge(
+            filterPartitions(small, staysApart), IDLE_GROWTH_FACTOR, maxSegmentRows / 2)
+        .or(
+            () ->
+                selectSegmentMerge(
+                    filterPartitions(small, staysApart.negate()),
+                    IDLE_GROWTH_FACTOR,
+                    maxSegmentRows));
   }
 
-  private boolean isFull(Partition partition) {
-    return 2 * partition.getRowCount() >= maxSegmentRows;
+  /** Joins the partitions without rollups, those that are no larger, and any complete tier. */
+  private Optional<CompactionJob> selectIdleRollups(List<Partition> partitions) {
+    long maxRowCount =
+        selectRollupTier(partitions, IDLE_GROWTH_FACTOR).stream()
+            .mapToLong(Partition::getRowCount)
+            .reduce(Partition.countRows(listWithoutRollups(partitions)), Math::max);
+    return createRollupJob(
+        filterPartitions(partitions, partition -> partition.getRowCount() <= maxRowCount));
+  }
+
+  private Optional<CompactionJob> selectFirstRollups(
+      List<Partition> candidates, Predicate<Partition> isDue) {
+    List<Partition> inputs = listWithoutRollups(candidates);
+    return inputs.stream().anyMatch(isDue) ? createRollupJob(inputs) : Optional.empty();
+  }
+
+  private Optional<CompactionJob> createRollupJob(List<Partition> inputs) {
+    return inputs.isEmpty() || Partition.countRows(inputs) < minRollupRows
+        ? Optional.empty()
+        : Optional.of(
+            new CompactionJob(
+                inputs.stream().limit(MAX_MERGE_WIDTH).toList(), CompactionJob.Kind.MERGE_ROLLUPS));
+  }
+
+  private static List<Partition> listWithoutRollups(List<Partition> partitions) {
+    return filterPartitions(partitions, partition -> partition.rollups() == null);
+  }
+
+  private static List<Partition> filterPartitions(
+      List<Partition> partitions, Predicate<Partition> predicate) {
+    return partitions.stream().filter(predicate).toList();
+  }
+
+  private boolean isLarge(Partition partition) {
+    return 2 * partition.getRowCount() >= maxSegmentRows
+        || (isDense(partition)
+            && getMeanSegmentRows(partition) >= maxSegmentRows / LARGE_SEGMENT_DIVISOR);
+  }
+
+  private static long getMeanSegmentRows(Partition partition) {
+    return partition.getRowCount() / partition.segments().size();
   }
 
   /**
@@ -100,45 +173,67 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows) {
     long spanSumMs =
         Partition.listSegments(day).stream()
             .map(Segment::getMetadata)
-            .filter(metadata -> 2L * metadata.rows().rowCount() >= maxSegmentRows)
+            .filter(
+                metadata -> metadata.rows().rowCount() >= maxSegmentRows / LARGE_SEGMENT_DIVISOR)
             .mapToLong(metadata -> metadata.maxTimeMs() - metadata.minTimeMs())
             .sum();
     return spanSumMs > MAX_OVERLAP * (Partition.findMaxTimeMs(day) - Partition.findMinTimeMs(day));
   }
 
   /**
-   * Selects as many of the smallest candidates as possible whose merge grows the largest enough.
+   * Selects as many of the smallest segments as possible whose merge grows the largest enough. The
+   * result gets rollups at once only if most of its rows had them.
    *
-   * @param triggerRowCount the total of candidates from which any growth is enough, or
-   *     Long.MAX_VALUE to merge only their rollups
+   * @param triggerRowCount the total of candidates from which any growth is enough
    */
-  private Optional<CompactionJob> selectTier(
+  private Optional<CompactionJob> selectSegmentMerge(
       List<Partition> candidates, double growthFactor, long triggerRowCount) {
-    boolean rewritesSegments = triggerRowCount <= maxSegmentRows;
     boolean triggered = Partition.countRows(candidates) >= triggerRowCount;
-    candidates.sort(Comparator.comparingLong(Partition::getRowCount));
+    List<Partition> sorted = listSmallest(candidates, CompactionPolicy::getMeanSegmentRows);
     long totalRowCount = 0;
     long totalWeight = 0;
     int selectedCount = 0;
-    for (int index = 0; index < Math.min(candidates.size(), MAX_MERGE_WIDTH); index++) {
-      long rowCount = candidates.get(index).getRowCount();
-      long weight = Math.max(rowCount, maxSegmentRows / SMALLEST_TIER_DIVISOR);
-      totalRowCount += rowCount;
-      totalWeight += weight;
-      if (rewritesSegments && totalRowCount > maxSegmentRows) {
-        break;
-      }
-      if (totalWeight >= growthFactor * weight || triggered) {
+    for (int index = 0; index < sorted.size(); index++) {
+      Partition candidate = sorted.get(index);
+      long weight = Math.max(getMeanSegmentRows(candidate), maxSegmentRows / SMALLEST_TIER_DIVISOR);
+      totalRowCount += candidate.getRowCount();
+      totalWeight += weight * candidate.segments().size();
+      if (totalRowCount <= maxSegmentRows && (totalWeight >= growthFactor * weight || triggered)) {
         selectedCount = index + 1;
       }
     }
-    return selectedCount < 2
-        ? Optional.empty()
-        : Optional.of(
-            new CompactionJob(
-                List.copyOf(candidates.subList(0, selectedCount)),
-                rewritesSegments
-                    ? CompactionJob.Kind.MERGE_SEGMENTS
-                    : CompactionJob.Kind.MERGE_ROLLUPS));
+    if (selectedCount < 2) {
+      return Optional.empty();
+    }
+    List<Partition> inputs = sorted.subList(0, selectedCount);
+    boolean hadRollups =
+        2 * Partition.countRows(listWithoutRollups(inputs)) < Partition.countRows(inputs);
+    return Optional.of(
+        new CompactionJob(
+            inputs,
+            hadRollups
+                ? CompactionJob.Kind.MERGE_SEGMENTS
+                : CompactionJob.Kind.MERGE_SEGMENTS_ONLY));
+  }
+
+  /**
+   * Returns as many of the smallest candidates as possible whose union grows the largest enough.
+   */
+  private static List<Partition> selectRollupTier(List<Partition> candidates, double growthFactor) {
+    List<Partition> tier = listSmallest(candidates, Partition::getRowCount);
+    long totalRowCount = Partition.countRows(tier);
+    while (!tier.isEmpty() && totalRowCount < growthFactor * tier.getLast().getRowCount()) {
+      totalRowCount -= tier.getLast().getRowCount();
+      tier = tier.subList(0, tier.size() - 1);
+    }
+    return tier;
+  }
+
+  private static List<Partition> listSmallest(
+      List<Partition> candidates, ToLongFunction<Partition> size) {
+    return candidates.stream()
+        .sorted(Comparator.comparingLong(size))
+        .limit(MAX_MERGE_WIDTH)
+        .toList();
   }
 }

@@ -43,6 +43,12 @@ final class Compactor {
   /** Bounds the memory of concurrent rollup builds. */
   private static final int MAX_RUNNING_JOBS = 4;
 
+  /** Bulk folds wait while at least this many partitions are inputs of jobs that cannot start. */
+  private static final int BULK_BACKLOG_LIMIT = 256;
+
+  /** The same limit for all folds. */
+  private static final int MAX_BACKLOG = 2 * BULK_BACKLOG_LIMIT;
+
   private final StoreState state;
   private final Set<Partition> busyPartitions = new HashSet<>();
   private final AtomicLong completedJobCount = new AtomicLong();
@@ -54,6 +60,12 @@ final class Compactor {
   /** For new partitions, the monotonic time until which a merge is expected instead. */
   private final Map<Partition, Long> rollupTimesMs = new HashMap<>();
 
+  /** The inputs of the merges that are due, but wait for a worker. */
+  private final Set<Partition> waitingPartitions = new HashSet<>();
+
+  private volatile int backlogSize;
+  private volatile int pendingDayCount;
+  private CompletableFuture<Boolean> capacity = CompletableFuture.completedFuture(true);
   private @Nullable CompletableFuture<Boolean> fullCompaction;
   private @Nullable CompletableFuture<Boolean> pause;
   private Retention consideredRetention = Retention.KEEP_ALL;
@@ -76,6 +88,26 @@ final class Compactor {
   /** Thread-safe. */
   int getRunningJobCount() {
     return runningJobCount.get();
+  }
+
+  /** Returns the number of partitions whose merge waits for a worker. Thread-safe. */
+  int getBacklogSize() {
+    return backlogSize;
+  }
+
+  /** Returns the number of days that have a running job or may yet get one. Thread-safe. */
+  int getPendingDayCount() {
+    return pendingDayCount;
+  }
+
+  /** Returns whether no fold may start before {@link #waitForCapacity} completes. */
+  boolean isOverloaded() {
+    return backlogSize >= MAX_BACKLOG;
+  }
+
+  /** Implements {@link com.caravel.adrollup.store.ShardStore#waitForCapacity}. */
+  CompletableFuture<Boolean> waitForCapacity() {
+    return capacity;
   }
 
   /** Considers the days of partitions, which were just flushed or opened. */
@@ -143,6 +175,21 @@ final class Compactor {
   }
 
   private void startJobs() {
+    waitingPartitions.clear();
+    selectJobs();
+    pendingDayCount = idleTimesByDay.size();
+    backlogSize = waitingPartitions.size();
+    if (backlogSize < BULK_BACKLOG_LIMIT) {
+      capacity.complete(true);
+    } else if (capacity.isDone()) {
+      capacity = new CompletableFuture<>();
+    }
+    if (pause == null && idleTimesByDay.isEmpty()) {
+      finishFullCompaction(null);
+    }
+  }
+
+  private void selectJobs() {
     if (pause != null) {
       if (runningJobCount.get() == 0) {
         pause.complete(true);
@@ -172,9 +219,7 @@ final class Compactor {
         .reversed()
         .forEach(
             (dayStartMs, idleTimeMs) -> startDayJobs(dayStartMs, quiet || idleTimeMs <= nowMs));
-    if (idleTimesByDay.isEmpty()) {
-      finishFullCompaction(null);
-    } else if (!timerScheduled) {
+    if (!idleTimesByDay.isEmpty() && !timerScheduled) {
       timerScheduled = true;
       state
           .getLoop()
@@ -195,62 +240,73 @@ final class Compactor {
             .version()
             .getDays(dayStartMs, dayStartMs + 1)
             .getOrDefault(dayStartMs, List.of());
-    while (!awaitingRetry
-        && runningJobCount.get()
-            < Math.min(MAX_RUNNING_JOBS, state.getLoop().getParallelism(WorkerPool.BACKGROUND))) {
-      Optional<CompactionJob> job = selectJob(day, idle);
+    while (!awaitingRetry && waitingPartitions.size() < MAX_BACKLOG) {
+      List<Partition> available =
+          day.stream()
+              .filter(
+                  partition ->
+                      !busyPartitions.contains(partition) && !waitingPartitions.contains(partition))
+              .toList();
+      Optional<CompactionJob> removal = selectRemoval(available);
+      // While a job runs, its output may soon be merged with the rest, so marginal jobs wait for
+      // it.
+      Optional<CompactionJob> job =
+          removal.or(() -> selectMerge(available, idle && available.size() == day.size()));
       if (job.isEmpty()) {
         if (idle
+            && available.size() == day.size()
             && busyPartitions.stream()
                 .noneMatch(partition -> partition.getDayStartMs() == dayStartMs)) {
           idleTimesByDay.remove(dayStartMs);
         }
         return;
       }
-      startJob(job.get());
+      if (runningJobCount.get()
+          < Math.min(MAX_RUNNING_JOBS, state.getLoop().getParallelism(WorkerPool.BACKGROUND))) {
+        startJob(job.get());
+      } else if (removal.isEmpty()) {
+        waitingPartitions.addAll(job.get().inputs());
+      } else {
+        // A purge rewrites every file, but adds none, so folds do not wait for it.
+        return;
+      }
     }
   }
 
-  private Optional<CompactionJob> selectJob(List<Partition> day, boolean idle) {
-    CompactionPolicy policy = state.getLimits().compactionPolicy();
-    List<Partition> available =
-        day.stream().filter(partition -> !busyPartitions.contains(partition)).toList();
-    // While a job runs, its output may soon be merged with the rest, so marginal jobs wait for it.
-    boolean settled = idle && available.size() == day.size();
-    Collection<List<Partition>> generations =
-        available.stream()
-            .collect(
-                Collectors.groupingBy(
-                    Partition::getDictionary, LinkedHashMap::new, Collectors.toList()))
-            .values();
+  private Optional<CompactionJob> selectRemoval(List<Partition> available) {
     Retention retention = state.getView().getDurableRetention();
-    Optional<CompactionJob> removal =
-        generations.stream()
-            .flatMap(partitions -> RetentionPolicy.selectJob(partitions, retention).stream())
-            .findFirst();
-    if (removal.isPresent() || available.stream().anyMatch(Partition::hasExpired)) {
-      return removal;
+    return groupByDictionary(available).stream()
+        .flatMap(partitions -> RetentionPolicy.selectJob(partitions, retention).stream())
+        .findFirst();
+  }
+
+  private Optional<CompactionJob> selectMerge(List<Partition> available, boolean settled) {
+    if (available.stream().anyMatch(Partition::hasExpired)) {
+      return Optional.empty();
     }
+    CompactionPolicy policy = state.getLimits().compactionPolicy();
+    Collection<List<Partition>> generations = groupByDictionary(available);
     Optional<CompactionJob> rewrite =
         settled && generations.size() == 1 ? policy.selectRewrite(available) : Optional.empty();
-    return rewrite
-        .or(
-            () ->
-                generations.stream()
-                    .flatMap(partitions -> policy.selectMerge(partitions, settled).stream())
-                    .findFirst())
-        .or(
-            () ->
-                available.stream()
-                    .filter(
-                        partition ->
-                            policy.needsRollups(partition)
-                                && (settled || !rollupTimesMs.containsKey(partition)))
-                    .findFirst()
-                    .map(
-                        partition ->
-                            new CompactionJob(
-                                List.of(partition), CompactionJob.Kind.MERGE_ROLLUPS)));
+    return rewrite.or(
+        () ->
+            generations.stream()
+                .map(
+                    partitions ->
+                        settled
+                            ? policy.selectIdleJob(partitions)
+                            : policy.selectBusyJob(
+                                partitions, partition -> !rollupTimesMs.containsKey(partition)))
+                .flatMap(Optional::stream)
+                .findFirst());
+  }
+
+  private static Collection<List<Partition>> groupByDictionary(List<Partition> partitions) {
+    return partitions.stream()
+        .collect(
+            Collectors.groupingBy(
+                Partition::getDictionary, LinkedHashMap::new, Collectors.toList()))
+        .values();
   }
 
   private void startJob(CompactionJob job) {

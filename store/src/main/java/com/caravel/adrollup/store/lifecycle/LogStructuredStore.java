@@ -52,7 +52,7 @@ public final class LogStructuredStore implements ShardStore {
     foldExecutor = new FoldExecutor(state);
     compactor = new Compactor(state);
     flusher = new Flusher(state, compactor::addPartitions);
-    scheduler = new WriteScheduler(state, foldExecutor, flusher);
+    scheduler = new WriteScheduler(state, foldExecutor, flusher, compactor);
     compactor.addPartitions(state.getView().version().getContents().partitions());
   }
 
@@ -91,6 +91,11 @@ public final class LogStructuredStore implements ShardStore {
             new CompletableFuture<>());
     scheduler.submitFold(request);
     return request.result();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> waitForCapacity() {
+    return compactor.waitForCapacity().copy();
   }
 
   @Override
@@ -145,6 +150,8 @@ public final class LogStructuredStore implements ShardStore {
         flusher.getFlushCount(),
         compactor.getCompletedJobCount(),
         compactor.getRunningJobCount(),
+        compactor.getBacklogSize(),
+        compactor.getPendingDayCount(),
         foldExecutor.getTotals(),
         conflicts.subList(Math.max(0, conflicts.size() - STATUS_CONFLICT_COUNT), conflicts.size()),
         state.getCorruption());

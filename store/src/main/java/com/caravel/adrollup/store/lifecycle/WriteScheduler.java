@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Orders folds and flushes. One fold step and one flush may run at the same time; a memtable is
- * frozen only between steps, and folds wait while both memtables are full. For the event loop only.
+ * frozen only between steps, and folds wait while both memtables are full or compaction is
+ * overloaded. For the event loop only.
  */
 final class WriteScheduler {
   private static final int MAX_STEP_ROWS = 1 << 17;
@@ -21,6 +22,7 @@ final class WriteScheduler {
   private final StoreState state;
   private final FoldExecutor foldExecutor;
   private final Flusher flusher;
+  private final Compactor compactor;
   private final ArrayDeque<FoldRequest> pendingFolds = new ArrayDeque<>();
 
   /** The callers of flush that wait for the active memtable. */
@@ -33,13 +35,16 @@ final class WriteScheduler {
   private boolean flushing;
   private boolean flushDue;
   private boolean lagging;
+  private boolean awaitingCompaction;
   private @Nullable Timer flushTimer;
   private @Nullable CompletableFuture<Boolean> pause;
 
-  WriteScheduler(StoreState state, FoldExecutor foldExecutor, Flusher flusher) {
+  WriteScheduler(
+      StoreState state, FoldExecutor foldExecutor, Flusher flusher, Compactor compactor) {
     this.state = state;
     this.foldExecutor = foldExecutor;
     this.flusher = flusher;
+    this.compactor = compactor;
   }
 
   void submitFold(FoldRequest request) {
@@ -79,10 +84,25 @@ final class WriteScheduler {
       if (!flushing) {
         startFlush();
       }
-      if (!folding && !pendingFolds.isEmpty() && !isMemtableFull()) {
+      if (!awaitingCompaction && compactor.isOverloaded()) {
+        waitForCompaction();
+      }
+      if (!folding && !awaitingCompaction && !pendingFolds.isEmpty() && !isMemtableFull()) {
         startFold();
       }
     }
+  }
+
+  private void waitForCompaction() {
+    awaitingCompaction = true;
+    Runnable resumption =
+        () -> {
+          awaitingCompaction = false;
+          startWork();
+        };
+    state
+        .getLoop()
+        .haltOnFailure(compactor.waitForCapacity().thenRunAsync(resumption, state.getLoop()));
   }
 
   private boolean isMemtableFull() {
