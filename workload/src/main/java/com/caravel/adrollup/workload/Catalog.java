@@ -6,6 +6,7 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,6 +120,23 @@ public final class Catalog {
   /** Returns the zone in which the advertiser with the given rank reads its dashboards. */
   public ZoneId getTimeZone(int rank) {
     return ZoneId.of(TIME_ZONES.get(rank % TIME_ZONES.size()));
+  }
+
+  /** Returns the sorted values of country, region, device, os, browser or ad_format. */
+  public static List<String> listValues(String dimension) {
+    Stream<String> values =
+        switch (dimension) {
+          case "country" -> REGIONS.stream().map(Region::country);
+          case "region" -> REGIONS.stream().map(Region::region);
+          case "device" -> CLIENTS.stream().map(Client::device);
+          case "os" -> CLIENTS.stream().map(Client::os);
+          case "browser" -> CLIENTS.stream().map(Client::browser);
+          case "ad_format" -> AD_FORMATS.stream();
+          default ->
+              throw new IllegalArgumentException(
+                  "dimension=%s has no closed set of values".formatted(dimension));
+        };
+    return values.distinct().sorted().toList();
   }
 
   int sampleAdvertiserRank(IndexedRandom random) {

@@ -72,8 +72,6 @@ public record DeliveryPlan(EventGenerator generator, int batchSize) {
 
   /** Returns the batch as an NDJSON request body. */
   public byte[] toNdjson(long batchIndex) {
-    NdjsonBuffer buffer = new NdjsonBuffer();
-    appendBatch(batchIndex, buffer);
-    return buffer.toByteArray();
+    return NdjsonBuffer.createBytes(buffer -> appendBatch(batchIndex, buffer));
   }
 }

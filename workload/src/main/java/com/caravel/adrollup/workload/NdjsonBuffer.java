@@ -6,6 +6,10 @@ import com.caravel.adrollup.model.event.EventType;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Arrays;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.concurrent.LinkedBlockingDeque;
+import java.util.function.Consumer;
 
 /** A growable, reusable buffer of generated events, one JSON object per line. Not thread-safe. */
 public final class NdjsonBuffer {
@@ -19,9 +23,23 @@ public final class NdjsonBuffer {
       Arrays.stream(EventType.values())
           .map(type -> encodeText(",\"type\":\"" + type.getApiName() + "\""))
           .toArray(byte[][]::new);
+  // Last in, first out, so that the buffer in use is likely to be in a CPU cache.
+  private static final Deque<NdjsonBuffer> IDLE_BUFFERS =
+      new LinkedBlockingDeque<>(Runtime.getRuntime().availableProcessors());
 
   private byte[] bytes = new byte[4 * MAX_LINE_BYTES];
   private int length;
+
+  /** Returns what writer appends to an empty, pooled buffer. Thread-safe. */
+  public static byte[] createBytes(Consumer<NdjsonBuffer> writer) {
+    NdjsonBuffer buffer =
+        Objects.requireNonNullElseGet(IDLE_BUFFERS.pollFirst(), NdjsonBuffer::new);
+    writer.accept(buffer);
+    byte[] result = buffer.toByteArray();
+    buffer.clear();
+    IDLE_BUFFERS.offerFirst(buffer);
+    return result;
+  }
 
   public void clear() {
     length = 0;

@@ -6,19 +6,30 @@ import com.caravel.adrollup.benchmarks.peer.ClickHouseSystem;
 import com.caravel.adrollup.benchmarks.peer.DuckDbSystem;
 import com.caravel.adrollup.benchmarks.peer.MeasuredSystem;
 import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.workload.EventGenerator;
+import com.caravel.adrollup.workload.GeneratedQuery;
+import com.caravel.adrollup.workload.QueryClass;
+import com.caravel.adrollup.workload.QueryGenerator;
+import java.io.File;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeoutException;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -34,7 +45,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "compare",
     description =
-        "Runs adrollup, ClickHouse and DuckDB on the same cores, data and queries. --event-rate is the peak rate; 0 skips the phases with ingest. Exits with 1 if their answers differ.")
+        "Runs adrollup, ClickHouse and DuckDB on the same cores, data and queries. Needs Linux. Exits with 1 if their answers differ.")
 public final class CompareCommand implements Callable<Integer> {
   private enum SystemName {
     ADROLLUP,
@@ -62,6 +73,29 @@ public final class CompareCommand implements Callable<Integer> {
   private List<SystemName> systems = List.of(SystemName.values());
 
   @Option(
+      names = "--phases",
+      split = ",",
+      description =
+          "The phases to run (default: load,queries,scans,throughput,uncached,ingest,light,peak).")
+  private List<Phase> phases = List.of(Phase.values());
+
+  @Option(
+      names = "--keep-data",
+      description = "Keeps each system's data, so that a later command can run more phases on it.")
+  private boolean keepsData;
+
+  @Option(
+      names = "--light-query-rate",
+      description =
+          "Queries per second of phase light, which lasts 3 times --seconds (default: ${DEFAULT-VALUE}).")
+  private int lightQueryRate = 10;
+
+  @Option(
+      names = "--page-cache-gib",
+      description = "Memory left for the page cache in phase uncached (default: ${DEFAULT-VALUE}).")
+  private long pageCacheGib = 4;
+
+  @Option(
       names = "--chdb-library",
       description = "ClickHouse's libchdb.so (default: ${DEFAULT-VALUE}).")
   private Path chdbLibrary = Path.of("target/chdb/node_modules/@chdb/lib-linux-x64-gnu/libchdb.so");
@@ -84,11 +118,7 @@ public final class CompareCommand implements Callable<Integer> {
     }
     Plan plan = openPlan();
     if (childSystem != null) {
-      try (MeasuredSystem system = startSystem(childSystem)) {
-        Json.MAPPER.writeValue(
-            getResultFile(childSystem).toFile(),
-            new SystemRun(system, workload, plan.historyEndMs()).measureSystem());
-      }
+      measureSystem(childSystem, workload.createHistory(plan.historyEndMs()));
       return 0;
     }
     for (SystemName system : systems) {
@@ -115,6 +145,70 @@ public final class CompareCommand implements Callable<Integer> {
     return plan;
   }
 
+  private void measureSystem(SystemName name, EventGenerator history)
+      throws IOException, InterruptedException, TimeoutException {
+    try (MeasuredSystem system = startSystem(name)) {
+      Measurement result =
+          readMeasurement(name).orElse(Measurement.createEmpty(system.getVersion()));
+      boolean isCached = false;
+      for (Phase phase : EnumSet.copyOf(phases)) {
+        result.checkPhaseOrder(phase);
+        if (!isCached) {
+          loadPageCache(getDataDirectory(name));
+        }
+        isCached = phase != Phase.UNCACHED;
+        MachineUsage start = MachineUsage.read();
+        runPhase(phase, system, history, result);
+        System.err.printf("%s: %s%n", phase, MachineUsage.read().describeSince(start));
+        result.phases().add(phase);
+        Json.MAPPER.writeValue(getResultFile(name).toFile(), result);
+      }
+    }
+  }
+
+  private static void loadPageCache(Path path) {
+    // A running system deletes files, which File.listFiles tolerates and Files.walk does not.
+    File[] children = path.toFile().listFiles();
+    if (children != null) {
+      Stream.of(children).parallel().map(File::toPath).forEach(CompareCommand::loadPageCache);
+      return;
+    }
+    try {
+      Files.copy(path, OutputStream.nullOutputStream());
+    } catch (NoSuchFileException _) {
+      // Compaction has replaced the file.
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void runPhase(
+      Phase phase, MeasuredSystem system, EventGenerator history, Measurement result)
+      throws IOException, InterruptedException, TimeoutException {
+    QueryGenerator generator =
+        new QueryGenerator(
+            history.getCatalog(),
+            history.getArrivalTimeMs(0),
+            history.getArrivalTimeMs(history.getEventCount()));
+    // Each phase has its own range of query indexes.
+    long firstIndex = Integer.toUnsignedLong(phase.name().hashCode()) << 30;
+    LongFunction<GeneratedQuery> mix = index -> generator.getQuery(firstIndex + index);
+    HistoryPhases atRest = new HistoryPhases(system, history, result);
+    LivePhases live = new LivePhases(system, workload, history, result);
+    switch (phase) {
+      case LOAD -> atRest.loadHistory();
+      case QUERIES -> atRest.measureQueries(mix);
+      case SCANS -> atRest.measureScans();
+      case THROUGHPUT ->
+          atRest.measureThroughput(
+              index -> generator.getQuery(firstIndex + index, QueryClass.DASHBOARD));
+      case UNCACHED -> atRest.measureUncachedQueries(mix, pageCacheGib << 30);
+      case INGEST -> live.measureIngest();
+      case LIGHT -> live.measureReports("light", mix, lightQueryRate, 3 * workload.durationSeconds);
+      case PEAK -> live.measureReports("peak", mix, workload.queryRate, workload.durationSeconds);
+    }
+  }
+
   private MeasuredSystem startSystem(SystemName system) throws IOException, InterruptedException {
     Path directory = getDataDirectory(system);
     return switch (system) {
@@ -136,14 +230,23 @@ public final class CompareCommand implements Callable<Integer> {
             spec.root().userObject().getClass().getName()));
     command.addAll(spec.root().commandLine().getParseResult().originalArgs());
     command.add("--child=" + system);
-    Files.deleteIfExists(getResultFile(system));
-    // This fails if the directory exists, so only files that the child wrote are deleted.
-    Path dataDirectory = Files.createDirectory(getDataDirectory(system));
+    Path dataDirectory = getDataDirectory(system);
+    if (phases.contains(Phase.LOAD)) {
+      // This fails if the directory exists, so only files that a child wrote are deleted.
+      Files.createDirectory(dataDirectory);
+      Files.deleteIfExists(getResultFile(system));
+    } else if (!Files.isDirectory(dataDirectory)) {
+      throw new IOException(
+          "%s does not exist. Run phase load with --keep-data first.".formatted(dataDirectory));
+    }
     int exitCode = new ProcessBuilder(command).inheritIO().start().waitFor();
     if (exitCode != 0) {
       throw new IOException(
           "Measuring %s failed with exitCode=%d; its data remains in %s"
               .formatted(system, exitCode, dataDirectory));
+    }
+    if (keepsData) {
+      return;
     }
     try (Stream<Path> files = Files.walk(dataDirectory)) {
       for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
@@ -155,15 +258,20 @@ public final class CompareCommand implements Callable<Integer> {
   private boolean printComparison() throws IOException {
     List<Measurement> measurements = new ArrayList<>();
     for (SystemName system : SystemName.values()) {
-      if (Files.exists(getResultFile(system))) {
-        measurements.add(Json.MAPPER.readValue(getResultFile(system).toFile(), Measurement.class));
-      }
+      readMeasurement(system).ifPresent(measurements::add);
     }
     PrintWriter output = spec.commandLine().getOut();
     ComparisonTable table = new ComparisonTable(measurements);
     output.println(workload);
     table.printFigures(output);
     return table.compareAnswers(output);
+  }
+
+  private Optional<Measurement> readMeasurement(SystemName system) throws IOException {
+    Path file = getResultFile(system);
+    return Files.exists(file)
+        ? Optional.of(Json.MAPPER.readValue(file.toFile(), Measurement.class))
+        : Optional.empty();
   }
 
   private Path getDataDirectory(SystemName system) {

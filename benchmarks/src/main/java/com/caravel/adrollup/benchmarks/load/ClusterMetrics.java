@@ -24,6 +24,18 @@ public record ClusterMetrics(List<String> pages) {
         / getSum("adrollup_stored_events");
   }
 
+  /** Returns the central nodes' gauges that show whether folding and compaction keep up. */
+  public String describeReplicas() {
+    return "replica maxima: lag %.1f s, %,.0f events, %,.0f unflushed, %.0f segments, %.0f jobs, heap %.0f MB"
+        .formatted(
+            getMax("adrollup_watermark_lag_seconds"),
+            getMax("adrollup_stored_events"),
+            getMax("adrollup_store_unflushed_rows"),
+            getMax("adrollup_store_segments"),
+            getMax("adrollup_store_running_jobs"),
+            getMax("jvm_memory_used_bytes") / 1e6);
+  }
+
   private DoubleStream getValues(String series) {
     return pages.stream()
         .flatMap(String::lines)

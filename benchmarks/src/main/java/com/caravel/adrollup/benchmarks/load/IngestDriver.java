@@ -7,6 +7,8 @@ import com.caravel.adrollup.workload.DeliveryPlan;
 import com.caravel.adrollup.workload.EventGenerator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Sends live events open-loop, and repeats each batch until it is acknowledged. Thread-safe. The
@@ -23,8 +26,10 @@ public final class IngestDriver implements AutoCloseable {
   private static final int BATCHES_PER_PLAN = 64;
   private static final long MAX_PLAN_DURATION_MS = 10_000;
   private static final int MAX_EVENTS_IN_FLIGHT = 3_200_000;
+  private static final int MIN_BATCHES_IN_FLIGHT = 48;
   private static final int MAX_BATCHES_IN_FLIGHT = 1_024;
   private static final long RETRY_DELAY_MS = 100;
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   /** An acknowledged batch; attemptCount is 1 if it was never refused. */
   public record Sample(Timing timing, DeliveryPlan plan, long batchIndex, int attemptCount) {
@@ -45,6 +50,7 @@ public final class IngestDriver implements AutoCloseable {
   private final OpenLoop loop;
   private final List<DeliveryPlan> plans = new ArrayList<>();
   private final Queue<Sample> samples = new ConcurrentLinkedQueue<>();
+  private final LongAdder generationCpuNanos = new LongAdder();
   private long planStartMs;
   private volatile double eventsPerSecond;
 
@@ -52,7 +58,8 @@ public final class IngestDriver implements AutoCloseable {
     this.sink = sink;
     this.catalog = catalog;
     this.batchSize = batchSize;
-    int concurrency = Math.clamp(MAX_EVENTS_IN_FLIGHT / batchSize, 1, MAX_BATCHES_IN_FLIGHT);
+    int concurrency =
+        Math.clamp(MAX_EVENTS_IN_FLIGHT / batchSize, MIN_BATCHES_IN_FLIGHT, MAX_BATCHES_IN_FLIGHT);
     loop = new OpenLoop("ingest", concurrency, this::sendBatch);
   }
 
@@ -74,6 +81,11 @@ public final class IngestDriver implements AutoCloseable {
   /** Returns the number of distinct events in the acknowledged batches. */
   public long getEventCount() {
     return (long) samples.size() * batchSize;
+  }
+
+  /** Returns the CPU time that generating the request bodies has taken. */
+  public double getGenerationCpuSeconds() {
+    return generationCpuNanos.sum() / 1e9;
   }
 
   @Override
@@ -107,7 +119,9 @@ public final class IngestDriver implements AutoCloseable {
     DeliveryPlan plan = getPlan((int) (index / BATCHES_PER_PLAN));
     long batchIndex = index % BATCHES_PER_PLAN;
     long generationStartNanos = System.nanoTime();
+    long startCpuNanos = THREADS.getCurrentThreadCpuTime();
     byte[] ndjson = plan.toNdjson(batchIndex);
+    generationCpuNanos.add(THREADS.getCurrentThreadCpuTime() - startCpuNanos);
     // Generating the body is the driver's own work, so it is not part of the latency.
     long startNanos = scheduledNanos + System.nanoTime() - generationStartNanos;
     try {

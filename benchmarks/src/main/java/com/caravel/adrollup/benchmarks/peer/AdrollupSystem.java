@@ -10,6 +10,7 @@ import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.workload.DeliveryPlan;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -25,10 +26,13 @@ public final class AdrollupSystem implements MeasuredSystem {
   private final ClusterClient client;
   private final List<ProcessHandle> processes;
 
+  /** Starts the cluster in directory, or a new one if there is none. */
   public AdrollupSystem(Path directory, Map<String, String> settings)
       throws IOException, InterruptedException {
     cluster = new LocalCluster(directory);
-    cluster.openConfiguration().initializeCluster(LocalCluster.DEFAULT_SITES, 1, settings, false);
+    if (!Files.exists(directory.resolve("cluster.json"))) {
+      cluster.openConfiguration().initializeCluster(LocalCluster.DEFAULT_SITES, 1, settings, false);
+    }
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(
@@ -57,7 +61,22 @@ public final class AdrollupSystem implements MeasuredSystem {
   public void loadHistory(DeliveryPlan plan, long startIndex, long endIndex)
       throws IOException, InterruptedException, TimeoutException {
     client.sendHistory(plan, startIndex, endIndex, TIMEOUT);
+    client.waitUntilVisible(TIMEOUT);
+  }
+
+  @Override
+  public void waitUntilCompacted() throws IOException, InterruptedException, TimeoutException {
     client.waitUntilCompacted(TIMEOUT);
+  }
+
+  @Override
+  public String describeState() throws IOException, InterruptedException {
+    return client.readMetrics(NodeRole.CENTRAL).describeReplicas();
+  }
+
+  @Override
+  public boolean isEmbedded() {
+    return false;
   }
 
   @Override

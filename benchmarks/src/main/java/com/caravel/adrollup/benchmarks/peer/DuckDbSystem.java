@@ -1,6 +1,7 @@
 package com.caravel.adrollup.benchmarks.peer;
 
 import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.workload.DeliveryPlan;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,13 +20,14 @@ public final class DuckDbSystem extends EmbeddedSystem {
       """
       event_id: 'VARCHAR', event_time: 'BIGINT', type: 'event_type', advertiser: 'BIGINT',
       campaign: 'BIGINT', ad_group: 'BIGINT', creative: 'BIGINT', publisher: 'VARCHAR',
-      placement: 'VARCHAR', country: 'VARCHAR', region: 'VARCHAR', device: 'VARCHAR',
-      os: 'VARCHAR', browser: 'VARCHAR', ad_format: 'VARCHAR', cost_micros: 'BIGINT',
-      revenue_micros: 'BIGINT'
+      placement: 'VARCHAR', country: 'country', region: 'region', device: 'device', os: 'os',
+      browser: 'browser', ad_format: 'ad_format', cost_micros: 'BIGINT', revenue_micros: 'BIGINT'
       """;
   private static final String CREATE_STAGING =
-      "CREATE OR REPLACE TABLE staging AS FROM events LIMIT 0";
+      "CREATE OR REPLACE TABLE staging.unsorted AS FROM events LIMIT 0";
+  private static final SqlDialect DIALECT = new SqlDialect(List.of(), false);
 
+  private final QueryQueue queries = new QueryQueue(2 * CORE_COUNT);
   private final Path directory;
   private final String url;
   // The database stays open for as long as one connection is.
@@ -33,14 +35,23 @@ public final class DuckDbSystem extends EmbeddedSystem {
 
   public DuckDbSystem(Path directory) throws IOException {
     this.directory = Files.createDirectories(directory);
-    url = "jdbc:duckdb:" + directory.resolve("comparison.duckdb");
+    url =
+        "jdbc:duckdb:"
+            + directory.resolve("comparison.duckdb")
+            + ";storage_compatibility_version=latest";
     try {
       firstConnection = DriverManager.getConnection(url);
     } catch (SQLException e) {
       throw new IOException("Cannot open url=" + url, e);
     }
-    executeSql("CREATE TYPE event_type AS ENUM ('impression', 'click', 'conversion')");
-    executeSql("CREATE TABLE events (%s)".formatted(COLUMNS.replaceAll("[:']", "")));
+    executeSql(
+        "CREATE TYPE IF NOT EXISTS event_type AS ENUM ('impression', 'click', 'conversion')");
+    for (String name : List.of("country", "region", "device", "os", "browser", "ad_format")) {
+      executeSql(
+          "CREATE TYPE IF NOT EXISTS %s AS ENUM (%s)".formatted(name, SqlReport.listValues(name)));
+    }
+    executeSql("CREATE TABLE IF NOT EXISTS events (%s)".formatted(COLUMNS.replaceAll("[:']", "")));
+    executeSql("ATTACH ':memory:' AS staging");
     executeSql(CREATE_STAGING);
     executeSql("SET GLOBAL checkpoint_threshold = '1GB'");
   }
@@ -57,26 +68,36 @@ public final class DuckDbSystem extends EmbeddedSystem {
 
   @Override
   void insertHistory(byte[] ndjson) throws IOException {
-    insertNdjson("staging", ndjson, "");
+    insertNdjson("staging.unsorted", ndjson, "");
   }
 
   @Override
-  void compactHistory() throws IOException {
-    executeSql("INSERT INTO events FROM staging ORDER BY " + SqlReport.SORT_KEY);
+  public void loadHistory(DeliveryPlan plan, long startIndex, long endIndex)
+      throws IOException, InterruptedException {
+    super.loadHistory(plan, startIndex, endIndex);
+    executeSql("INSERT INTO events FROM staging.unsorted ORDER BY " + SqlReport.SORT_KEY);
     executeSql(CREATE_STAGING);
+  }
+
+  @Override
+  public void waitUntilCompacted() throws IOException {
     executeSql("CHECKPOINT");
   }
 
   @Override
-  String selectRows(JsonNode request) throws IOException {
-    return executeSql(new SqlReport(request).createSql(List.of()), QUERY_TIMEOUT_SECONDS);
+  public String describeState() throws IOException {
+    return "write-ahead log " + selectDatabaseSize("wal_size");
+  }
+
+  @Override
+  public String executeQuery(JsonNode request) throws IOException, InterruptedException {
+    String sql = new SqlReport(request).createSql(DIALECT);
+    return queries.executeQuery(() -> executeSql(sql, QUERY_TIMEOUT_SECONDS));
   }
 
   @Override
   public StorageSize getStorageSize() throws IOException {
-    String row =
-        executeSql(
-            "SELECT used_blocks * block_size / (SELECT count(*) FROM events) FROM pragma_database_size()");
+    String row = selectDatabaseSize("used_blocks * block_size / (SELECT count(*) FROM events)");
     return new StorageSize(Json.MAPPER.readTree(row).get(0).asDouble(), 0, 0);
   }
 
@@ -100,7 +121,13 @@ public final class DuckDbSystem extends EmbeddedSystem {
     }
   }
 
-  String executeSql(String sql) throws IOException {
+  private String selectDatabaseSize(String expression) throws IOException {
+    return executeSql(
+        "SELECT %s FROM pragma_database_size() WHERE database_name = current_database()"
+            .formatted(expression));
+  }
+
+  private String executeSql(String sql) throws IOException {
     return executeSql(sql, 0);
   }
 

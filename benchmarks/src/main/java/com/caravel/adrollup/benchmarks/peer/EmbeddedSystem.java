@@ -10,8 +10,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -21,26 +19,23 @@ import java.util.stream.LongStream;
  * retries, and it receives the large batches that its documentation advises.
  */
 abstract class EmbeddedSystem implements MeasuredSystem {
-  static final int QUERY_TIMEOUT_SECONDS = 30;
+  static final int QUERY_TIMEOUT_SECONDS = 60;
+  static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
 
-  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
-  private static final int HISTORY_INSERT_EVENTS = 200_000;
-  private static final int MAX_LIVE_INSERT_EVENTS = 100_000;
+  private static final int INSERT_EVENTS = 250_000;
 
-  // Each query is parallel itself; more of them at once only add contention and memory.
-  private final Semaphore queryPermits = new Semaphore(2 * CORE_COUNT, true);
   private final LongAdder generationNanos = new LongAdder();
 
   abstract void insertHistory(byte[] ndjson) throws IOException;
 
-  abstract void compactHistory() throws IOException, InterruptedException;
-
-  /** Returns the result of request as a sequence of JSON arrays, one for each row. */
-  abstract String selectRows(JsonNode request) throws IOException;
+  @Override
+  public boolean isEmbedded() {
+    return true;
+  }
 
   @Override
   public int getBatchSize(WorkloadOptions workload) {
-    return Math.clamp(workload.eventRate / 4, 1, MAX_LIVE_INSERT_EVENTS);
+    return Math.clamp(workload.eventRate / 4, 1, INSERT_EVENTS);
   }
 
   @Override
@@ -49,29 +44,14 @@ abstract class EmbeddedSystem implements MeasuredSystem {
     long startEvent = startIndex * plan.batchSize();
     long endEvent = Math.min(plan.generator().getEventCount(), endIndex * plan.batchSize());
     ClosedLoop.executeAll(
-        Math.ceilDiv(endEvent - startEvent, HISTORY_INSERT_EVENTS),
+        Math.ceilDiv(endEvent - startEvent, INSERT_EVENTS),
         CORE_COUNT,
         index -> {
-          long firstEvent = startEvent + index * HISTORY_INSERT_EVENTS;
+          long firstEvent = startEvent + index * INSERT_EVENTS;
           insertHistory(
               generateNdjson(
-                  plan.generator(),
-                  firstEvent,
-                  Math.min(endEvent, firstEvent + HISTORY_INSERT_EVENTS)));
+                  plan.generator(), firstEvent, Math.min(endEvent, firstEvent + INSERT_EVENTS)));
         });
-    compactHistory();
-  }
-
-  @Override
-  public String executeQuery(JsonNode request) throws IOException, InterruptedException {
-    if (!queryPermits.tryAcquire(QUERY_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
-      throw new IOException("Queued for more than %d s".formatted(QUERY_TIMEOUT_SECONDS));
-    }
-    try {
-      return selectRows(request);
-    } finally {
-      queryPermits.release();
-    }
   }
 
   @Override
@@ -82,16 +62,21 @@ abstract class EmbeddedSystem implements MeasuredSystem {
 
   @Override
   public JsonNode parseRows(JsonNode request, String answer) throws IOException {
-    return new SqlReport(request)
-        .convertRows(
-            Json.MAPPER.readTree(answer.lines().collect(Collectors.joining(",", "[", "]"))));
+    return new SqlReport(request).convertRows(parseLines(answer));
+  }
+
+  /** Parses a result that has one JSON array on each line. */
+  static JsonNode parseLines(String result) throws IOException {
+    return Json.MAPPER.readTree(result.lines().collect(Collectors.joining(",", "[", "]")));
   }
 
   private byte[] generateNdjson(EventGenerator generator, long startEvent, long endEvent) {
     long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-    NdjsonBuffer buffer = new NdjsonBuffer();
-    LongStream.range(startEvent, endEvent).forEach(index -> generator.appendEvent(index, buffer));
-    byte[] ndjson = buffer.toByteArray();
+    byte[] ndjson =
+        NdjsonBuffer.createBytes(
+            buffer ->
+                LongStream.range(startEvent, endEvent)
+                    .forEach(index -> generator.appendEvent(index, buffer)));
     generationNanos.add(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos);
     return ndjson;
   }

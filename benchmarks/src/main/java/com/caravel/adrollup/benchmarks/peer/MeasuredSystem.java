@@ -21,9 +21,21 @@ public interface MeasuredSystem extends EventSink, QueryTarget, Closeable {
   /** Returns the number of live events to send in one request. */
   int getBatchSize(WorkloadOptions workload);
 
-  /** Loads batches [startIndex, endIndex) of plan, and returns once they are compacted. */
+  /** Loads batches [startIndex, endIndex) of plan, and returns once they are visible. */
   void loadHistory(DeliveryPlan plan, long startIndex, long endIndex)
       throws IOException, InterruptedException, TimeoutException;
+
+  /** Waits until all events are visible and background compaction is idle. */
+  void waitUntilCompacted() throws IOException, InterruptedException, TimeoutException;
+
+  /** Does untimed maintenance after the history is loaded. */
+  default void optimizeHistory() throws IOException, InterruptedException {}
+
+  /** Returns the gauges that show whether compaction keeps up. */
+  String describeState() throws IOException, InterruptedException;
+
+  /** Returns whether {@link #getCpuSeconds} includes the threads of this process. */
+  boolean isEmbedded();
 
   /** Returns the CPU time of the system so far, without that of generating the history. */
   double getCpuSeconds();

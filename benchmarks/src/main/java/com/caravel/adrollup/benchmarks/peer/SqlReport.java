@@ -1,5 +1,7 @@
 package com.caravel.adrollup.benchmarks.peer;
 
+import com.caravel.adrollup.benchmarks.peer.SqlDialect.Rollup;
+import com.caravel.adrollup.workload.Catalog;
 import com.caravel.adrollup.workload.reference.ReferenceReport;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -19,16 +21,13 @@ import java.util.stream.Stream;
 
 /** Translates a generated report request to SQL that both ClickHouse and DuckDB accept. */
 final class SqlReport {
-  /** The grain of the peers' rollups, which is the coarsest that every time zone can use. */
-  static final long ROLLUP_GRAIN_MS = 900_000;
-
   static final String UTC_DAY = "event_time - event_time % " + SqlTimeKeys.DAY_MS;
   static final String SORT_KEY = "advertiser, " + UTC_DAY + ", campaign, creative, event_time";
   static final String RAW_SUMS =
       """
-      count(*) FILTER (WHERE type = 'impression') AS sum_impressions,
-      count(*) FILTER (WHERE type = 'click') AS sum_clicks,
-      count(*) FILTER (WHERE type = 'conversion') AS sum_conversions,
+      count(*) - coalesce(sum(type = 'click') + sum(type = 'conversion'), 0) AS sum_impressions,
+      coalesce(sum(type = 'click'), 0) AS sum_clicks,
+      coalesce(sum(type = 'conversion'), 0) AS sum_conversions,
       coalesce(sum(cost_micros), 0) AS sum_cost_micros,
       coalesce(sum(revenue_micros), 0) AS sum_revenue_micros
       """;
@@ -61,12 +60,21 @@ final class SqlReport {
             Instant.ofEpochMilli(toMs));
   }
 
-  static String getRollupTable(List<String> dimensions) {
-    return "rollup_" + String.join("_", dimensions);
+  /** Returns the length of the time range, or 0 if a rollup or the sort key narrows the scan. */
+  long getFullScanRangeMs(SqlDialect dialect) {
+    boolean selectsCampaigns =
+        request
+            .path("filters")
+            .valueStream()
+            .anyMatch(
+                filter ->
+                    filter.path("dimension").asText().equals("campaign")
+                        && filter.path("op").asText().equals("in"));
+    return selectsCampaigns || findRollup(dialect).isPresent() ? 0 : toMs - fromMs;
   }
 
-  /** Returns the query, on the first of rollups (lists of dimensions) that can serve it. */
-  String createSql(List<List<String>> rollups) {
+  /** Returns the query, on the first of the dialect's rollups that can serve it. */
+  String createSql(SqlDialect dialect) {
     Stream<String> order =
         Stream.concat(
             request
@@ -80,7 +88,7 @@ final class SqlReport {
                                 key.path("direction").asText("asc"))),
             keys.stream().map(this::createField));
     return joinClause("SELECT ", ", ", columns.stream().map(this::createField))
-        + " FROM (%s)".formatted(createGroups(rollups))
+        + " FROM (%s)".formatted(createGroups(dialect))
         + joinClause(
             " WHERE ", " AND ", request.path("having").valueStream().map(this::createHaving))
         + joinClause(" ORDER BY ", ", ", order)
@@ -107,26 +115,35 @@ final class SqlReport {
     return rows;
   }
 
-  private String createGroups(List<List<String>> rollups) {
+  private Optional<Rollup> findRollup(SqlDialect dialect) {
     Set<String> dimensions = new HashSet<>(keys);
     dimensions.addAll(request.path("filters").findValuesAsText("dimension"));
     dimensions.removeAll(SqlTimeKeys.NAMES);
     dimensions.remove("advertiser");
-    Optional<List<String>> rollup =
-        rollups.stream().filter(candidate -> candidate.containsAll(dimensions)).findFirst();
-    long startMs = Math.ceilDiv(fromMs, ROLLUP_GRAIN_MS) * ROLLUP_GRAIN_MS;
-    long endMs = toMs - toMs % ROLLUP_GRAIN_MS;
-    if (rollup.isEmpty() || startMs >= endMs || request.path("source").asText().equals("raw")) {
-      return createRawGroups(fromMs, toMs);
+    boolean hasTimeKey = keys.stream().anyMatch(SqlTimeKeys.NAMES::contains);
+    return dialect.rollups().stream()
+        .filter(_ -> !request.path("source").asText().equals("raw"))
+        .filter(rollup -> rollup.dimensions().containsAll(dimensions))
+        .filter(rollup -> toMs - fromMs >= 2 * rollup.grainMs())
+        .filter(rollup -> !hasTimeKey || timeKeys.isAlignedTo(rollup.grainMs()))
+        .findFirst();
+  }
+
+  private String createGroups(SqlDialect dialect) {
+    Rollup rollup = findRollup(dialect).orElse(null);
+    if (rollup == null) {
+      return createRawGroups(dialect, fromMs, toMs);
     }
+    long startMs = Math.ceilDiv(fromMs, rollup.grainMs()) * rollup.grainMs();
+    long endMs = toMs - toMs % rollup.grainMs();
     List<String> parts = new ArrayList<>();
     parts.add(
-        createAggregation(getRollupTable(rollup.get()), ROLLUP_SUMS, createRange(startMs, endMs)));
+        createAggregation(rollup.getTable(), ROLLUP_SUMS, createRange(dialect, startMs, endMs)));
     if (fromMs < startMs) {
-      parts.add(createRawGroups(fromMs, startMs));
+      parts.add(createRawGroups(dialect, fromMs, startMs));
     }
     if (endMs < toMs) {
-      parts.add(createRawGroups(endMs, toMs));
+      parts.add(createRawGroups(dialect, endMs, toMs));
     }
     return parts.size() == 1
         ? parts.getFirst()
@@ -134,15 +151,16 @@ final class SqlReport {
             this::createField, ROLLUP_SUMS, "(" + String.join(" UNION ALL ", parts) + ")");
   }
 
-  private String createRawGroups(long startMs, long endMs) {
-    String days =
-        " AND %s BETWEEN %d AND %d"
-            .formatted(UTC_DAY, startMs - startMs % SqlTimeKeys.DAY_MS, endMs - 1);
-    return createAggregation("events", RAW_SUMS, createRange(startMs, endMs) + days);
+  private String createRawGroups(SqlDialect dialect, long startMs, long endMs) {
+    return createAggregation("events", RAW_SUMS, createRange(dialect, startMs, endMs));
   }
 
-  private static String createRange(long startMs, long endMs) {
-    return "event_time >= %d AND event_time < %d".formatted(startMs, endMs);
+  private static String createRange(SqlDialect dialect, long startMs, long endMs) {
+    String range = "event_time >= %d AND event_time < %d".formatted(startMs, endMs);
+    return dialect.hasIndexHint()
+        ? "%s AND indexHint(%s BETWEEN %d AND %d)"
+            .formatted(range, UTC_DAY, startMs - startMs % SqlTimeKeys.DAY_MS, endMs - 1)
+        : range;
   }
 
   private String createAggregation(String table, String sums, String range) {
@@ -228,6 +246,11 @@ final class SqlReport {
               + ")";
       default -> throw new IllegalArgumentException("Unknown op in filter=" + filter);
     };
+  }
+
+  /** Returns the literals of a dimension with a closed set of values, in ascending order. */
+  static String listValues(String dimension) {
+    return joinClause("", ", ", Catalog.listValues(dimension).stream().map(SqlReport::quoteText));
   }
 
   static String quoteText(String text) {

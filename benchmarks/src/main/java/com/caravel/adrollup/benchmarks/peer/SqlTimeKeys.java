@@ -9,6 +9,7 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.zone.ZoneOffsetTransition;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Computes time keys in SQL by integer arithmetic on {@code event_time}, in epoch milliseconds. The
@@ -18,8 +19,7 @@ record SqlTimeKeys(ZoneId zone, Instant from, Instant to) {
   static final Set<String> NAMES =
       Set.of("hour", "day", "week", "month", "hour_of_day", "day_of_week");
   static final long DAY_MS = 86_400_000;
-
-  private static final long HOUR_MS = 3_600_000;
+  static final long HOUR_MS = 3_600_000;
 
   /** Returns an expression that sorts as the key does, and that {@link #convertValue} decodes. */
   String createExpression(String name) {
@@ -40,6 +40,14 @@ record SqlTimeKeys(ZoneId zone, Instant from, Instant to) {
               expression);
     }
     return expression;
+  }
+
+  /** Returns whether each UTC bucket of grainMs, at most an hour, lies within one local hour. */
+  boolean isAlignedTo(long grainMs) {
+    return Stream.concat(
+            Stream.of(to), Stream.iterate(from, to::isAfter, time -> time.plusMillis(DAY_MS)))
+        .allMatch(
+            time -> zone.getRules().getOffset(time).getTotalSeconds() * 1_000L % grainMs == 0);
   }
 
   JsonNode convertValue(String name, long value) {

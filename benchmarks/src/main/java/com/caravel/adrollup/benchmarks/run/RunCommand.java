@@ -2,7 +2,6 @@ package com.caravel.adrollup.benchmarks.run;
 
 import com.caravel.adrollup.benchmarks.load.AnswerChecker;
 import com.caravel.adrollup.benchmarks.load.ClusterClient;
-import com.caravel.adrollup.benchmarks.load.ClusterMetrics;
 import com.caravel.adrollup.benchmarks.load.FreshnessDriver;
 import com.caravel.adrollup.benchmarks.load.IngestDriver;
 import com.caravel.adrollup.benchmarks.load.QueryDriver;
@@ -149,16 +148,7 @@ public final class RunCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     while (window.getRemainingMs() > 0) {
       try {
-        ClusterMetrics metrics = cluster.readMetrics(NodeRole.CENTRAL);
-        printProgress(
-            "replica maxima: lag %.1f s, %,.0f events, %,.0f unflushed, %.0f segments, %.0f jobs, heap %.0f MB"
-                .formatted(
-                    metrics.getMax("adrollup_watermark_lag_seconds"),
-                    metrics.getMax("adrollup_stored_events"),
-                    metrics.getMax("adrollup_store_unflushed_rows"),
-                    metrics.getMax("adrollup_store_segments"),
-                    metrics.getMax("adrollup_store_running_jobs"),
-                    metrics.getMax("jvm_memory_used_bytes") / 1e6));
+        printProgress(cluster.readMetrics(NodeRole.CENTRAL).describeReplicas());
       } catch (IOException e) {
         printProgress("replica maxima are unavailable: " + e.getMessage());
       }

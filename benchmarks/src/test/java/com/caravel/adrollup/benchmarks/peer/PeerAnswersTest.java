@@ -40,6 +40,8 @@ class PeerAnswersTest {
   private static void assertMatchesReference(MeasuredSystem system) throws Exception {
     try (system) {
       system.loadHistory(new DeliveryPlan(HISTORY, 5_000), 0, 1);
+      system.waitUntilCompacted();
+      system.optimizeHistory();
       assertThat(system.getStorageSize().rawBytes()).isPositive();
       QueryGenerator queries = new QueryGenerator(HISTORY.getCatalog(), START_MS, END_MS);
       List<Event> events = HISTORY.getEvents(0, HISTORY.getEventCount());

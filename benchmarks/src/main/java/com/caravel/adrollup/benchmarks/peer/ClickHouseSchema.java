@@ -1,0 +1,86 @@
+package com.caravel.adrollup.benchmarks.peer;
+
+import static com.caravel.adrollup.benchmarks.peer.SqlTimeKeys.HOUR_MS;
+
+import com.caravel.adrollup.benchmarks.peer.SqlDialect.Rollup;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** ClickHouse's tables. journal/peer-comparison.md has the measurements behind each choice. */
+final class ClickHouseSchema {
+  static final SqlDialect DIALECT =
+      new SqlDialect(
+          List.of(
+              new Rollup(HOUR_MS / 4, List.of("campaign")),
+              new Rollup(HOUR_MS, List.of("device", "os", "browser")),
+              new Rollup(HOUR_MS, List.of("country", "region")),
+              new Rollup(HOUR_MS, List.of("campaign", "ad_group", "creative", "ad_format")),
+              new Rollup(HOUR_MS, List.of("campaign", "country", "device")),
+              new Rollup(HOUR_MS, List.of("publisher"))),
+          true);
+
+  private static final String PARTITION_BY_WEEK = "PARTITION BY intDiv(event_time, 604800000)";
+
+  /** The types and codecs that scan fastest. */
+  static final String CREATE_EVENTS =
+      createRawTable(
+          "events",
+          """
+          event_id String CODEC(ZSTD(1)), event_time Int64 CODEC(T64, LZ4),
+          publisher String, placement String, cost_micros Int64 CODEC(T64, LZ4)
+          """,
+          "LZ4");
+
+  /** The types and codecs that take the least space. */
+  static final String CREATE_COMPRESSED_EVENTS =
+      createRawTable(
+          "compressed_events",
+          """
+          event_id String, event_time Int64 CODEC(Delta, ZSTD(1)),
+          publisher LowCardinality(String), placement String,
+          cost_micros Int64 CODEC(T64, ZSTD(1))
+          """,
+          "ZSTD(1)");
+
+  private ClickHouseSchema() {}
+
+  static String createRollupTable(Rollup rollup) {
+    return "CREATE TABLE IF NOT EXISTS %s ENGINE SummingMergeTree %s ORDER BY (advertiser, %s, %s, event_time) EMPTY AS %s"
+        .formatted(
+            rollup.getTable(),
+            PARTITION_BY_WEEK,
+            SqlReport.UTC_DAY,
+            String.join(", ", rollup.dimensions()),
+            createRollupQuery(rollup));
+  }
+
+  static String createRollupView(Rollup rollup) {
+    return "CREATE MATERIALIZED VIEW IF NOT EXISTS %1$s_view TO %1$s AS %2$s"
+        .formatted(rollup.getTable(), createRollupQuery(rollup));
+  }
+
+  private static String createRollupQuery(Rollup rollup) {
+    return """
+        SELECT advertiser, bucket AS event_time, %1$s,
+          sum_impressions, sum_clicks, sum_conversions, sum_cost_micros, sum_revenue_micros
+        FROM (SELECT advertiser, event_time - event_time %% %2$d AS bucket, %1$s, %3$s
+          FROM events GROUP BY advertiser, bucket, %1$s)
+        """
+        .formatted(String.join(", ", rollup.dimensions()), rollup.grainMs(), SqlReport.RAW_SUMS);
+  }
+
+  private static String createRawTable(String name, String columns, String defaultCodec) {
+    String enumColumns =
+        Stream.of("device", "os", "browser", "ad_format")
+            .map(column -> "%s Enum8(%s)".formatted(column, SqlReport.listValues(column)))
+            .collect(Collectors.joining(", "));
+    return """
+        CREATE TABLE IF NOT EXISTS %s (%s, %s, type Enum8('impression', 'click', 'conversion'),
+          advertiser UInt64, campaign UInt64, ad_group UInt64, creative UInt64,
+          country FixedString(2), region LowCardinality(String), revenue_micros Int64)
+        ENGINE MergeTree %s ORDER BY (%s) SETTINGS default_compression_codec = '%s'
+        """
+        .formatted(name, columns, enumColumns, PARTITION_BY_WEEK, SqlReport.SORT_KEY, defaultCodec);
+  }
+}
