@@ -1,163 +1,175 @@
 package com.caravel.adrollup.reconcile;
 
+import com.caravel.adrollup.log.Inventory;
 import com.caravel.adrollup.log.LogClient;
-import com.caravel.adrollup.log.LogProtocol;
 import com.caravel.adrollup.log.LogRecord;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.batch.BatchCodec;
-import com.caravel.adrollup.model.batch.BatchSplitter;
-import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
-import com.caravel.adrollup.model.coverage.OffsetRange;
-import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.model.error.ServiceException;
-import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.transport.Futures;
-import com.caravel.adrollup.transport.Lane;
-import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.List;
+import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Gatherers;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Reads one group's retained log again, without the mirrors, and unites it with every replica. A
- * replica whose coverage has a batch must already hold its events, so any change is a difference.
+ * Reads the retained site logs again, without the mirrors, and looks every event up on each replica
+ * of its shard by the hash of its body. An event that is absent is folded there: that changes
+ * nothing if a better body has displaced it, and is otherwise a difference and its repair.
  */
 final class LogAudit {
-  private static final Logger LOGGER = LoggerFactory.getLogger(LogAudit.class);
   private static final String DOCUMENT_KIND = "log-audit";
-  private static final int FETCH_BYTES = 8 << 20;
-  private static final int MAX_CONCURRENT_BATCHES = 8;
+  private static final String DOCUMENT_NAME = "cursor";
 
   private record Cursor(long version, Coverage audited) {}
 
   private final NodeEnvironment environment;
   private final DocumentStore documents;
-  private final SiteGroup group;
   private final RunState run;
   private final LogClient logClient;
-  private final Set<String> failedReplicas = ConcurrentHashMap.newKeySet();
+  private final AuditedReplicas replicas;
+
+  /** The batches of each site node that has not failed. */
+  private final Map<String, Coverage> storedByNode = new TreeMap<>();
+
+  private final Set<String> groupsWithFailures = new HashSet<>();
   private Coverage audited = Coverage.EMPTY;
 
-  LogAudit(NodeEnvironment environment, DocumentStore documents, SiteGroup group, RunState run) {
+  LogAudit(NodeEnvironment environment, DocumentStore documents, RunState run) {
     this.environment = environment;
     this.documents = documents;
-    this.group = group;
     this.run = run;
     logClient = new LogClient(environment.rpc());
+    replicas = new AuditedReplicas(environment, run);
   }
 
   /**
    * Audits the retained batches in folded. Unless full is set, it skips those of earlier audits.
    */
-  void auditGroup(Coverage folded, boolean full) throws IOException, InterruptedException {
-    byte[] document = documents.getDocument(DOCUMENT_KIND, group.name());
+  void auditLogs(Coverage folded, boolean full) throws IOException, InterruptedException {
+    byte[] document = documents.getDocument(DOCUMENT_KIND, DOCUMENT_NAME);
     Cursor cursor =
         document == null
             ? new Cursor(0, Coverage.EMPTY)
             : Json.fromBytes(ByteBuffer.wrap(document), Cursor.class);
     audited = full ? Coverage.EMPTY : cursor.audited();
-    Coverage retained = Coverage.EMPTY;
-    int failureCount = 0;
-    for (String siteNode : group.nodes()) {
-      try {
-        Coverage stored =
-            Futures.await(
-                    Futures.composeOn(
-                        environment.loop(),
-                        () -> logClient.getInventory(siteNode, ReconcileProtocol.TIMEOUT_MS)))
-                .stored();
-        retained = retained.union(stored);
-        for (var entry : stored.intersection(folded).difference(audited).asMap().entrySet()) {
-          for (OffsetRange range : entry.getValue()) {
-            auditRange(siteNode, entry.getKey(), range);
-          }
-        }
-      } catch (ServiceException | CompletionException e) {
-        // Any two nodes hold every acknowledged batch.
-        if (++failureCount == 2) {
-          run.addError(
-              "The log of group=%s cannot be audited: %s".formatted(group.name(), e.getMessage()));
-        }
-      }
-    }
-    Cursor next =
-        new Cursor(
-            cursor.version() + 1, failureCount == 0 ? audited.intersection(retained) : audited);
-    documents.putDocument(DOCUMENT_KIND, group.name(), next.version(), Json.toBytes(next));
-  }
-
-  private void auditRange(String siteNode, StreamId stream, OffsetRange range)
-      throws InterruptedException {
-    for (long offset = range.start(); offset < range.end(); ) {
-      var request = new LogProtocol.FetchRequest(stream, offset, range.end(), FETCH_BYTES, 0);
-      List<LogRecord> records =
-          Futures.await(
-              Futures.composeOn(
-                  environment.loop(),
-                  () ->
-                      logClient.fetchRecords(
-                          siteNode, Lane.BACKLOG, request, ReconcileProtocol.TIMEOUT_MS)));
-      audited =
-          records.stream()
-              .gather(
-                  Gatherers.mapConcurrent(
-                      MAX_CONCURRENT_BATCHES,
-                      logRecord ->
-                          auditBatch(
-                              BatchCodec.decode(logRecord.getBatch()),
-                              Coverage.of(
-                                  stream, logRecord.getOffset(), logRecord.getOffset() + 1))))
-              .reduce(audited, Coverage::union);
-      offset = records.isEmpty() ? range.end() : records.getLast().getOffset() + 1;
-    }
-  }
-
-  /** Returns position once the batch is audited. Thread-safe. */
-  private Coverage auditBatch(EventBatch batch, Coverage position) {
-    List<Shard> shards = environment.topology().getActiveShards();
-    List<EventBatch> parts = BatchSplitter.split(batch, shards.stream().map(Shard::range).toList());
-    for (int index = 0; index < shards.size(); index++) {
-      var request =
-          new Message<>(
-              new ReconcileProtocol.UnionRequest(position), BatchCodec.encode(parts.get(index)));
-      for (String replica : shards.get(index).replicas()) {
-        if (parts.get(index).getRowCount() > 0 && !failedReplicas.contains(replica)) {
-          uniteWithReplica(replica, request);
-        }
-      }
-      StatementGate.checkQuorum(shards.get(index), replica -> !failedReplicas.contains(replica));
-    }
-    run.addLogEvents(batch.getRowCount());
-    return position;
-  }
-
-  private void uniteWithReplica(String replica, Message<ReconcileProtocol.UnionRequest> request) {
+    fetchInventories();
     try {
-      long missingCount =
-          ReconcileProtocol.callReplica(environment, replica, ReconcileProtocol.UNION, request);
-      if (missingCount > 0) {
-        run.addDifference(
-            new Difference(
-                Difference.Kind.SITE_LOG,
-                replica,
-                "%d events of the log batch %s were missing"
-                    .formatted(missingCount, request.body().requiredCoverage())));
+      // After the failure of a node, its peers supply the rest of its ranges.
+      int nodeCount;
+      do {
+        nodeCount = storedByNode.size();
+        auditBatches(getRetainedCoverage().intersection(folded).difference(audited));
+      } while (storedByNode.size() < nodeCount);
+    } finally {
+      Cursor next =
+          new Cursor(
+              cursor.version() + 1,
+              groupsWithFailures.stream()
+                  .map(audited::filterByGroup)
+                  .reduce(audited.intersection(getRetainedCoverage()), Coverage::union));
+      documents.putDocument(DOCUMENT_KIND, DOCUMENT_NAME, next.version(), Json.toBytes(next));
+    }
+  }
+
+  private void fetchInventories() throws InterruptedException {
+    Map<String, CompletableFuture<Inventory>> requests = new TreeMap<>();
+    for (SiteGroup group : environment.topology().getReportedGroups()) {
+      for (String node : group.nodes()) {
+        requests.put(
+            node,
+            Futures.composeOn(
+                environment.loop(),
+                () -> logClient.getInventory(node, ReconcileProtocol.TIMEOUT_MS)));
       }
-    } catch (ServiceException | CompletionException e) {
-      LOGGER.warn("The log audit skips replica={}: {}", replica, e.getMessage());
-      failedReplicas.add(replica);
-    } catch (InterruptedException e) {
-      throw new CompletionException(e);
+    }
+    for (var request : requests.entrySet()) {
+      try {
+        storedByNode.put(request.getKey(), Futures.await(request.getValue()).stored());
+      } catch (ServiceException | CompletionException e) {
+        recordFailure(request.getKey(), e);
+      }
+    }
+  }
+
+  private void auditBatches(Coverage batches) throws InterruptedException {
+    LogMerger reader = openReader(batches);
+    for (AuditWindow window = readWindow(reader);
+        !window.getCoverage().isEmpty();
+        window = readWindow(reader)) {
+      SortedHashes absentHashes = replicas.findAbsentBodies(window);
+      Coverage unresolved =
+          absentHashes.isEmpty()
+              ? Coverage.EMPTY
+              : uniteAbsentEvents(window.findBatches(absentHashes), absentHashes);
+      audited = audited.union(window.getCoverage().difference(unresolved));
+      run.recordAuditProgress(
+          window.getEventCount(),
+          (double) audited.intersection(batches).getBatchCount() / batches.getBatchCount());
+    }
+  }
+
+  private AuditWindow readWindow(LogMerger reader) throws InterruptedException {
+    AuditWindow window = new AuditWindow(environment.topology().getActiveShards());
+    while (!window.isFull()) {
+      LogMerger.Chunk chunk = reader.readChunk();
+      if (chunk == null) {
+        break;
+      }
+      window.addChunk(chunk);
+    }
+    return window;
+  }
+
+  /**
+   * Reads batches again to fold their events with absentHashes. Returns those that it cannot read.
+   */
+  private Coverage uniteAbsentEvents(Coverage batches, SortedHashes absentHashes)
+      throws InterruptedException {
+    Coverage unread = batches;
+    LogMerger reader = openReader(batches);
+    for (LogMerger.Chunk chunk = reader.readChunk(); chunk != null; chunk = reader.readChunk()) {
+      for (LogRecord logRecord : chunk.records()) {
+        replicas.uniteEvents(
+            absentHashes.selectRows(BatchCodec.decode(logRecord.getBatch())),
+            Coverage.of(chunk.stream(), logRecord.getOffset(), logRecord.getOffset() + 1));
+      }
+      unread = unread.difference(chunk.getCoverage());
+    }
+    return unread;
+  }
+
+  private LogMerger openReader(Coverage batches) {
+    LogMerger reader = new LogMerger(environment.loop(), logClient, this::recordFailure);
+    Coverage unassigned = batches;
+    for (var stored : storedByNode.entrySet()) {
+      reader.addRanges(stored.getKey(), unassigned.intersection(stored.getValue()));
+      unassigned = unassigned.difference(stored.getValue());
+    }
+    return reader;
+  }
+
+  private Coverage getRetainedCoverage() {
+    return storedByNode.values().stream().reduce(Coverage.EMPTY, Coverage::union);
+  }
+
+  /**
+   * Any two nodes of a group hold every acknowledged batch, so only a second failure is an error.
+   */
+  private void recordFailure(String siteNode, RuntimeException failure) {
+    storedByNode.remove(siteNode);
+    String group = environment.topology().getGroupOfNode(siteNode).name();
+    if (!groupsWithFailures.add(group)) {
+      run.addError(
+          "The log of group=%s cannot be audited: %s".formatted(group, failure.getMessage()));
     }
   }
 }

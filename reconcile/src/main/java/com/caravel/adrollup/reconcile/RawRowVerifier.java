@@ -1,77 +1,91 @@
 package com.caravel.adrollup.reconcile;
 
-import com.caravel.adrollup.model.batch.EventBatch;
-import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.query.result.Timestamp;
 import com.caravel.adrollup.store.ExportRequest;
+import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.RowExport;
+import com.caravel.adrollup.store.RowHashes;
 import com.caravel.adrollup.store.ScanRequest;
 import com.caravel.adrollup.store.StoreSnapshot;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** Checks that a range's raw rows hold each identity once, and as many as its digests record. */
+/** Checks that raw rows hold each identity once, and agree with their digests and with reports. */
 final class RawRowVerifier {
-  private static final int BATCH_ROW_COUNT = 8192;
-
-  private final Set<Long> hashesOfCurrentTime = new TreeSet<>();
-  private long currentTimeMs;
+  private long[] hashesOfCurrentKey = new long[4];
+  private int currentKeyRowCount;
+  private long currentKey;
   private long identityCount;
-  private long eventCount;
+  private long voidCount;
+  private long digest;
 
   private RawRowVerifier() {}
 
   /**
-   * Describes the discrepancy in range, whose digests record expectedIdentityCount, or returns
-   * null.
+   * Describes the discrepancy in hours, which are all stored hours of some range, or returns null.
    */
-  static @Nullable String findDiscrepancy(
-      StoreSnapshot snapshot, TimeRange range, long expectedIdentityCount) {
-    RawRowVerifier counts = new RawRowVerifier();
-    RowExport export = snapshot.exportRows(ExportRequest.ofTimeRange(range.fromMs(), range.toMs()));
-    for (EventBatch batch = export.readBatch(BATCH_ROW_COUNT);
-        batch != null;
-        batch = export.readBatch(BATCH_ROW_COUNT)) {
-      counts.countIdentities(batch);
+  static @Nullable String findDiscrepancy(StoreSnapshot snapshot, List<HourDigest> hours) {
+    long fromMs = hours.getFirst().hourStartMs();
+    long toMs = VerifiedContents.getHourRange(hours.getLast().hourStartMs()).toMs();
+    RawRowVerifier actual = new RawRowVerifier();
+    RowExport export = snapshot.exportRows(ExportRequest.ofTimeRange(fromMs, toMs));
+    for (RowHashes rows = new RowHashes(); export.readHashes(rows); ) {
+      actual.addRows(rows);
     }
+    long expectedCount = hours.stream().mapToLong(HourDigest::rowCount).sum();
+    long expectedDigest = hours.stream().mapToLong(HourDigest::digest).sum();
     long reportedCount =
         snapshot
             .planScans(
-                new ScanRequest(
-                    null, range.fromMs(), range.toMs(), Set.of(), ScanRequest.SINGLE_BUCKET, true))
+                new ScanRequest(null, fromMs, toMs, Set.of(), ScanRequest.SINGLE_BUCKET, true))
             .stream()
             .mapToLong(scan -> scan.isRetraction() ? -scan.getRowCount() : scan.getRowCount())
             .sum();
-    if (counts.identityCount == expectedIdentityCount && counts.eventCount == reportedCount) {
+    if (actual.identityCount == expectedCount
+        && actual.digest == expectedDigest
+        && actual.identityCount - actual.voidCount == reportedCount) {
       return null;
     }
-    return "From %s to %s there are %d identities, of which %d are not void, but the digests record %d and reports count %d"
+    return "From %s to %s there are %d identities, %d of them void, with digest=%016x; the store records %d with digest=%016x, and reports count %d"
         .formatted(
-            new Timestamp(range.fromMs()),
-            new Timestamp(range.toMs()),
-            counts.identityCount,
-            counts.eventCount,
-            expectedIdentityCount,
+            new Timestamp(fromMs),
+            new Timestamp(toMs),
+            actual.identityCount,
+            actual.voidCount,
+            actual.digest,
+            expectedCount,
+            expectedDigest,
             reportedCount);
   }
 
+  private void addRows(RowHashes rows) {
+    voidCount += rows.getVoidCount();
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      digest += rows.getBodyHashes()[row];
+      identityCount += addIdentity(rows.getSortKey(row), rows.getIdentityHashes()[row]) ? 1 : 0;
+    }
+  }
+
   /**
-   * Copies of one identity have one advertiser and time, so an export has them in one run of rows.
+   * Returns whether the identity is new. Its copies share a sort key, so they are in one run of
+   * rows.
    */
-  private void countIdentities(EventBatch batch) {
-    long[] timesMs = batch.getEventTimesMs();
-    long[] hashes = batch.getIdentityHashes();
-    boolean[] voidFlags = batch.getVoidFlags();
-    for (int row = 0; row < batch.getRowCount(); row++) {
-      if (timesMs[row] != currentTimeMs) {
-        currentTimeMs = timesMs[row];
-        hashesOfCurrentTime.clear();
-      }
-      if (hashesOfCurrentTime.add(hashes[row])) {
-        identityCount++;
-        eventCount += voidFlags[row] ? 0 : 1;
+  private boolean addIdentity(long sortKey, long identityHash) {
+    if (sortKey != currentKey) {
+      currentKey = sortKey;
+      currentKeyRowCount = 0;
+    }
+    for (int index = 0; index < currentKeyRowCount; index++) {
+      if (hashesOfCurrentKey[index] == identityHash) {
+        return false;
       }
     }
+    if (currentKeyRowCount == hashesOfCurrentKey.length) {
+      hashesOfCurrentKey = Arrays.copyOf(hashesOfCurrentKey, 2 * currentKeyRowCount);
+    }
+    hashesOfCurrentKey[currentKeyRowCount++] = identityHash;
+    return true;
   }
 }

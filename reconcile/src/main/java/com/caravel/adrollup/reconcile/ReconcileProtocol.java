@@ -18,7 +18,7 @@ final class ReconcileProtocol {
   /**
    * Starts a replica's pass, or polls it if the replica already has passId.
    *
-   * @param recountBeforeMs later hours of range are only compared with the peers
+   * @param scheduled whether to postpone the recount of days that are open or still changing
    * @param full whether to repeat the checks that earlier passes completed
    * @param logsAudited whether the run's log audit succeeded, without which no hour counts as
    *     reconciled
@@ -28,7 +28,7 @@ final class ReconcileProtocol {
   record PassRequest(
       long passId,
       TimeRange range,
-      long recountBeforeMs,
+      boolean scheduled,
       boolean full,
       boolean logsAudited,
       boolean peersAreVerified) {}
@@ -46,20 +46,23 @@ final class ReconcileProtocol {
   /** Refused until the replica contains requiredCoverage. */
   record DigestRequest(TimeRange range, Coverage requiredCoverage) {}
 
-  /**
-   * Unites the batch in the payload with the store. Refused until the replica contains
-   * requiredCoverage.
-   */
-  record UnionRequest(Coverage requiredCoverage) {}
+  /** Refused until the replica contains requiredCoverage. */
+  record CoveredRequest(Coverage requiredCoverage) {}
 
   static final Endpoint<PassRequest, PassStatus> PASS =
       new Endpoint<>("reconcile.pass", PassRequest.class, PassStatus.class, Access.CENTRAL);
   static final Endpoint<DigestRequest, Digests> DIGESTS =
       new Endpoint<>("reconcile.digests", DigestRequest.class, Digests.class, Access.CENTRAL);
 
-  /** Returns the number of rows that the replica lacked. */
-  static final Endpoint<UnionRequest, Long> UNION =
-      new Endpoint<>("reconcile.union", UnionRequest.class, Long.class, Access.CENTRAL);
+  /** Returns the hashes, among the probes in the payload, of the bodies that the replica lacks. */
+  static final Endpoint<CoveredRequest, long[]> FIND_ABSENT =
+      new Endpoint<>("reconcile.find_absent", CoveredRequest.class, long[].class, Access.CENTRAL);
+
+  /**
+   * Unites the batch in the payload with the store, and returns the number of rows that it lacked.
+   */
+  static final Endpoint<CoveredRequest, Long> UNION =
+      new Endpoint<>("reconcile.union", CoveredRequest.class, Long.class, Access.CENTRAL);
 
   static final Endpoint<TimeRange, Boolean> IS_RECONCILED =
       new Endpoint<>("reconcile.check", TimeRange.class, Boolean.class, Access.CENTRAL);

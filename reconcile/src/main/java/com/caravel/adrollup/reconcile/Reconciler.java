@@ -5,7 +5,6 @@ import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.TimeRange;
-import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.settings.Setting;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.transport.Futures;
@@ -74,8 +73,7 @@ public final class Reconciler implements AutoCloseable {
   }
 
   /** Starts a run, unless this node is coordinating one, in which case it returns null. */
-  public synchronized @Nullable RunStatus startRun(
-      TimeRange range, long recountBeforeMs, boolean full)
+  public synchronized @Nullable RunStatus startRun(TimeRange range, boolean scheduled, boolean full)
       throws IOException, InterruptedException {
     RunState current = localRun;
     if (current != null && current.getStatus().finishedAt() == null) {
@@ -85,12 +83,13 @@ public final class Reconciler implements AutoCloseable {
     publishStatus(run);
     localRun = run;
     Thread worker =
-        Thread.ofVirtual()
+        Thread.ofPlatform()
+            .daemon()
             .name("reconcile-run")
             .start(
                 () ->
                     new ReconciliationRun(environment, replica, documents, run)
-                        .reconcileRange(range, recountBeforeMs, full));
+                        .reconcileRange(range, scheduled, full));
     Thread.ofVirtual().name("reconcile-status").start(() -> publishUntilFinished(worker));
     return run.getStatus();
   }
@@ -147,7 +146,6 @@ public final class Reconciler implements AutoCloseable {
     }
   }
 
-  /** Open hours keep changing, so a scheduled run compares them but recounts only closed ones. */
   private boolean startRunIfDue() throws IOException, InterruptedException {
     long nowMs = environment.clock().getWallTimeMs();
     long intervalMs = environment.settings().getMillis(ReconcileSettings.RECONCILE_INTERVAL);
@@ -156,16 +154,7 @@ public final class Reconciler implements AutoCloseable {
                 run ->
                     run.finishedAt() != null
                         && Math.abs(nowMs - run.startedAt().epochMs()) >= intervalMs)
-        && startRun(
-                ALL_TIME,
-                nowMs
-                    - environment
-                        .settings()
-                        .get(CommonSettings.MAX_LATENESS)
-                        .plusHours(2)
-                        .toMillis(),
-                false)
-            != null;
+        && startRun(ALL_TIME, true, false) != null;
   }
 
   /**

@@ -31,16 +31,14 @@ record ReconciliationRun(
     void run(T argument) throws IOException, InterruptedException;
   }
 
-  void reconcileRange(TimeRange range, long recountBeforeMs, boolean full) {
+  void reconcileRange(TimeRange range, boolean scheduled, boolean full) {
+    runTask(
+        audit -> audit.auditLogs(getFoldedCoverage(), full),
+        new LogAudit(environment, documents, state));
     Topology topology = environment.topology();
-    runInParallel(
-        topology.groups(),
-        group ->
-            new LogAudit(environment, documents, group, state)
-                .auditGroup(getFoldedCoverage(), full));
     var firstPass =
         new ReconcileProtocol.PassRequest(
-            0, range, recountBeforeMs, full, state.getStatus().errors().isEmpty(), false);
+            0, range, scheduled, full, state.getStatus().errors().isEmpty(), false);
     AtomicInteger cleanShardCount = new AtomicInteger();
     runInParallel(
         topology.getActiveShards(),
@@ -70,7 +68,7 @@ record ReconciliationRun(
                       new ReconcileProtocol.PassRequest(
                           environment.random().nextLong(),
                           template.range(),
-                          template.recountBeforeMs(),
+                          template.scheduled(),
                           full,
                           template.logsAudited(),
                           verifiedReplicas.containsAll(shard.getPeers(name))))));
@@ -112,15 +110,16 @@ record ReconciliationRun(
   private <T> void runInParallel(List<T> arguments, Task<T> task) {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       for (T argument : arguments) {
-        executor.execute(
-            () -> {
-              try {
-                task.run(argument);
-              } catch (IOException | InterruptedException | RuntimeException e) {
-                state.addError(Objects.requireNonNullElse(e.getMessage(), e.toString()));
-              }
-            });
+        executor.execute(() -> runTask(task, argument));
       }
+    }
+  }
+
+  private <T> void runTask(Task<T> task, T argument) {
+    try {
+      task.run(argument);
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      state.addError(Objects.requireNonNullElse(e.getMessage(), e.toString()));
     }
   }
 }

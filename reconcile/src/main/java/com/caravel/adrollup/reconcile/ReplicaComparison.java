@@ -79,7 +79,8 @@ record ReplicaComparison(
                 peer,
                 ReconcileProtocol.UNION,
                 new Message<>(
-                    new ReconcileProtocol.UnionRequest(Coverage.EMPTY), BatchCodec.encode(batch)));
+                    new ReconcileProtocol.CoveredRequest(Coverage.EMPTY),
+                    BatchCodec.encode(batch)));
       }
     }
     return missingCount;

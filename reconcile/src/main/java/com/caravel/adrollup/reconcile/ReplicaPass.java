@@ -1,6 +1,8 @@
 package com.caravel.adrollup.reconcile;
 
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.query.TimeRange;
+import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.query.result.Timestamp;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.store.FileSnapshot;
@@ -10,8 +12,12 @@ import com.caravel.adrollup.store.SnapshotDescriptor;
 import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -24,6 +30,7 @@ import org.slf4j.LoggerFactory;
 /** One replica's check of its raw rows, its rollups and its peers. It uses one thread. */
 final class ReplicaPass {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaPass.class);
+  private static final long DAY_MS = Duration.ofDays(1).toMillis();
 
   private final NodeEnvironment environment;
   private final Replica replica;
@@ -52,15 +59,25 @@ final class ReplicaPass {
   }
 
   /** Checks and repairs the range, and returns everything that is verified afterwards. */
-  VerifiedContents verifyRange() throws InterruptedException {
+  VerifiedContents verifyRange(RecountSchedule schedule) throws InterruptedException {
     Set<HourDigest> verifiedHours = new HashSet<>(previous.hours());
-    List<Long> days;
+    Map<Long, List<HourDigest>> hoursByDay;
     try (StoreSnapshot snapshot = replica.pinSnapshot()) {
-      List<HourDigest> hours = listHoursToRecount(snapshot);
-      verifiedHours.retainAll(new HashSet<>(snapshot.computeHourDigests()));
-      hours.forEach(verifiedHours::remove);
-      days = List.copyOf(VerifiedContents.groupByDay(hours).keySet());
+      Set<HourDigest> storedHours =
+          new LinkedHashSet<>(VerifiedContents.listHours(snapshot, request.range()));
+      verifiedHours.removeIf(
+          hour ->
+              VerifiedContents.overlapsRange(hour, request.range()) && !storedHours.contains(hour));
+      hoursByDay = VerifiedContents.groupByDay(List.copyOf(storedHours));
     }
+    List<Long> days =
+        request.scheduled()
+            ? schedule.selectDays(
+                hoursByDay,
+                environment.clock().getWallTimeMs(),
+                environment.settings().get(CommonSettings.MAX_LATENESS))
+            : List.copyOf(hoursByDay.keySet());
+    days.forEach(day -> hoursByDay.getOrDefault(day, List.of()).forEach(verifiedHours::remove));
     Set<HourDigest> recountedHours = new HashSet<>();
     for (int index = 0; index < days.size(); index++) {
       recountedHours.addAll(recountDay(days.get(index)));
@@ -86,11 +103,12 @@ final class ReplicaPass {
   private List<HourDigest> recountDay(long dayStartMs) throws InterruptedException {
     try (StoreSnapshot snapshot = replica.pinSnapshot()) {
       List<HourDigest> hours =
-          VerifiedContents.groupByDay(listHoursToRecount(snapshot))
-              .getOrDefault(dayStartMs, List.of());
-      if (!hours.stream()
-          .filter(hour -> request.full() || !previous.hours().contains(hour))
-          .allMatch(hour -> verifyRawRows(snapshot, hour))) {
+          VerifiedContents.listHours(
+              snapshot,
+              new TimeRange(
+                  Math.max(dayStartMs, request.range().fromMs()),
+                  Math.min(dayStartMs + DAY_MS, request.range().toMs())));
+      if (!groupUnverifiedHours(hours).stream().allMatch(span -> verifyRawRows(snapshot, span))) {
         return List.of();
       }
       if (!verifyRollups(snapshot, dayStartMs)) {
@@ -103,11 +121,24 @@ final class ReplicaPass {
     }
   }
 
-  private boolean verifyRawRows(StoreSnapshot snapshot, HourDigest hour) {
-    rowCount.addAndGet(hour.rowCount());
-    String discrepancy =
-        RawRowVerifier.findDiscrepancy(
-            snapshot, VerifiedContents.getHourRange(hour.hourStartMs()), hour.rowCount());
+  /** Groups consecutive hours, because each read of a span must locate every advertiser's rows. */
+  private List<List<HourDigest>> groupUnverifiedHours(List<HourDigest> hours) {
+    List<List<HourDigest>> spans = new ArrayList<>();
+    int start = 0;
+    for (int end = 0; end <= hours.size(); end++) {
+      if (end == hours.size() || (!request.full() && previous.hours().contains(hours.get(end)))) {
+        if (start < end) {
+          spans.add(hours.subList(start, end));
+        }
+        start = end + 1;
+      }
+    }
+    return spans;
+  }
+
+  private boolean verifyRawRows(StoreSnapshot snapshot, List<HourDigest> hours) {
+    hours.forEach(hour -> rowCount.addAndGet(hour.rowCount()));
+    String discrepancy = RawRowVerifier.findDiscrepancy(snapshot, hours);
     if (discrepancy != null) {
       differences.add(
           new Difference(Difference.Kind.RAW_ROWS, environment.nodeName(), discrepancy));
@@ -122,26 +153,29 @@ final class ReplicaPass {
   private boolean verifyRollups(StoreSnapshot snapshot, long dayStartMs) {
     RollupVerifier verifier = new RollupVerifier(environment.random());
     Set<String> wrongFiles = new HashSet<>();
-    for (RollupSet set : VerifiedContents.listRollupSets(snapshot, dayStartMs, request.range())) {
-      if (request.full() || !previous.rollupFiles().contains(set.fileName())) {
-        verifiedRollupFiles.add(set.fileName());
-        List<RollupSet.Cells> wrongRollups = verifier.findWrongRollups(set);
-        if (!wrongRollups.isEmpty()) {
-          wrongFiles.add(set.fileName());
-          differences.add(
-              new Difference(
-                  Difference.Kind.ROLLUP,
-                  environment.nodeName(),
-                  "In file %s of the day %s, the rollups of advertiser=%d by %s differ from the raw rows"
-                      .formatted(
-                          set.fileName(),
-                          new Timestamp(dayStartMs),
-                          set.advertiser(),
-                          wrongRollups.stream()
-                              .map(RollupSet.Cells::dimensions)
-                              .distinct()
-                              .toList())));
-        }
+    for (RollupSet set :
+        VerifiedContents.listRollupSets(
+            snapshot,
+            dayStartMs,
+            request.range(),
+            request.full() ? Set.of() : previous.rollupFiles())) {
+      verifiedRollupFiles.add(set.fileName());
+      List<RollupSet.Cells> wrongRollups = verifier.findWrongRollups(set);
+      if (!wrongRollups.isEmpty()) {
+        wrongFiles.add(set.fileName());
+        differences.add(
+            new Difference(
+                Difference.Kind.ROLLUP,
+                environment.nodeName(),
+                "In file %s of the day %s, the rollups of advertiser=%d by %s differ from the raw rows"
+                    .formatted(
+                        set.fileName(),
+                        new Timestamp(dayStartMs),
+                        set.advertiser(),
+                        wrongRollups.stream()
+                            .map(RollupSet.Cells::dimensions)
+                            .distinct()
+                            .toList())));
       }
     }
     verifiedRollupFiles.removeAll(wrongFiles);
@@ -167,11 +201,5 @@ final class ReplicaPass {
     if (!compared) {
       throw StatementGate.createError("no other replica of the shard answers");
     }
-  }
-
-  private List<HourDigest> listHoursToRecount(StoreSnapshot snapshot) {
-    return VerifiedContents.listHours(snapshot, request.range()).stream()
-        .filter(hour -> hour.hourStartMs() < request.recountBeforeMs())
-        .toList();
   }
 }

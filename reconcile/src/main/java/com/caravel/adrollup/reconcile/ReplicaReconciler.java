@@ -33,6 +33,7 @@ final class ReplicaReconciler implements AutoCloseable {
 
   private final NodeEnvironment environment;
   private final Replica replica;
+  private final RecountSchedule schedule = new RecountSchedule();
   private final ExecutorService passExecutor =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("reconcile").factory());
   // For the event loop only.
@@ -55,6 +56,15 @@ final class ReplicaReconciler implements AutoCloseable {
         ReconcileProtocol.PASS,
         (_, request) -> CompletableFuture.completedFuture(Message.of(pollPass(request.body()))));
     rpc.register(ReconcileProtocol.UNION, (_, request) -> uniteBatch(request));
+    rpc.register(
+        ReconcileProtocol.FIND_ABSENT,
+        (_, request) ->
+            readSnapshot(
+                snapshot -> {
+                  ReconcileProtocol.checkCoverage(
+                      snapshot.getCoverage(), request.body().requiredCoverage());
+                  return snapshot.findAbsentBodies(ProbeCodec.decodeProbes(request.payload()));
+                }));
     rpc.register(
         ReconcileProtocol.IS_RECONCILED,
         (_, request) -> readSnapshot(snapshot -> verified.containsRange(snapshot, request.body())));
@@ -89,7 +99,7 @@ final class ReplicaReconciler implements AutoCloseable {
   }
 
   private CompletableFuture<Message<Long>> uniteBatch(
-      Message<ReconcileProtocol.UnionRequest> request) {
+      Message<ReconcileProtocol.CoveredRequest> request) {
     return readSnapshot(
             snapshot -> {
               ReconcileProtocol.checkCoverage(
@@ -134,7 +144,7 @@ final class ReplicaReconciler implements AutoCloseable {
     ReplicaPass pass = new ReplicaPass(environment, replica, request, verified);
     status.set(() -> pass.getStatus(false, null));
     try {
-      verified = pass.verifyRange();
+      verified = pass.verifyRange(schedule);
       VerifiedContents.FILE.write(environment.disk(), verified);
       status.set(() -> pass.getStatus(true, null));
     } catch (IOException | InterruptedException | RuntimeException e) {

@@ -25,6 +25,7 @@ final class RunState {
   private final Map<String, Double> progressByReplica = new HashMap<>();
   private @Nullable Timestamp finishedAt;
   private long logEventCount;
+  private double auditProgress;
   private long rowCount;
   private long differenceCount;
   private boolean repaired;
@@ -52,11 +53,13 @@ final class RunState {
     errors.add(error);
   }
 
-  synchronized void addLogEvents(long eventCount) {
+  synchronized void recordAuditProgress(long eventCount, double share) {
+    auditProgress = share;
     logEventCount += eventCount;
   }
 
   synchronized void recordPassStatus(String replica, ReconcileProtocol.PassStatus status) {
+    auditProgress = 1;
     progressByReplica.merge(replica, status.progress(), Math::max);
     if (status.finished()) {
       rowCount += status.rowCount();
@@ -73,7 +76,12 @@ final class RunState {
     double progress =
         finishedAt != null
             ? 1
-            : progressByReplica.values().stream().mapToDouble(share -> share).average().orElse(0);
+            : (auditProgress
+                    + progressByReplica.values().stream()
+                        .mapToDouble(share -> share)
+                        .average()
+                        .orElse(0))
+                / 2;
     return new RunStatus(
         id,
         environment.nodeName(),

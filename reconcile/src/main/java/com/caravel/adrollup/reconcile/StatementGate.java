@@ -53,10 +53,10 @@ public record StatementGate(NodeEnvironment environment, Reconciler reconciler) 
     Optional<RunStatus> running = runs.stream().filter(run -> run.finishedAt() == null).findFirst();
     if (running.isPresent()) {
       throw createError(
-          "a run has audited %,d log events and is %.0f%% through the replicas"
+          "a run has audited %,d log events and is %.0f%% complete"
               .formatted(running.get().logEventCount(), 100 * running.get().progress()));
     }
-    reconciler.startRun(range, range.toMs(), false);
+    reconciler.startRun(range, false, false);
     throw createError(
         "a run has been started"
             + (runs.isEmpty() || runs.getFirst().errors().isEmpty()

@@ -29,30 +29,36 @@ record VerifiedContents(Set<HourDigest> hours, Set<String> rollupFiles) {
     List<HourDigest> storedHours = listHours(snapshot, range);
     return hours.containsAll(storedHours)
         && groupByDay(storedHours).keySet().stream()
-            .flatMap(day -> listRollupSets(snapshot, day, range).stream())
-            .allMatch(set -> rollupFiles.contains(set.fileName()));
+            .allMatch(day -> listRollupSets(snapshot, day, range, rollupFiles).isEmpty());
   }
 
   /** Returns the digests of the hours that overlap range. */
   static List<HourDigest> listHours(StoreSnapshot snapshot, TimeRange range) {
-    return snapshot.computeHourDigests().stream()
-        .filter(
-            hour ->
-                hour.hourStartMs() < range.toMs() && hour.hourStartMs() + HOUR_MS > range.fromMs())
-        .toList();
+    long lastHourStartMs = Math.min(range.toMs() - 1, Long.MAX_VALUE - HOUR_MS) / HOUR_MS * HOUR_MS;
+    return snapshot.computeHourDigests(
+        range.fromMs() / HOUR_MS * HOUR_MS, lastHourStartMs + HOUR_MS);
   }
 
-  /** Returns the day's rollups whose raw rows may overlap range. */
-  static List<RollupSet> listRollupSets(StoreSnapshot snapshot, long dayStartMs, TimeRange range) {
-    return snapshot.listRollupSets(dayStartMs).stream()
-        .filter(
-            set ->
-                set.rawScans().stream()
-                    .anyMatch(
-                        scan ->
-                            scan.getMinTimeMs() < range.toMs()
-                                && scan.getMaxTimeMs() >= range.fromMs()))
-        .toList();
+  static boolean overlapsRange(HourDigest hour, TimeRange range) {
+    return hour.hourStartMs() < range.toMs() && hour.hourStartMs() + HOUR_MS > range.fromMs();
+  }
+
+  /** Returns all rollups of the day's files that may overlap range, except skippedFiles. */
+  static List<RollupSet> listRollupSets(
+      StoreSnapshot snapshot, long dayStartMs, TimeRange range, Set<String> skippedFiles) {
+    List<RollupSet> sets = snapshot.listRollupSets(dayStartMs, skippedFiles);
+    Set<String> overlappingFiles =
+        sets.stream()
+            .filter(
+                set ->
+                    set.rawScans().stream()
+                        .anyMatch(
+                            scan ->
+                                scan.getMinTimeMs() < range.toMs()
+                                    && scan.getMaxTimeMs() >= range.fromMs()))
+            .map(RollupSet::fileName)
+            .collect(Collectors.toSet());
+    return sets.stream().filter(set -> overlappingFiles.contains(set.fileName())).toList();
   }
 
   static Map<Long, List<HourDigest>> groupByDay(List<HourDigest> hours) {

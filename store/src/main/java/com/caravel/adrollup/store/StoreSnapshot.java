@@ -5,6 +5,7 @@ import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.error.ServiceException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,8 +53,11 @@ public interface StoreSnapshot extends AutoCloseable {
    */
   long[] findAbsentBodies(List<BodyProbes> probes);
 
-  /** Lists the rollups of one UTC day whose raw rows have not expired. Call it on a worker. */
-  List<RollupSet> listRollupSets(long dayStartMs);
+  /**
+   * Lists the rollups of one UTC day whose raw rows have not expired, except those in skippedFiles.
+   * Call it on a worker.
+   */
+  List<RollupSet> listRollupSets(long dayStartMs, Set<String> skippedFiles);
 
   /**
    * Opens a cursor over the winning bodies that request selects, void ones included. Call it on a

@@ -88,10 +88,11 @@ public final class ScenarioCommand implements Callable<Integer> {
           "%s must be distinct elements of %s".formatted(names, SCENARIOS.keySet()));
     }
     List<String> sites = DeliveryPlan.SITES.stream().limit(siteCount).toList();
+    Map<String, String> settings = new TreeMap<>(Map.of("log_retention", "10s"));
+    names.forEach(
+        name -> settings.putAll(Objects.requireNonNull(SCENARIOS.get(name)).getSettings()));
     LocalCluster cluster = new LocalCluster(dataDirectory);
-    cluster
-        .openConfiguration()
-        .initializeCluster(sites, shardCount, Map.of("log_retention", "10s"), false);
+    cluster.openConfiguration().initializeCluster(sites, shardCount, settings, false);
     try {
       for (String site : sites) {
         cluster

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.cli.billing;
 
+import com.caravel.adrollup.cli.export.RawPages;
 import com.caravel.adrollup.ingest.DateOrder;
 import com.caravel.adrollup.ingest.EventField;
 import com.caravel.adrollup.ingest.EventFiles;
@@ -9,6 +10,7 @@ import com.caravel.adrollup.ingest.LineError;
 import com.caravel.adrollup.ingest.ReadOptions;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.event.EventType;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -36,7 +38,7 @@ final class CorrectionFile implements EventSink {
   private static final List<EventField> AMOUNT_FIELDS =
       List.of(EventField.COST_MICROS, EventField.REVENUE_MICROS);
   // Named events that are closer than this are read with one range request.
-  private static final long MAX_GAP_MS = 60_000;
+  private static final long MAX_GAP_MS = 3_600_000;
 
   private record Identity(long advertiser, long timeMs, String type, String eventId) {}
 
@@ -102,6 +104,7 @@ final class CorrectionFile implements EventSink {
     for (int index = 1; index <= identities.size(); index++) {
       Identity last = identities.get(index - 1);
       if (index == identities.size()
+          || index - startIndex == RawPages.PAGE_SIZE
           || identities.get(index).advertiser() != last.advertiser()
           || identities.get(index).timeMs() - last.timeMs() > MAX_GAP_MS) {
         ObjectNode selection =
@@ -111,6 +114,8 @@ final class CorrectionFile implements EventSink {
                 .put("from", identities.get(startIndex).timeMs())
                 .put("to", last.timeMs() + 1)
                 .put("include_void", true);
+        ArrayNode eventIds = selection.putArray("event_ids");
+        identities.subList(startIndex, index).forEach(identity -> eventIds.add(identity.eventId()));
         corrector.readEvents(selection, stored -> correctIfNamed(corrector, stored));
         startIndex = index;
       }

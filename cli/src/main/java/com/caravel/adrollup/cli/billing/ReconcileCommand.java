@@ -102,8 +102,8 @@ public final class ReconcileCommand implements Callable<Integer> {
                               .formatted(id)));
       run = Json.MAPPER.treeToValue(match, RunStatus.class);
       System.err.printf(
-          "\rLog events: %,d. Replicas: %.0f%%, %,d rows",
-          run.logEventCount(), 100 * run.progress(), run.rowCount());
+          "\r%.0f%%: %,d log events and %,d replica rows checked",
+          100 * run.progress(), run.logEventCount(), run.rowCount());
     } while (run.finishedAt() == null);
     System.err.println();
     return run;

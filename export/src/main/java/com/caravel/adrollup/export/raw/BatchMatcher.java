@@ -2,26 +2,25 @@ package com.caravel.adrollup.export.raw;
 
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.batch.TupleTable;
-import com.caravel.adrollup.model.event.EventIds;
 import com.caravel.adrollup.model.event.Tuples;
 import com.caravel.adrollup.model.query.Filter;
 import com.caravel.adrollup.model.query.ReportQuery;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.ZonedDateTime;
-import java.util.Arrays;
 import java.util.BitSet;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 
 /** Finds the rows of a batch that a query and a selector match. Immutable. */
 final class BatchMatcher {
   private final ReportQuery query;
   private final EventSelector selector;
-  private final byte @Nullable [] encodedId;
+  private final Predicate<ByteBuffer> idMatcher;
 
   BatchMatcher(ReportQuery query, EventSelector selector) {
     this.query = query;
     this.selector = selector;
-    encodedId = selector.eventId() == null ? null : EventIds.encode(selector.eventId());
+    idMatcher = selector.createIdMatcher();
   }
 
   /** Returns the indexes of the matching rows, ascending. */
@@ -48,14 +47,9 @@ final class BatchMatcher {
 
   private boolean matchesRow(EventBatch batch, int row) {
     int[] idOffsets = batch.getIdOffsets();
-    return (encodedId == null
-            || Arrays.equals(
-                batch.getIdBytes(),
-                idOffsets[row],
-                idOffsets[row + 1],
-                encodedId,
-                0,
-                encodedId.length))
+    return idMatcher.test(
+            ByteBuffer.wrap(
+                batch.getIdBytes(), idOffsets[row], idOffsets[row + 1] - idOffsets[row]))
         && (query.advertiser() == null || batch.getAdvertisers()[row] == query.advertiser())
         && (selector.includeVoid() || !batch.getVoidFlags()[row])
         && (selector.type() == null || batch.getTypeCodes()[row] == selector.type().getCode())

@@ -28,7 +28,15 @@ public record RawRequest(
   private static final int DEFAULT_LIMIT = 100;
   private static final int MAX_LIMIT = 10_000;
   private static final List<String> FIELDS =
-      List.of("type", "event_id", "hour_of_day", "day_of_week", "include_void", "limit", "cursor");
+      List.of(
+          "type",
+          "event_id",
+          "event_ids",
+          "hour_of_day",
+          "day_of_week",
+          "include_void",
+          "limit",
+          "cursor");
   private static final Map<String, EventType> TYPES =
       FieldNames.indexByName(List.of(EventType.values()), EventType::getApiName);
 
@@ -38,7 +46,7 @@ public record RawRequest(
     EventSelector selector =
         new EventSelector(
             type.isPresent() ? type.asChoice(TYPES) : null,
-            parseEventId(request.getField("event_id")),
+            parseEventIds(request.getField("event_id"), request.getField("event_ids")),
             parseOrdinal(request.getField("hour_of_day"), 0, 23),
             parseOrdinal(request.getField("day_of_week"), 1, 7),
             request.getField("include_void").asFlag());
@@ -73,10 +81,19 @@ public record RawRequest(
     }
   }
 
-  private static @Nullable String parseEventId(RequestValue eventId) {
-    if (!eventId.isPresent()) {
-      return null;
+  private static @Nullable List<String> parseEventIds(RequestValue eventId, RequestValue eventIds) {
+    if (!eventIds.isPresent()) {
+      return eventId.isPresent() ? List.of(parseEventId(eventId)) : null;
     }
+    List<String> ids = eventIds.mapElements(RawRequest::parseEventId);
+    if (eventId.isPresent() || ids.size() > MAX_LIMIT) {
+      throw eventIds.createMismatchError(
+          "at most %d ids, and no event_id beside them".formatted(MAX_LIMIT));
+    }
+    return ids;
+  }
+
+  private static String parseEventId(RequestValue eventId) {
     int byteCount = eventId.asText().getBytes(StandardCharsets.UTF_8).length;
     if (byteCount < 1 || byteCount > EventIds.MAX_TEXT_BYTES) {
       throw eventId.createMismatchError("1 to " + EventIds.MAX_TEXT_BYTES + " bytes");

@@ -1,14 +1,14 @@
 package com.caravel.adrollup.export.raw;
 
 import com.caravel.adrollup.model.event.DimensionGroup;
-import com.caravel.adrollup.model.event.EventIds;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.query.Filter;
 import com.caravel.adrollup.store.RowFilter;
-import java.util.Arrays;
+import java.nio.ByteBuffer;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,14 +17,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class ScanPrefilter implements RowFilter {
   private final Map<DimensionGroup, Filter> filtersByGroup = new EnumMap<>(DimensionGroup.class);
-  private final byte @Nullable [] encodedId;
+  private final Predicate<ByteBuffer> idMatcher;
   private final @Nullable EventType type;
   private final EventScan.Collector<?> collector;
 
   ScanPrefilter(Filter filter, EventSelector selector, EventScan.Collector<?> collector) {
     this.collector = collector;
     type = selector.type();
-    encodedId = selector.eventId() == null ? null : EventIds.encode(selector.eventId());
+    idMatcher = selector.createIdMatcher();
     for (DimensionGroup group : DimensionGroup.ALL) {
       filtersByGroup.put(
           group,
@@ -42,7 +42,7 @@ final class ScanPrefilter implements RowFilter {
 
   @Override
   public boolean acceptsId(long advertiser, int typeCode, byte[] id) {
-    return (encodedId == null || Arrays.equals(id, encodedId))
+    return idMatcher.test(ByteBuffer.wrap(id))
         && (type == null || type.getCode() == typeCode)
         && collector.needsId(advertiser, typeCode, id);
   }

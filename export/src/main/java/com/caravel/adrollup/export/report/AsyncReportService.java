@@ -12,6 +12,7 @@ import com.caravel.adrollup.model.query.Filter;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.ReportQueryWriter;
 import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.model.topology.ShardState;
 import com.caravel.adrollup.query.QueryService;
 import com.caravel.adrollup.query.admission.AdmissionQueue;
 import com.caravel.adrollup.query.report.ReportComposer;
@@ -29,18 +30,17 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Asynchronous reports, which any central node serves. A report's definition is durable on at least
- * two replicas of the submitting node's shard. Its rows are on the one node that ran it. A lookup
- * that finds the definition but no run starts a new run. Create it on the event loop; its methods
- * are thread-safe.
+ * two replicas of the submitting node's shard, or after a split of one of its children. Its rows
+ * are on the one node that ran it. A lookup that finds the definition but no run starts a new run.
+ * Create it on the event loop; its methods are thread-safe.
  */
 public final class AsyncReportService {
-  private static final Pattern ID_PATTERN = Pattern.compile("(\\d{1,9})-[0-9a-f]{32}");
+  private static final Pattern ID_PATTERN = Pattern.compile("[0-9a-f]{40}");
   private static final int CONCURRENT_RUNS = 2;
   private static final long READ_TIMEOUT_MS = 20_000;
 
@@ -89,7 +89,13 @@ public final class AsyncReportService {
     long nowMs = environment.clock().getWallTimeMs();
     ReportDescriptor descriptor =
         new ReportDescriptor(
-            shard.id() + "-" + HexFormat.of().formatHex(randomBytes),
+            HexFormat.of()
+                    .toHexDigits(
+                        (int)
+                            environment
+                                .random()
+                                .nextLong(shard.range().start(), shard.range().end()))
+                + HexFormat.of().formatHex(randomBytes),
             query.advertiser(),
             nowMs,
             nowMs + environment.settings().getMillis(ExportSettings.REPORT_RETENTION),
@@ -203,12 +209,19 @@ public final class AsyncReportService {
 
   /** Returns the status on the node that stored {@code definition} first. */
   private CompletableFuture<ReportStatus> storeDefinition(ReportDefinition definition) {
-    return QuorumCall.callNodes(
-            environment,
-            findNodes(definition.descriptor().id()),
-            ReportProtocol.STORE,
-            definition,
-            _ -> true)
+    String reportId = definition.descriptor().id();
+    // A joining child may take over at any moment. If it does not answer, it copies the definition
+    // later.
+    var childCalls =
+        environment.topology().shards().stream()
+            .filter(
+                shard ->
+                    shard.state() == ShardState.JOINING
+                        && ReportDescriptor.isStoredBy(reportId, shard))
+            .map(shard -> sendDefinition(shard.replicas(), definition))
+            .toList();
+    return sendDefinition(findNodes(reportId), definition)
+        .thenCombine(Futures.collectAll(childCalls), (answers, _) -> answers)
         .thenApply(
             answers -> {
               answers.checkQuorum();
@@ -216,6 +229,12 @@ public final class AsyncReportService {
                   .findFirst()
                   .orElseThrow(AsyncReportService::createNotFoundError);
             });
+  }
+
+  private CompletableFuture<QuorumCall.Answers> sendDefinition(
+      List<String> nodeNames, ReportDefinition definition) {
+    return QuorumCall.callNodes(
+        environment, nodeNames, ReportProtocol.STORE, definition, _ -> true);
   }
 
   /** If the request fails, the report stays queued, and the next lookup starts it. */
@@ -236,10 +255,11 @@ public final class AsyncReportService {
   }
 
   private List<String> findNodes(String reportId) {
-    Matcher matcher = ID_PATTERN.matcher(reportId);
-    int shardId = matcher.matches() ? Integer.parseInt(matcher.group(1)) : -1;
-    return environment.topology().shards().stream()
-        .filter(shard -> shard.id() == shardId)
+    return environment.topology().getActiveShards().stream()
+        .filter(
+            shard ->
+                ID_PATTERN.matcher(reportId).matches()
+                    && ReportDescriptor.isStoredBy(reportId, shard))
         .findFirst()
         .orElseThrow(AsyncReportService::createNotFoundError)
         .replicas();

@@ -3,14 +3,16 @@ package com.caravel.adrollup.export.report;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.ReportQueryParser;
 import com.caravel.adrollup.model.query.RequestValue;
+import com.caravel.adrollup.model.topology.Shard;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The small, immutable part of a report's definition.
  *
- * @param id the id of the shard whose replicas store the definition, a hyphen, and 128 random bits
- *     in hexadecimal
+ * @param id in hexadecimal, a 32-bit position in the hash range of the shard that stores the
+ *     definition, and 128 random bits
  * @param layout the JSON of the query without its filters, which gives the advertiser and the
  *     columns
  */
@@ -18,5 +20,9 @@ public record ReportDescriptor(
     String id, @Nullable Long advertiser, long submittedAtMs, long expiresAtMs, JsonNode layout) {
   public ReportQuery parseLayout() {
     return ReportQueryParser.parseQuery(new RequestValue("", layout));
+  }
+
+  static boolean isStoredBy(String reportId, Shard shard) {
+    return shard.range().contains(HexFormat.fromHexDigitsToLong(reportId, 0, 16));
   }
 }

@@ -16,6 +16,7 @@ import com.caravel.adrollup.transport.WorkerPool;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -75,6 +76,34 @@ final class ReportHost {
           startRun(request.body().id());
           return lookUpReport(request.body().id());
         });
+    rpc.register(
+        ReportProtocol.LIST,
+        (_, _) -> CompletableFuture.completedFuture(Message.of(listReports())));
+    rpc.register(
+        ReportProtocol.READ_DEFINITION,
+        (_, request) -> readDefinition(request.body().id()).thenApply(Message::of));
+    new ParentReportCopier(environment, this::lacksReport, this::storeDefinition).startCopying();
+  }
+
+  private ReportProtocol.ReportList listReports() {
+    return new ReportProtocol.ReportList(
+        reportsById.values().stream()
+            .map(
+                report -> new ReportProtocol.ListedReport(report.descriptor.id(), report.cancelled))
+            .toList());
+  }
+
+  private boolean lacksReport(ReportProtocol.ListedReport listed) {
+    HostedReport report = reportsById.get(listed.id());
+    return report == null || (listed.cancelled() && !report.cancelled);
+  }
+
+  private CompletableFuture<ReportDefinition> readDefinition(String reportId) {
+    HostedReport report = reportsById.get(reportId);
+    return report == null
+        ? CompletableFuture.failedFuture(new NoSuchFileException(reportId))
+        : report.lastWrite.thenCompose(
+            _ -> environment.loop().offload(WorkerPool.DISK, () -> files.readDefinition(reportId)));
   }
 
   private CompletableFuture<?> storeDefinition(ReportDefinition definition) {
@@ -132,13 +161,17 @@ final class ReportHost {
       report.run = new ReportRun(context, report.descriptor);
       report.run.start(
           () ->
-              report.lastWrite.thenCompose(
-                  _ -> environment.loop().offload(WorkerPool.DISK, () -> readQuery(reportId))));
+              readDefinition(reportId)
+                  .thenCompose(
+                      definition ->
+                          environment
+                              .loop()
+                              .offload(WorkerPool.DISK, () -> parseQuery(definition))));
     }
   }
 
-  private ReportQuery readQuery(String reportId) throws IOException {
-    String json = files.readDefinition(reportId).query();
+  private static ReportQuery parseQuery(ReportDefinition definition) {
+    String json = definition.query();
     if (json == null) {
       throw new CancellationException();
     }

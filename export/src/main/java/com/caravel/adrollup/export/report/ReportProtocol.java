@@ -5,6 +5,7 @@ import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.transport.Access;
 import com.caravel.adrollup.transport.Empty;
 import com.caravel.adrollup.transport.Endpoint;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,14 @@ final class ReportProtocol {
   static final Endpoint<BlockRequest, Empty> READ_BLOCK =
       new Endpoint<>("report.read_block", BlockRequest.class, Empty.class, Access.CENTRAL);
 
+  /** Lists a node's reports, for the children of its shard. */
+  static final Endpoint<Empty, ReportList> LIST =
+      new Endpoint<>("report.list", Empty.class, ReportList.class, Access.CENTRAL);
+
+  static final Endpoint<ReportReference, ReportDefinition> READ_DEFINITION =
+      new Endpoint<>(
+          "report.read_definition", ReportReference.class, ReportDefinition.class, Access.CENTRAL);
+
   static final long TIMEOUT_MS = 5_000;
   static final long RETRY_AFTER_MS = 1_000;
 
@@ -36,6 +45,10 @@ final class ReportProtocol {
 
   /** A node's status of a report, which is null if the node does not store it. */
   record Lookup(@Nullable ReportStatus status) {}
+
+  record ListedReport(String id, boolean cancelled) {}
+
+  record ReportList(List<ListedReport> reports) {}
 
   record BlockRequest(String id, String runId, int blockIndex) {}
 

@@ -66,6 +66,8 @@ class RawEventServiceTest {
     Event voided = EVENTS.get(5).toBuilder().setRevision(1).setVoid(true).build();
     assertThat(readAllPages(service::listEvents, "'event_id': 'e5'"))
         .containsExactly(EVENTS.get(5));
+    assertThat(readAllPages(service::listEvents, "'event_ids': ['e5', 'absent', 'e7']"))
+        .containsExactlyInAnyOrder(EVENTS.get(5), EVENTS.get(7));
     cluster.simulation.await(cluster.foldEvents(List.of(voided)));
     assertThat(readAllPages(service::listEvents, "'event_id': 'e5'")).isEmpty();
     assertThat(readAllPages(service::listEvents, "'event_id': 'e5', 'include_void': true"))

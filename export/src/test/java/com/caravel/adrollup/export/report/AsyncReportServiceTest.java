@@ -4,9 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.caravel.adrollup.export.StoreCluster;
+import com.caravel.adrollup.model.batch.BatchSplitter;
+import com.caravel.adrollup.model.batch.EventBatch;
+import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.model.topology.ShardState;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.model.topology.TopologyBuilder;
 import com.caravel.adrollup.query.result.Report;
 import com.caravel.adrollup.query.result.ReportRow;
 import com.caravel.adrollup.simulation.Simulation;
@@ -100,10 +107,73 @@ class AsyncReportServiceTest {
   }
 
   @Test
+  void reportsAndCancellationsSurviveASplit() throws IOException {
+    ReportStatus early = waitUntilFinished(submitReport(QUERY));
+    ReportStatus cancelled = submitReport(QUERY);
+    Topology initial = simulation.getTopology();
+    Shard parent = initial.getShardOfNode("central-1");
+    Topology joining = addChildren(initial, parent);
+    installTopology(joining);
+    for (Shard child : joining.getChildren(parent)) {
+      for (String name : child.replicas()) {
+        simulation.addMachine(name, joining);
+        StoreCluster.Node node = cluster.startNode(name);
+        simulation.await(
+            node.store()
+                .fold(
+                    List.of(BatchSplitter.selectRange(EventBatch.of(EVENTS), child.range())),
+                    Coverage.EMPTY,
+                    Map.of("east", simulation.getTimeMs())));
+        startService(node);
+      }
+    }
+    simulation.runFor(20_000);
+    ReportStatus late = submitReport(QUERY);
+    simulation.await(getService(READER).cancelReport(cancelled.descriptor().id(), _ -> true));
+
+    TopologyBuilder finished = new TopologyBuilder(joining).removeShard(parent);
+    joining
+        .getChildren(parent)
+        .forEach(child -> finished.putShard(child.withState(ShardState.ACTIVE)));
+    parent.replicas().forEach(name -> simulation.getMachine(name).kill());
+    installTopology(finished.build());
+
+    for (ReportStatus submitted : List.of(early, late)) {
+      assertThat(waitUntilFinished(submitted).requireResult(null).rowCount())
+          .isEqualTo(early.requireResult(null).rowCount());
+    }
+    assertThat(waitUntilFinished(cancelled).state()).isEqualTo(ReportState.CANCELLED);
+  }
+
+  @Test
   void unmetRequirementFailsTheReport() {
     ReportStatus status =
         waitUntilFinished(submitReport(StoreCluster.createQuery("'require_closed': true")));
     assertThat(Objects.requireNonNull(status.error()).code()).isEqualTo("not_closed");
+  }
+
+  private static Topology addChildren(Topology topology, Shard parent) {
+    Topology larger = Simulation.createTopology(List.of("east"), 4, Settings.DEFAULTS);
+    TopologyBuilder builder = new TopologyBuilder(topology);
+    for (int index = 0; index < 2; index++) {
+      Shard spare = larger.shards().get(2 + index);
+      spare.replicas().stream().map(larger::getNode).forEach(builder::putNode);
+      builder.putShard(
+          new Shard(
+              spare.id(),
+              parent.range().split(2).get(index),
+              spare.replicas(),
+              ShardState.JOINING));
+    }
+    return builder.build();
+  }
+
+  private void installTopology(Topology topology) {
+    for (StoreCluster.Node node : cluster.getNodes()) {
+      if (topology.findNode(node.environment().nodeName()) != null) {
+        simulation.await(node.environment().topologyStore().install(topology));
+      }
+    }
   }
 
   private void assertMatchesQuery(ReportStatus status, ReportQuery query) throws IOException {

@@ -92,7 +92,7 @@ public final class BillingFeature implements Feature {
       ReportQuery selection = ReportQueryParser.parseSelection(request, List.of("full"));
       range = new TimeRange(selection.fromMs(), selection.toMs());
     }
-    RunStatus run = reconciler.startRun(range, range.toMs(), request.getField("full").asFlag());
+    RunStatus run = reconciler.startRun(range, false, request.getField("full").asFlag());
     if (run == null) {
       throw ServiceException.unavailable(
           "reconciliation_running", "This node is already coordinating a run", RETRY_AFTER_MS);

@@ -13,10 +13,14 @@ import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.ScanRequest;
 import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.store.row.DigestAccumulator;
+import com.caravel.adrollup.store.row.RowRun;
 import com.caravel.adrollup.store.segment.Segment;
+import com.caravel.adrollup.store.version.Partition;
 import com.caravel.adrollup.store.version.StoreView;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +65,7 @@ public final class PinnedSnapshot implements StoreSnapshot {
     DigestAccumulator digests = Segment.sumDigests(view.version().findSegments(startMs, toMs));
     view.listMemtables()
         .forEach(memtable -> digests.addRuns(memtable.createRuns(null, startMs, toMs)));
+    digests.subtractRuns(RowRun.sliceRuns(listPurgedRuns(startMs, toMs), startMs, toMs));
     return digests.getDigests().stream()
         .filter(digest -> digest.hourStartMs() >= startMs && digest.hourStartMs() < toMs)
         .toList();
@@ -72,8 +77,8 @@ public final class PinnedSnapshot implements StoreSnapshot {
   }
 
   @Override
-  public List<RollupSet> listRollupSets(long dayStartMs) {
-    return RollupSets.listRollupSets(view, dayStartMs);
+  public List<RollupSet> listRollupSets(long dayStartMs, Set<String> skippedFiles) {
+    return RollupSets.listRollupSets(view, dayStartMs, skippedFiles);
   }
 
   @Override
@@ -86,5 +91,23 @@ public final class PinnedSnapshot implements StoreSnapshot {
     if (closed.compareAndSet(false, true)) {
       view.version().release();
     }
+  }
+
+  /** Returns the rows of purged advertisers that compaction has not removed yet. */
+  private List<RowRun> listPurgedRuns(long fromMs, long toMs) {
+    var purged = getRetention().purgedAdvertisers();
+    List<Segment> segments =
+        Partition.listSegments(
+            view.version().getDays(fromMs, toMs).values().stream()
+                .flatMap(List::stream)
+                .filter(partition -> partition.purgedCount() < purged.size())
+                .toList());
+    List<RowRun> runs = new ArrayList<>();
+    for (long advertiser : purged) {
+      segments.forEach(segment -> runs.addAll(segment.createRuns(advertiser)));
+      view.listMemtables()
+          .forEach(memtable -> runs.addAll(memtable.createRuns(advertiser, fromMs, toMs)));
+    }
+    return runs;
   }
 }

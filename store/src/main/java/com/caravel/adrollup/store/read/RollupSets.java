@@ -13,18 +13,22 @@ import com.caravel.adrollup.store.version.StoreView;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 
 /** Lists every stored rollup beside its raw rows, for reconciliation. */
 final class RollupSets {
   private RollupSets() {}
 
-  static List<RollupSet> listRollupSets(StoreView view, long dayStartMs) {
+  static List<RollupSet> listRollupSets(StoreView view, long dayStartMs, Set<String> skippedFiles) {
     List<RollupSet> sets = new ArrayList<>();
     ReadBuffers buffers = new ReadBuffers();
     for (Partition partition :
         view.version().getDays(dayStartMs, dayStartMs + 1).getOrDefault(dayStartMs, List.of())) {
       if (partition.rollups() != null && !partition.hasExpired()) {
         String fileName = partition.rollups().getFile().getEntry().name();
+        if (skippedFiles.contains(fileName)) {
+          continue;
+        }
         for (int advertiserCode : Partition.listAdvertiserCodes(List.of(partition), buffers)) {
           sets.add(createSet(partition, fileName, advertiserCode, buffers));
         }

@@ -38,6 +38,15 @@ public final class DigestAccumulator {
 
   /** Adds all rows of runs, with the weights of their sections. */
   public void addRuns(List<RowRun> runs) {
+    addWeightedRuns(runs, 1);
+  }
+
+  /** Reverses {@link #addRuns}. */
+  public void subtractRuns(List<RowRun> runs) {
+    addWeightedRuns(runs, -1);
+  }
+
+  private void addWeightedRuns(List<RowRun> runs, int weight) {
     RowBuffer block = new RowBuffer(RowRun.getMaxIdWordCount(runs), 0);
     long[] hashes = new long[Table.BLOCK_ROW_COUNT];
     for (RowRun run : runs) {
@@ -45,7 +54,10 @@ public final class DigestAccumulator {
         run.source().readRows(row, Math.min(Table.BLOCK_ROW_COUNT, run.endRow() - row), block);
         block.computeIdentityHashes(run.getAdvertiser(), hashes);
         addRows(
-            block, hashes, run.source().getDictionary(), Sections.getRowWeight(run.sectionId()));
+            block,
+            hashes,
+            run.source().getDictionary(),
+            weight * Sections.getRowWeight(run.sectionId()));
       }
     }
   }

@@ -1,0 +1,140 @@
+package com.caravel.adrollup.reconcile;
+
+import com.caravel.adrollup.log.LogRecord;
+import com.caravel.adrollup.model.batch.BatchCodec;
+import com.caravel.adrollup.model.batch.BatchSplitter;
+import com.caravel.adrollup.model.batch.EventBatch;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.coverage.StreamId;
+import com.caravel.adrollup.model.topology.HashRange;
+import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.store.BodyProbes;
+import com.caravel.adrollup.store.RowHashes;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The times and body hashes of log events that are audited together. They come from all streams and
+ * a short period, so a replica finds most of them in consecutive rows. Not thread-safe.
+ */
+final class AuditWindow {
+  /** An event takes up to 40 bytes, so this is at most an eighth of the heap. */
+  private static final long MAX_EVENT_COUNT =
+      Math.min(Runtime.getRuntime().maxMemory() / 320, 1 << 24);
+
+  /** The heap of a list or a batch position, as a number of events. */
+  private static final int OVERHEAD_EVENT_COUNT = 8;
+
+  /** A request of this size takes a replica a few milliseconds. */
+  private static final int REQUEST_PROBE_COUNT = 1 << 15;
+
+  private record BatchPosition(StreamId stream, long offset) {}
+
+  private record ShardProbes(
+      Shard shard, List<ProbeList> lists, Map<Long, ProbeList> lastListsByAdvertiser) {
+    ProbeList getOpenList(long advertiser) {
+      ProbeList list = lastListsByAdvertiser.get(advertiser);
+      if (list == null || list.isFull()) {
+        list = new ProbeList(advertiser);
+        lists.add(list);
+        lastListsByAdvertiser.put(advertiser, list);
+      }
+      return list;
+    }
+  }
+
+  /** Receives one request's probes. */
+  interface RequestSink {
+    void sendProbes(Shard shard, List<BodyProbes> probes) throws InterruptedException;
+  }
+
+  private final List<ShardProbes> shardProbes;
+  private final List<BatchPosition> positions = new ArrayList<>();
+  private Coverage coverage = Coverage.EMPTY;
+  private long eventCount;
+
+  AuditWindow(List<Shard> shards) {
+    shardProbes =
+        shards.stream()
+            .map(shard -> new ShardProbes(shard, new ArrayList<>(), new HashMap<>()))
+            .toList();
+  }
+
+  Coverage getCoverage() {
+    return coverage;
+  }
+
+  long getEventCount() {
+    return eventCount;
+  }
+
+  boolean isFull() {
+    long objectCount =
+        positions.size() + shardProbes.stream().mapToLong(probes -> probes.lists().size()).sum();
+    return eventCount + OVERHEAD_EVENT_COUNT * objectCount >= MAX_EVENT_COUNT;
+  }
+
+  void addChunk(LogMerger.Chunk chunk) {
+    for (LogRecord logRecord : chunk.records()) {
+      EventBatch batch = BatchCodec.decode(logRecord.getBatch());
+      long[] bodyHashes = RowHashes.computeBodyHashes(batch);
+      shardProbes.forEach(probes -> addRows(batch, bodyHashes, probes));
+      positions.add(new BatchPosition(chunk.stream(), logRecord.getOffset()));
+      eventCount += batch.getRowCount();
+    }
+    coverage = coverage.union(chunk.getCoverage());
+  }
+
+  /** Passes all probes to sink, in requests of a bounded size. */
+  void sendRequests(RequestSink sink) throws InterruptedException {
+    for (ShardProbes probes : shardProbes) {
+      List<BodyProbes> request = new ArrayList<>();
+      int probeCount = 0;
+      for (ProbeList list : probes.lists()) {
+        list.sortByTime();
+        for (int start = 0; start < list.getSize(); start += REQUEST_PROBE_COUNT) {
+          request.add(
+              list.sliceProbes(start, Math.min(REQUEST_PROBE_COUNT, list.getSize() - start)));
+          probeCount += request.getLast().timesMs().length;
+          if (probeCount >= REQUEST_PROBE_COUNT) {
+            sink.sendProbes(probes.shard(), request);
+            request = new ArrayList<>();
+            probeCount = 0;
+          }
+        }
+      }
+      if (probeCount > 0) {
+        sink.sendProbes(probes.shard(), request);
+      }
+    }
+  }
+
+  /** Returns the batches that have an event with one of hashes. */
+  Coverage findBatches(SortedHashes hashes) {
+    BitSet batchIndexes = new BitSet();
+    shardProbes.forEach(
+        probes -> probes.lists().forEach(list -> list.markBatches(hashes, batchIndexes)));
+    Coverage batches = Coverage.EMPTY;
+    for (BatchPosition position : batchIndexes.stream().mapToObj(positions::get).toList()) {
+      batches = batches.with(position.stream(), position.offset(), position.offset() + 1);
+    }
+    return batches;
+  }
+
+  private void addRows(EventBatch batch, long[] bodyHashes, ShardProbes target) {
+    HashRange range = target.shard().range();
+    long[] routingHashes = BatchSplitter.getRoutingHashes(batch);
+    long[] advertisers = batch.getAdvertisers();
+    long[] timesMs = batch.getEventTimesMs();
+    for (int row = 0; row < bodyHashes.length; row++) {
+      if (range.contains(routingHashes[row])) {
+        target
+            .getOpenList(advertisers[row])
+            .addProbe(timesMs[row], bodyHashes[row], positions.size());
+      }
+    }
+  }
+}

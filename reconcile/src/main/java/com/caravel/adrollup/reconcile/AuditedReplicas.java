@@ -1,0 +1,97 @@
+package com.caravel.adrollup.reconcile;
+
+import com.caravel.adrollup.model.batch.BatchCodec;
+import com.caravel.adrollup.model.batch.BatchSplitter;
+import com.caravel.adrollup.model.batch.EventBatch;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.transport.Endpoint;
+import com.caravel.adrollup.transport.Message;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletionException;
+import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A log audit's calls to the replicas. It skips one that has failed, while two of its shard remain.
+ */
+final class AuditedReplicas {
+  private static final Logger LOGGER = LoggerFactory.getLogger(AuditedReplicas.class);
+
+  private final NodeEnvironment environment;
+  private final RunState run;
+  private final Set<String> failedReplicas = new HashSet<>();
+
+  AuditedReplicas(NodeEnvironment environment, RunState run) {
+    this.environment = environment;
+    this.run = run;
+  }
+
+  /** Returns the hashes of the window's events that are not winning bodies on some replica. */
+  SortedHashes findAbsentBodies(AuditWindow window) throws InterruptedException {
+    LongStream.Builder absentHashes = LongStream.builder();
+    var header = new ReconcileProtocol.CoveredRequest(window.getCoverage());
+    window.sendRequests(
+        (shard, probes) ->
+            callShard(
+                    shard,
+                    ReconcileProtocol.FIND_ABSENT,
+                    new Message<>(header, ProbeCodec.encodeProbes(probes)))
+                .values()
+                .forEach(hashes -> Arrays.stream(hashes).forEach(absentHashes)));
+    return new SortedHashes(absentHashes.build());
+  }
+
+  /**
+   * Folds events of the log batch at position into the replicas, and reports each one that changes.
+   */
+  void uniteEvents(EventBatch events, Coverage position) throws InterruptedException {
+    for (Shard shard : environment.topology().getActiveShards()) {
+      EventBatch part = BatchSplitter.selectRange(events, shard.range());
+      if (part.getRowCount() > 0) {
+        callShard(
+                shard,
+                ReconcileProtocol.UNION,
+                new Message<>(
+                    new ReconcileProtocol.CoveredRequest(position), BatchCodec.encode(part)))
+            .forEach(
+                (replica, missingCount) -> {
+                  if (missingCount > 0) {
+                    run.addDifference(
+                        new Difference(
+                            Difference.Kind.SITE_LOG,
+                            replica,
+                            "%d events of the log batch %s were missing"
+                                .formatted(missingCount, position)));
+                  }
+                });
+      }
+    }
+  }
+
+  /** Calls one replica after another, and returns the responses by replica. */
+  private <Q, R> Map<String, R> callShard(Shard shard, Endpoint<Q, R> endpoint, Message<Q> request)
+      throws InterruptedException {
+    Map<String, R> responses = new TreeMap<>();
+    for (String replica : shard.replicas()) {
+      try {
+        if (!failedReplicas.contains(replica)) {
+          responses.put(
+              replica, ReconcileProtocol.callReplica(environment, replica, endpoint, request));
+        }
+      } catch (ServiceException | CompletionException e) {
+        LOGGER.warn("The log audit skips replica={}: {}", replica, e.getMessage());
+        failedReplicas.add(replica);
+      }
+    }
+    StatementGate.checkQuorum(shard, responses::containsKey);
+    return responses;
+  }
+}

@@ -1,0 +1,121 @@
+package com.caravel.adrollup.reconcile;
+
+import com.caravel.adrollup.log.LogClient;
+import com.caravel.adrollup.log.LogProtocol;
+import com.caravel.adrollup.log.LogRecord;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.coverage.StreamId;
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.transport.EventLoop;
+import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.Lane;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads ranges of many streams from their sites, merged approximately by append time, so that
+ * consecutive results hold events of similar times. Not thread-safe; methods block.
+ */
+final class LogMerger {
+  private static final int FETCH_BYTES = 2 << 20;
+  private static final int MAX_PREFETCH_COUNT = 24;
+
+  /** Records of one stream with consecutive offsets; not empty. */
+  record Chunk(StreamId stream, List<LogRecord> records) {
+    Coverage getCoverage() {
+      return Coverage.of(stream, records.getFirst().getOffset(), records.getLast().getOffset() + 1);
+    }
+  }
+
+  /** The unread part of a range, and the append time of the record before it. */
+  private record Cursor(
+      String siteNode,
+      LogProtocol.FetchRequest request,
+      long end,
+      long appendTimeMs,
+      @Nullable CompletableFuture<List<LogRecord>> prefetch) {}
+
+  private final EventLoop loop;
+  private final LogClient client;
+  private final BiConsumer<String, RuntimeException> failureListener;
+  private final PriorityQueue<Cursor> cursors =
+      new PriorityQueue<>(Comparator.comparingLong(Cursor::appendTimeMs));
+
+  /** Creates a reader that gives up all ranges of a site node after telling failureListener. */
+  LogMerger(
+      EventLoop loop, LogClient client, BiConsumer<String, RuntimeException> failureListener) {
+    this.loop = loop;
+    this.client = client;
+    this.failureListener = failureListener;
+  }
+
+  void addRanges(String siteNode, Coverage ranges) {
+    ranges
+        .asMap()
+        .forEach(
+            (stream, streamRanges) ->
+                streamRanges.forEach(
+                    range ->
+                        cursors.add(
+                            new Cursor(
+                                siteNode,
+                                createRequest(stream, range.start(), range.end()),
+                                range.end(),
+                                Long.MIN_VALUE,
+                                null))));
+  }
+
+  /** Returns the next records of the range that is furthest behind, or null after the last. */
+  @Nullable Chunk readChunk() throws InterruptedException {
+    while (!cursors.isEmpty()) {
+      Cursor cursor = cursors.remove();
+      try {
+        List<LogRecord> records =
+            Futures.await(
+                cursor.prefetch() != null
+                    ? cursor.prefetch()
+                    : fetchRecords(cursor.siteNode(), cursor.request()));
+        if (!records.isEmpty()) {
+          advanceCursor(cursor, records.getLast());
+          return new Chunk(cursor.request().stream(), records);
+        }
+      } catch (ServiceException | CompletionException e) {
+        cursors.removeIf(other -> other.siteNode().equals(cursor.siteNode()));
+        failureListener.accept(cursor.siteNode(), e);
+      }
+    }
+    return null;
+  }
+
+  private void advanceCursor(Cursor cursor, LogRecord last) {
+    if (last.getOffset() + 1 < cursor.end()) {
+      var request = createRequest(cursor.request().stream(), last.getOffset() + 1, cursor.end());
+      long prefetchCount = cursors.stream().filter(other -> other.prefetch() != null).count();
+      cursors.add(
+          new Cursor(
+              cursor.siteNode(),
+              request,
+              cursor.end(),
+              last.getAppendTimeMs(),
+              prefetchCount < MAX_PREFETCH_COUNT
+                  ? fetchRecords(cursor.siteNode(), request)
+                  : null));
+    }
+  }
+
+  private CompletableFuture<List<LogRecord>> fetchRecords(
+      String siteNode, LogProtocol.FetchRequest request) {
+    return Futures.composeOn(
+        loop,
+        () -> client.fetchRecords(siteNode, Lane.BACKLOG, request, ReconcileProtocol.TIMEOUT_MS));
+  }
+
+  private static LogProtocol.FetchRequest createRequest(StreamId stream, long start, long end) {
+    return new LogProtocol.FetchRequest(stream, start, end, FETCH_BYTES, 0);
+  }
+}

@@ -1,0 +1,30 @@
+package com.caravel.adrollup.reconcile;
+
+import com.caravel.adrollup.store.HourDigest;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects the days that a scheduled pass recounts: those that are closed, and unchanged since the
+ * previous scheduled pass. The others would soon need another recount. Not thread-safe.
+ */
+final class RecountSchedule {
+  /** Covers the clock tolerance of the sites, and the compaction of a day's last late events. */
+  private static final Duration CLOSING_MARGIN = Duration.ofHours(1);
+
+  private @Nullable Map<Long, List<HourDigest>> previousHoursByDay;
+
+  List<Long> selectDays(Map<Long, List<HourDigest>> hoursByDay, long nowMs, Duration maxLateness) {
+    Map<Long, List<HourDigest>> previous =
+        Objects.requireNonNullElse(previousHoursByDay, hoursByDay);
+    previousHoursByDay = hoursByDay;
+    long lastClosedDayMs = nowMs - maxLateness.plus(CLOSING_MARGIN).plusDays(1).toMillis();
+    return hoursByDay.keySet().stream()
+        .filter(
+            day -> day <= lastClosedDayMs && Objects.equals(hoursByDay.get(day), previous.get(day)))
+        .toList();
+  }
+}
