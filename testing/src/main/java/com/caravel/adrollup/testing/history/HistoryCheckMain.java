@@ -3,10 +3,12 @@ package com.caravel.adrollup.testing.history;
 import com.caravel.adrollup.cli.Main;
 import com.caravel.adrollup.testing.history.check.Findings;
 import com.caravel.adrollup.testing.history.check.HistoryChecker;
+import com.caravel.adrollup.testing.history.check.Timeline;
 import com.caravel.adrollup.testing.history.run.HistoryRun;
 import com.caravel.adrollup.testing.history.run.RunOptions;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -15,7 +17,7 @@ import picocli.CommandLine.Option;
 /** The {@code history-check} command. It exits with 0 only if the history keeps every promise. */
 @Command(
     name = "history-check",
-    description = "Checks what clients send and receive while the nodes of a local cluster fail.",
+    description = "Checks what clients send and receive while a cluster's nodes fail.",
     mixinStandardHelpOptions = true,
     scope = CommandLine.ScopeType.INHERIT)
 public final class HistoryCheckMain {
@@ -32,6 +34,17 @@ public final class HistoryCheckMain {
       throws IOException, InterruptedException {
     HistoryRun.recordHistory(options, historyPath);
     return checkHistory(historyPath);
+  }
+
+  @Command(
+      name = "timeline",
+      description = "Prints a history's latencies and lags over time, as CSV.")
+  void printTimeline(
+      @Option(names = "--history", required = true, paramLabel = "FILE") Path historyPath,
+      @Option(names = "--interval", defaultValue = "10s", paramLabel = "DURATION")
+          Duration interval)
+      throws IOException {
+    System.out.println(Timeline.formatTimeline(historyPath, interval));
   }
 
   @Command(name = "check", description = "Checks a recorded history.")

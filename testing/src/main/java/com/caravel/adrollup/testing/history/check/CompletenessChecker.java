@@ -25,7 +25,7 @@ final class CompletenessChecker {
         answer.watermarks().keySet().equals(Set.copyOf(header.sites())), "every site is listed");
     boolean anyDelayed = false;
     for (JsonNode site : completeness.required("sites")) {
-      checkSite(site, header.maxLagMs());
+      checkSite(site, header);
       anyDelayed |= site.required("delayed").asBoolean();
     }
     long watermarkMs = answer.watermarks().values().stream().min(Long::compare).orElse(0L);
@@ -48,10 +48,11 @@ final class CompletenessChecker {
   }
 
   /** The node read its clock at some time between the request and the response. */
-  private void checkSite(JsonNode site, long maxLagMs) {
+  private void checkSite(JsonNode site, HistoryEntry.Header header) {
+    long maxLagMs = header.maxLagMs();
     long watermarkMs = Answer.parseTime(site.required("watermark"));
-    long minAgeMs = answer.read().timeMs() - watermarkMs;
-    long maxAgeMs = answer.read().response().timeMs() - watermarkMs;
+    long minAgeMs = answer.read().timeMs() - watermarkMs - header.maxClockOffsetMs();
+    long maxAgeMs = answer.read().response().timeMs() - watermarkMs + header.maxClockOffsetMs();
     checkCondition(maxAgeMs >= 0, "no watermark is in the future");
     checkCondition(
         site.required("delayed").asBoolean() ? maxAgeMs > maxLagMs : minAgeMs <= maxLagMs,

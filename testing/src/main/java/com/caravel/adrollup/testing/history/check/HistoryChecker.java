@@ -73,10 +73,10 @@ public final class HistoryChecker {
     if (answer.rowCount() != answer.rows().size()) {
       findings.addViolation(Violation.EXCESS_EVENTS, answer.describeRead() + " repeats a key");
     }
-    new CompletenessChecker(answer, findings)
-        .checkCompleteness(Objects.requireNonNull(header, "The history has no header"));
+    HistoryEntry.Header currentHeader = Objects.requireNonNull(header, "The history has no header");
+    new CompletenessChecker(answer, findings).checkCompleteness(currentHeader);
     if (read.query().grouping() == Grouping.CREATIVE) {
-      new RowChecker(answer, findings).checkRows(writes);
+      new RowChecker(answer, currentHeader.maxClockOffsetMs(), findings).checkRows(writes);
     }
     if (read.isolated()) {
       finalState.checkAnswer(answer);

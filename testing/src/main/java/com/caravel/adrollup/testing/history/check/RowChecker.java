@@ -23,8 +23,12 @@ final class RowChecker {
 
   private final Answer answer;
   private final Findings findings;
+  private final Map<String, Long> clientWatermarksMs = new HashMap<>();
 
-  RowChecker(Answer answer, Findings findings) {
+  RowChecker(Answer answer, long maxClockOffsetMs, Findings findings) {
+    answer
+        .watermarks()
+        .forEach((site, timeMs) -> clientWatermarksMs.put(site, timeMs - maxClockOffsetMs));
     this.answer = answer;
     this.findings = findings;
   }
@@ -50,7 +54,7 @@ final class RowChecker {
     Bounds bounds = new Bounds();
     for (SliceHistory slice : slices) {
       SliceHistory.Outcomes outcomes =
-          slice.getOutcomes(answer.watermarks(), answer.read().response().timeMs());
+          slice.getOutcomes(clientWatermarksMs, answer.read().response().timeMs());
       if (outcomes.variants().isEmpty()
           || !answer.read().query().selectsTime(slice.block.getSliceTimeMs(slice.index))) {
         continue;

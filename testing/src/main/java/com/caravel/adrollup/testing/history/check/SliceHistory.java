@@ -68,6 +68,11 @@ final class SliceHistory {
     return new Outcomes(variants, mayBeVoid || requiredRank < 0);
   }
 
+  /** Returns the request that sent this slice, or null unless there is exactly one. */
+  @Nullable Attempt findOnlyAttempt() {
+    return copies.size() == 1 ? copies.getFirst().attempt : null;
+  }
+
   /** Returns the body that counts once every copy is saved; VOID if none does. */
   Variant getWinner() {
     return copies.isEmpty()

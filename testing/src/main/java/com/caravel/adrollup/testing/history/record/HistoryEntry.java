@@ -4,7 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 
-/** One line of a history. Times are from the wall clock that clients and nodes share. */
+/** One line of a history. Times are from the clients' wall clock. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "entry")
 @JsonSubTypes({
   @JsonSubTypes.Type(value = HistoryEntry.Header.class, name = "history_v1"),
@@ -16,8 +16,12 @@ import java.util.List;
   @JsonSubTypes.Type(value = HistoryEntry.End.class, name = "end"),
 })
 public sealed interface HistoryEntry {
-  /** The first entry of a run, and of each resumption. */
-  record Header(List<String> sites, long maxLagMs) implements HistoryEntry {}
+  /**
+   * The first entry of a run, and of each resumption.
+   *
+   * @param maxClockOffsetMs how far a node's clock may differ from the clients'; 0 on one machine
+   */
+  record Header(List<String> sites, long maxLagMs, long maxClockOffsetMs) implements HistoryEntry {}
 
   /** An ingest request, which is on disk before it is sent. */
   record Write(long id, long timeMs, String site, String node, List<Part> parts)

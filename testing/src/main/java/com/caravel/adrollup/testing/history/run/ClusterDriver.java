@@ -1,61 +1,54 @@
 package com.caravel.adrollup.testing.history.run;
 
-import com.caravel.adrollup.cli.Main;
 import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.cli.local.LocalCluster;
-import com.caravel.adrollup.model.topology.NodeRole;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
 /** Controls the processes, links and directories of a local cluster. Thread-safe. */
-final class ClusterDriver {
+final class ClusterDriver extends TargetCluster {
   private final LocalCluster cluster;
 
   ClusterDriver(Path dataDirectory) throws IOException {
+    super(dataDirectory);
     cluster = new LocalCluster(dataDirectory);
   }
 
+  @Override
   ClusterFile readClusterFile() throws IOException {
     return cluster.readClusterFile();
   }
 
-  static List<String> getNames(List<ClusterFile.Node> nodes) {
-    return nodes.stream().map(ClusterFile.Node::name).toList();
-  }
-
-  List<ClusterFile.Node> listCentralNodes() throws IOException {
-    return readClusterFile().getNodes(NodeRole.CENTRAL);
-  }
-
-  /** Waits until each of nodes is ready or has left the cluster. */
-  void waitUntilReady(List<ClusterFile.Node> nodes, RecordingClient client)
-      throws IOException, InterruptedException {
-    for (ClusterFile.Node node : nodes) {
-      Polling.waitUntil(
-          node.name() + " is ready",
-          () -> client.fetchPath(node, "/readyz").isSuccessful() || !containsNode(node));
+  @Override
+  void startCluster(RunOptions options) throws IOException, InterruptedException {
+    String maxLag = "max_lag=" + options.maxLag.toMillis() + "ms";
+    List<String> arguments = new ArrayList<>(List.of("local", "up", "--detach", "--set", maxLag));
+    arguments.addAll(options.clusterArguments);
+    runCommand(arguments);
+    for (String site : listSites()) {
+      // A cut outlasts an interrupted run.
+      setLinkCut(site, false);
     }
   }
 
-  /** Runs the adrollup command with arguments on this cluster, and returns its output. */
-  String runCommand(List<String> arguments) throws IOException, InterruptedException {
-    List<String> command = new ArrayList<>();
-    command.add(ProcessHandle.current().info().command().orElseThrow());
-    command.addAll(List.of("-XX:TieredStopAtLevel=1", "--enable-native-access=ALL-UNNAMED"));
-    command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
-    command.addAll(arguments);
-    command.addAll(List.of("--data-dir", cluster.getDirectory().root().toString()));
-    return runProgram(command.toArray(String[]::new));
+  @Override
+  void stopCluster() throws IOException, InterruptedException {
+    runCommand(List.of("local", "down"));
   }
 
-  /** Returns whether node is still in the cluster; a shard split removes nodes. */
-  boolean containsNode(ClusterFile.Node node) throws IOException {
-    return cluster.getDirectory().readTopology().nodes().stream()
-        .anyMatch(member -> member.name().equals(node.name()));
+  @Override
+  void beginIsolation(List<ClusterFile.Node> running, RecordingClient client)
+      throws IOException, InterruptedException {
+    sendSignal("STOP", listCentralNodesExcept(running));
+  }
+
+  @Override
+  void endIsolation(List<ClusterFile.Node> running, RecordingClient client)
+      throws IOException, InterruptedException {
+    sendSignal("CONT", listCentralNodesExcept(running));
   }
 
   void startNodes(List<ClusterFile.Node> nodes) throws IOException {
@@ -89,17 +82,6 @@ final class ClusterDriver {
 
   void setLinkCut(String site, boolean cut) throws IOException {
     cluster.getLinks().updateConditions(site, conditions -> conditions.withCut(cut));
-  }
-
-  /** Returns the output of command, or throws it if the exit code is not 0. */
-  static String runProgram(String... command) throws IOException, InterruptedException {
-    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
-    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-    if (process.waitFor() != 0) {
-      throw new IOException(
-          "%s exited with %d: %s".formatted(command[0], process.exitValue(), output));
-    }
-    return output;
   }
 
   private Optional<ProcessHandle> findProcess(ClusterFile.Node node) throws IOException {

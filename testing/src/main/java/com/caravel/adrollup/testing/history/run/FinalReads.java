@@ -21,14 +21,17 @@ import java.util.stream.Collectors;
  */
 final class FinalReads {
   private static final int REPLICAS_PER_SHARD = 3;
+  private static final int MAX_CONCURRENT_READS = 4;
   private static final Pattern STORED_EVENTS =
       Pattern.compile("^adrollup_stored_events(?:[{].*[}])? (.+)$", Pattern.MULTILINE);
+  private static final Pattern WATERMARK_LAG =
+      Pattern.compile("^adrollup_watermark_lag_seconds[{].*[}] ([0-9].*)$", Pattern.MULTILINE);
 
-  private final ClusterDriver cluster;
+  private final TargetCluster cluster;
   private final RecordingClient client;
   private final HistoryFile history;
 
-  FinalReads(ClusterDriver cluster, RecordingClient client, HistoryFile history) {
+  FinalReads(TargetCluster cluster, RecordingClient client, HistoryFile history) {
     this.cluster = cluster;
     this.client = client;
     this.history = history;
@@ -42,27 +45,46 @@ final class FinalReads {
         nodes.stream()
             .collect(Collectors.groupingBy(node -> Objects.requireNonNull(node.shard())))
             .values();
+    // A lagging replica needs its peers for batches that the sites have already deleted.
+    for (ClusterFile.Node node : nodes) {
+      Polling.waitUntil(
+          node.name() + " reaches the final watermark", () -> hasWatermark(node, minWatermarkMs));
+    }
     for (int replicaIndex = 0; replicaIndex < REPLICAS_PER_SHARD; replicaIndex++) {
       List<ClusterFile.Node> running = new ArrayList<>();
       for (List<ClusterFile.Node> shard : shards) {
         running.add(shard.get(replicaIndex));
       }
-      List<ClusterFile.Node> paused =
-          nodes.stream().filter(node -> !running.contains(node)).toList();
-      cluster.sendSignal("STOP", paused);
+      cluster.beginIsolation(running, client);
       try {
+        try (TaskGroup reads = new TaskGroup(MAX_CONCURRENT_READS)) {
+          for (ClusterFile.Node node : running) {
+            reads.startTask(() -> readReplica(node, minWatermarkMs));
+          }
+        }
         long storedEventCount = 0;
         for (ClusterFile.Node node : running) {
-          readReplica(node, minWatermarkMs);
           storedEventCount += fetchStoredEventCount(node);
         }
         history.appendEntry(
-            new HistoryEntry.ReplicaCount(ClusterDriver.getNames(running), storedEventCount));
+            new HistoryEntry.ReplicaCount(TargetCluster.getNames(running), storedEventCount));
       } finally {
-        cluster.sendSignal("CONT", paused);
+        cluster.endIsolation(running, client);
       }
     }
-    history.appendEntry(new HistoryEntry.End(ClusterDriver.getNames(nodes)));
+    history.appendEntry(new HistoryEntry.End(TargetCluster.getNames(nodes)));
+  }
+
+  private boolean hasWatermark(ClusterFile.Node node, long minWatermarkMs)
+      throws InterruptedException {
+    double maxLagSeconds = (System.currentTimeMillis() - minWatermarkMs) / 1e3;
+    long currentGroupCount =
+        WATERMARK_LAG
+            .matcher(client.fetchPath(node, "/metrics").body())
+            .results()
+            .filter(lag -> Double.parseDouble(lag.group(1)) <= maxLagSeconds)
+            .count();
+    return currentGroupCount >= cluster.directory.readTopology().groups().size();
   }
 
   private void readReplica(ClusterFile.Node node, long minWatermarkMs)

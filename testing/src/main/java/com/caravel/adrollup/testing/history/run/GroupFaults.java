@@ -55,7 +55,7 @@ final class GroupFaults {
     if (!cluster.containsNode(node)) {
       return;
     }
-    String names = ClusterDriver.getNames(targets).toString();
+    String names = TargetCluster.getNames(targets).toString();
     history.appendAction(node.role().name() + " " + kind, names);
     switch (kind) {
       case KILL_ONE, KILL_SEVERAL -> restartNodes(targets, this::sleepRandomly);
@@ -67,7 +67,7 @@ final class GroupFaults {
       case EMPTY_DISK ->
           restartNodes(
               targets,
-              () -> ClusterDriver.runProgram("find", node.dataDir(), "-mindepth", "1", "-delete"));
+              () -> TargetCluster.runProgram("find", node.dataDir(), "-mindepth", "1", "-delete"));
       case OLD_DISK -> restoreOldDisk(node);
       case CUT_LINK -> cutLink(Objects.requireNonNull(node.site()));
     }
@@ -77,16 +77,16 @@ final class GroupFaults {
 
   private void restoreOldDisk(ClusterFile.Node node) throws IOException, InterruptedException {
     String copyDirectory = node.dataDir() + ".old";
-    ClusterDriver.runProgram("rm", "-rf", copyDirectory);
+    TargetCluster.runProgram("rm", "-rf", copyDirectory);
     restartNodes(
-        List.of(node), () -> ClusterDriver.runProgram("cp", "-Rp", node.dataDir(), copyDirectory));
+        List.of(node), () -> TargetCluster.runProgram("cp", "-Rp", node.dataDir(), copyDirectory));
     cluster.waitUntilReady(List.of(node), client);
     sleepRandomly();
     restartNodes(
         List.of(node),
         () -> {
-          ClusterDriver.runProgram("rm", "-rf", node.dataDir());
-          ClusterDriver.runProgram("mv", copyDirectory, node.dataDir());
+          TargetCluster.runProgram("rm", "-rf", node.dataDir());
+          TargetCluster.runProgram("mv", copyDirectory, node.dataDir());
         });
   }
 

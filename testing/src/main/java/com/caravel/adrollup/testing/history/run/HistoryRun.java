@@ -1,6 +1,7 @@
 package com.caravel.adrollup.testing.history.run;
 
 import com.caravel.adrollup.cli.local.ClusterFile;
+import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.testing.history.check.WriteIndex;
 import com.caravel.adrollup.testing.history.record.HistoryEntry;
@@ -8,22 +9,23 @@ import com.caravel.adrollup.testing.history.record.HistoryFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 
-/** Starts a local cluster, records a history under load and faults, and stops the cluster. */
+/** Records a history under load and faults, on a new local cluster or a deployed one. */
 public final class HistoryRun {
   private final RunOptions options;
-  private final ClusterDriver cluster;
+  private final TargetCluster cluster;
   private final HistoryFile history;
   private final Random seeds;
 
   private HistoryRun(RunOptions options, HistoryFile history) throws IOException {
     this.options = options;
-    this.cluster = new ClusterDriver(options.dataDirectory);
+    this.cluster =
+        options.deployed
+            ? new DeployedCluster(options.dataDirectory, history)
+            : new ClusterDriver(options.dataDirectory);
     this.history = history;
     this.seeds = new Random(options.seed);
   }
@@ -40,7 +42,7 @@ public final class HistoryRun {
       } catch (IOException e) {
         history.appendAction("aborted", e.toString());
       } finally {
-        run.cluster.runCommand(List.of("local", "down"));
+        run.cluster.stopCluster();
       }
     }
   }
@@ -49,7 +51,11 @@ public final class HistoryRun {
     if (options.eventsPerSecond < 1 || options.queriesPerSecond < 1) {
       throw new IllegalArgumentException("--event-rate and --query-rate must be at least 1");
     }
-    for (Path path : List.of(options.dataDirectory, historyPath)) {
+    if (options.deployed && !options.clusterArguments.isEmpty()) {
+      throw new IllegalArgumentException("--deployed takes no options for 'adrollup local up'");
+    }
+    for (Path path :
+        options.deployed ? List.of(historyPath) : List.of(options.dataDirectory, historyPath)) {
       if (Files.exists(path) != options.resume) {
         throw new IllegalArgumentException(
             path + (options.resume ? " does not exist" : " exists; pass a new path or --resume"));
@@ -58,21 +64,10 @@ public final class HistoryRun {
   }
 
   private void startCluster() throws IOException, InterruptedException {
-    long maxLagMs = options.maxLag.toMillis();
-    List<String> arguments =
-        new ArrayList<>(List.of("local", "up", "--detach", "--set", "max_lag=" + maxLagMs + "ms"));
-    arguments.addAll(options.clusterArguments);
-    cluster.runCommand(arguments);
-    List<String> sites =
-        cluster.readClusterFile().getNodes(NodeRole.SITE).stream()
-            .map(node -> Objects.requireNonNull(node.site()))
-            .distinct()
-            .toList();
-    for (String site : sites) {
-      // A cut outlasts an interrupted run.
-      cluster.setLinkCut(site, false);
-    }
-    history.appendEntry(new HistoryEntry.Header(sites, maxLagMs));
+    cluster.startCluster(options);
+    long maxLagMs = cluster.directory.readTopology().settings().getMillis(CommonSettings.MAX_LAG);
+    history.appendEntry(
+        new HistoryEntry.Header(cluster.listSites(), maxLagMs, options.maxClockOffset.toMillis()));
     history.appendAction(options.resume ? "resumed" : "started", "seed " + options.seed);
   }
 
@@ -80,6 +75,8 @@ public final class HistoryRun {
     WriteIndex previous = WriteIndex.readHistory(historyPath);
     ClusterFile clusterFile = cluster.readClusterFile();
     try (var client = new RecordingClient(clusterFile, history, previous.getNextWriteId())) {
+      cluster.waitUntilReady(clusterFile.nodes(), client);
+      history.appendAction("load started", "every node is ready");
       var writes = new WriteLoad(client, clusterFile.getNodes(NodeRole.SITE), seeds.nextLong());
       var reads = new ReadLoad(cluster, client, writes, seeds.nextLong());
       AtomicBoolean active = new AtomicBoolean(true);
@@ -104,11 +101,11 @@ public final class HistoryRun {
 
   private void runFaultsAndCommands(RecordingClient client)
       throws IOException, InterruptedException {
-    var faults = new GroupFaults(cluster, client, history, options.maxLag, seeds.nextLong());
-    var schedule = new FaultSchedule(cluster, faults, seeds.nextLong());
     AtomicBoolean active = new AtomicBoolean(true);
     try (TaskGroup tasks = new TaskGroup(Integer.MAX_VALUE)) {
-      if (!options.faultsDisabled) {
+      if (!options.faultsDisabled && cluster instanceof ClusterDriver driver) {
+        var faults = new GroupFaults(driver, client, history, options.maxLag, seeds.nextLong());
+        var schedule = new FaultSchedule(driver, faults, seeds.nextLong());
         tasks.startTask(() -> schedule.injectFaults(options.faultInterval, active::get));
       }
       try {

@@ -23,13 +23,13 @@ final class ReadLoad {
   private static final int CAMPAIGNS_PER_QUERY = 24;
   private static final long MAX_AGE_MS = Duration.ofDays(2).toMillis();
 
-  private final ClusterDriver cluster;
+  private final TargetCluster cluster;
   private final RecordingClient client;
   private final WriteLoad writes;
   private final Random random;
   private volatile long sampledWatermarkMs;
 
-  ReadLoad(ClusterDriver cluster, RecordingClient client, WriteLoad writes, long seed) {
+  ReadLoad(TargetCluster cluster, RecordingClient client, WriteLoad writes, long seed) {
     this.cluster = cluster;
     this.client = client;
     this.writes = writes;

@@ -27,6 +27,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /** Sends single HTTP requests, without retries, and records writes and reads. Thread-safe. */
 final class RecordingClient implements AutoCloseable {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(70);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
 
   private final HistoryFile history;
   private final ClusterFile.Tokens tokens;
@@ -79,6 +80,11 @@ final class RecordingClient implements AutoCloseable {
   /** Sends a GET request, which is not recorded. */
   Response fetchPath(ClusterFile.Node node, String path) throws InterruptedException {
     return sendRequest(createRequest(node, path, tokens.admin()), READ_TIMEOUT);
+  }
+
+  boolean isResponding(ClusterFile.Node node) throws InterruptedException {
+    return sendRequest(createRequest(node, "/healthz", tokens.admin()), PROBE_TIMEOUT).status()
+        != Response.NO_RESPONSE;
   }
 
   @Override

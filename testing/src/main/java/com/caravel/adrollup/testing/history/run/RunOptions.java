@@ -17,6 +17,18 @@ public final class RunOptions {
   Path dataDirectory = Path.of("");
 
   @Option(
+      names = "--deployed",
+      description =
+          "Use the running, empty cluster that 'adrollup init' created in --data-dir. You inject"
+              + " the faults, and pause the replicas that the run names at its end.")
+  boolean deployed;
+
+  @Option(
+      names = "--max-clock-offset",
+      description = "How far a node's clock may differ from this machine's. Default: 0s.")
+  Duration maxClockOffset = Duration.ZERO;
+
+  @Option(
       names = "--resume",
       description = "Continue an interrupted run's cluster and history, as after a power loss.")
   boolean resume;
@@ -34,7 +46,8 @@ public final class RunOptions {
 
   @Option(
       names = "--max-lag",
-      description = "The cluster's max_lag, which also scales the faults' length. Default: 15s.")
+      description =
+          "A local cluster's max_lag, which also scales the faults' length. Default: 15s.")
   Duration maxLag = Duration.ofSeconds(15);
 
   @Option(

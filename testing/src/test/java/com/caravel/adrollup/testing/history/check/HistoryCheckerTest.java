@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -56,7 +57,7 @@ class HistoryCheckerTest {
   /** The original is sent at second 10 and the other variants at 20; each takes one second. */
   @BeforeEach
   void recordCorrectHistory() throws IOException {
-    entries.add(new HistoryEntry.Header(List.of("east"), 5000));
+    entries.add(new HistoryEntry.Header(List.of("east"), 5000, 0));
     addWrite(10, 40, ORIGINAL);
     addWrite(20, 20, LOSER, WINNER, REVISED, VOIDED);
     addRead(13, formatAnswer(Grouping.CREATIVE, 12, parseEvents(ORIGINAL)));
@@ -81,6 +82,26 @@ class HistoryCheckerTest {
   void rejectsLostEvent() throws IOException {
     addRead(13, formatAnswer(Grouping.CREATIVE, 12, parseEvents(ORIGINAL).subList(1, 40)));
     assertThat(findViolations()).contains(MISSING_EVENTS);
+  }
+
+  @Test
+  void allowsOnlyTheDeclaredClockOffset() throws IOException {
+    addRead(14, formatAnswer(Grouping.CREATIVE, 13, parseEvents(ORIGINAL)));
+    addRead(13, formatAnswer(Grouping.CREATIVE, 12, List.of()));
+    entries.set(0, new HistoryEntry.Header(List.of("east"), 5000, 1000));
+    assertThat(findViolations()).isEmpty();
+    entries.set(0, new HistoryEntry.Header(List.of("east"), 5000, 999));
+    assertThat(findViolations()).contains(MISSING_EVENTS);
+  }
+
+  @Test
+  void timesBlockUntilAllOfItsEventsAreVisible() throws IOException {
+    entries.subList(1, entries.size()).clear();
+    addWrite(10, 40, ORIGINAL);
+    addRead(12, formatAnswer(Grouping.CREATIVE, 9, parseEvents(ORIGINAL).subList(0, 39)));
+    addRead(13, formatAnswer(Grouping.CREATIVE, 12, parseEvents(ORIGINAL)));
+    assertThat(Timeline.formatTimeline(writeHistory(), Duration.ofSeconds(10)))
+        .endsWith("east_freshness_p99_ms\n2027-01-01T00:00:10Z,4,1000,,,0,3010,2010");
   }
 
   @Test

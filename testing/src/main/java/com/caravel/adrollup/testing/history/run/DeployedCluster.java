@@ -1,0 +1,101 @@
+package com.caravel.adrollup.testing.history.run;
+
+import com.caravel.adrollup.cli.local.ClusterFile;
+import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.model.topology.NodeSpec;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.server.auth.Scope;
+import com.caravel.adrollup.testing.history.record.HistoryFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * A running cluster on other machines. The run is only its client: the operator injects the faults,
+ * and pauses the replicas that the run names. Nodes may be replaced, but not added or removed.
+ */
+final class DeployedCluster extends TargetCluster {
+  private static final Duration TOKEN_LIFETIME = Duration.ofDays(7);
+
+  private final HistoryFile history;
+  private final ClusterFile clusterFile;
+
+  DeployedCluster(Path dataDirectory, HistoryFile history) {
+    super(dataDirectory);
+    this.history = history;
+    Topology topology = directory.readTopology();
+    clusterFile =
+        new ClusterFile(
+            topology.nodes().stream().map(node -> describeNode(topology, node)).toList(),
+            new ClusterFile.Tokens(
+                createToken(Scope.ADMIN), createToken(Scope.INGEST), createToken(Scope.BACKFILL)),
+            directory.getCaFile().toString());
+  }
+
+  @Override
+  ClusterFile readClusterFile() {
+    return clusterFile;
+  }
+
+  @Override
+  void startCluster(RunOptions options) {}
+
+  @Override
+  void stopCluster() {}
+
+  @Override
+  void beginIsolation(List<ClusterFile.Node> running, RecordingClient client)
+      throws IOException, InterruptedException {
+    history.appendAction(
+        "waiting for the operator",
+        "let %s run, and pause the other central nodes".formatted(getNames(running)));
+    Polling.waitUntil(
+        "only %s run".formatted(getNames(running)), () -> isIsolated(running, client));
+  }
+
+  @Override
+  void endIsolation(List<ClusterFile.Node> running, RecordingClient client)
+      throws IOException, InterruptedException {
+    if (!isIsolated(running, client)) {
+      throw new IOException(
+          "Other central nodes were resumed during the final reads of " + getNames(running));
+    }
+  }
+
+  private boolean isIsolated(List<ClusterFile.Node> running, RecordingClient client)
+      throws IOException, InterruptedException {
+    Set<ClusterFile.Node> responding = ConcurrentHashMap.newKeySet();
+    try (TaskGroup probes = new TaskGroup(Integer.MAX_VALUE)) {
+      for (ClusterFile.Node node : listCentralNodes()) {
+        probes.startTask(
+            () -> {
+              if (client.isResponding(node)) {
+                responding.add(node);
+              }
+            });
+      }
+    }
+    return responding.equals(Set.copyOf(running));
+  }
+
+  private static ClusterFile.Node describeNode(Topology topology, NodeSpec node) {
+    boolean central = node.role() == NodeRole.CENTRAL;
+    return new ClusterFile.Node(
+        node.name(),
+        node.role(),
+        central ? null : topology.getGroupOfNode(node.name()).site(),
+        central ? topology.getShardOfNode(node.name()).id() : null,
+        node.url(),
+        null,
+        "");
+  }
+
+  private String createToken(Scope scope) {
+    return directory
+        .createTokenIssuer()
+        .createToken("history-check", List.of(scope), List.of(), TOKEN_LIFETIME);
+  }
+}
