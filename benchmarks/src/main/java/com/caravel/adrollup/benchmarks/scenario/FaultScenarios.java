@@ -9,6 +9,8 @@ import com.caravel.adrollup.log.LogSettings;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.workload.DeliveryPlan;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -61,6 +63,25 @@ final class FaultScenarios {
     links.updateConditions(LARGEST_SITE, _ -> original);
     return () ->
         "%.1f MB/s; %s".formatted(bytesPerSecond / 1e6, describeDrain(load, cutSeconds, drain));
+  }
+
+  /** Restarts a central node with an empty disk, while clients use the others. */
+  static Supplier<String> rebuildReplica(ScenarioLoad load)
+      throws IOException, InterruptedException {
+    String nodeName = "central-3";
+    signalNodes(load, "KILL", List.of(nodeName));
+    TimeWindow outage = load.runPhase();
+    Path dataDirectory = Path.of(load.cluster.readClusterFile().getNode(nodeName).dataDir());
+    Files.move(dataDirectory, dataDirectory.resolveSibling(nodeName + ".lost"));
+    long startMs = System.currentTimeMillis();
+    restoreNodes(load);
+    TimeWindow rebuild = new TimeWindow(startMs, System.currentTimeMillis());
+    return () ->
+        "ready %.1f s after its start; %s%n  while it was down: %s"
+            .formatted(
+                (rebuild.endMs() - startMs) / 1e3,
+                load.getLatencies(rebuild),
+                load.getLatencies(outage));
   }
 
   /** Sends signal to one site node and one central node, while clients use the others. */

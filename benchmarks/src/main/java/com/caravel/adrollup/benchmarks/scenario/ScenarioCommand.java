@@ -45,6 +45,7 @@ public final class ScenarioCommand implements Callable<Integer> {
               Map.<String, Scenario>entry(
                   "replay", (load, _) -> FaultScenarios.replayBacklog(load)),
               Map.entry("narrow-link", (load, _) -> FaultScenarios.replayOverNarrowLink(load)),
+              Map.entry("rebuild", (load, _) -> FaultScenarios.rebuildReplica(load)),
               Map.entry("kill", (load, _) -> FaultScenarios.loseNodes(load, "KILL")),
               Map.entry("pause", (load, _) -> FaultScenarios.loseNodes(load, "STOP")),
               Map.entry("pushback", (load, _) -> FaultScenarios.triggerPushback(load)),
@@ -77,7 +78,7 @@ public final class ScenarioCommand implements Callable<Integer> {
       paramLabel = "SCENARIO",
       arity = "1..*",
       description =
-          "replay, narrow-link, kill, pause, pushback, reconcile, hot-advertiser, query-flood, late-burst, query-overload, ingest-overload or slow-clients.")
+          "replay, narrow-link, rebuild, kill, pause, pushback, reconcile, hot-advertiser, query-flood, late-burst, query-overload, ingest-overload or slow-clients.")
   private List<String> names;
 
   @Override
