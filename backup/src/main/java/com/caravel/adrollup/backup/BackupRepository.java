@@ -1,12 +1,13 @@
 package com.caravel.adrollup.backup;
 
 import com.caravel.adrollup.backup.BackupManifest.StoredFile;
-import com.caravel.adrollup.backup.storage.ObjectStorage;
+import com.caravel.adrollup.backup.storage.ObjectStorages;
 import com.caravel.adrollup.metadata.DocumentId;
 import com.caravel.adrollup.store.version.Manifest;
 import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.DiskFile;
+import com.caravel.adrollup.transport.ObjectStorage;
 import com.caravel.adrollup.transport.StateFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -31,7 +32,7 @@ public record BackupRepository(ObjectStorage storage) {
 
   /** Opens a value of {@code backup_url} with the credentials in this process's environment. */
   public static BackupRepository open(String url) throws IOException {
-    return new BackupRepository(ObjectStorage.open(url, System.getenv()));
+    return new BackupRepository(ObjectStorages.openStorage(url));
   }
 
   /** Returns the complete backups by shard, oldest first. */

@@ -6,6 +6,7 @@ import com.caravel.adrollup.store.CorruptStoreException;
 import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.ObjectStorage;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,10 +21,17 @@ public final class Replica {
 
   private final NodeEnvironment environment;
   private final Shard shard;
+  private final ObjectStorage.Factory storageFactory;
   private volatile @Nullable ReplicaNode node;
   private volatile ReplicaStatus status;
 
+  /** Creates a replica that cannot reach an archive. */
   public Replica(NodeEnvironment environment) {
+    this(environment, ObjectStorage.Factory.NONE);
+  }
+
+  public Replica(NodeEnvironment environment, ObjectStorage.Factory storageFactory) {
+    this.storageFactory = storageFactory;
     this.environment = environment;
     shard = environment.topology().getShardOfNode(environment.nodeName());
     status =
@@ -36,7 +44,7 @@ public final class Replica {
     return environment
         .loop()
         .offload(WorkerPool.DISK, () -> RangeMarker.claimDirectory(environment.disk(), shard))
-        .thenComposeAsync(_ -> ShardStore.open(environment), environment.loop())
+        .thenComposeAsync(_ -> ShardStore.open(environment, storageFactory), environment.loop())
         .thenAcceptAsync(
             store -> {
               ReplicaNode started =

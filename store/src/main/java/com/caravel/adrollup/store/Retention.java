@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store;
 
+import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.row.Grain;
 import java.util.Collections;
@@ -40,6 +41,12 @@ public record Retention(long rawFloorMs, long rollupFloorMs, Set<Long> purgedAdv
 
   public boolean isPurged(long advertiser) {
     return !purgedAdvertisers.isEmpty() && purgedAdvertisers.contains(advertiser);
+  }
+
+  /** Returns whether dictionary has tuples of a purged advertiser, so that it takes no more. */
+  public boolean hasPurgedAdvertiser(StoreDictionary dictionary) {
+    return purgedAdvertisers.stream()
+        .anyMatch(advertiser -> dictionary.findValueCode(Dimension.ADVERTISER, advertiser) >= 0);
   }
 
   private static boolean isFloor(long timeMs) {

@@ -2,8 +2,11 @@ package com.caravel.adrollup.store;
 
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.store.archive.ArchiveId;
+import com.caravel.adrollup.store.archive.ArchiveStatus;
 import com.caravel.adrollup.store.lifecycle.LogStructuredStore;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.ObjectStorage;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -23,8 +26,14 @@ public interface ShardStore extends AutoCloseable {
    * fail the result: the store opens with {@link #getCorruption} set, and with the coverage that it
    * had, if its manifest is readable.
    */
+  static CompletableFuture<ShardStore> open(
+      NodeEnvironment environment, ObjectStorage.Factory storageFactory) {
+    return LogStructuredStore.open(environment, storageFactory);
+  }
+
+  /** Opens a store that cannot reach an archive. */
   static CompletableFuture<ShardStore> open(NodeEnvironment environment) {
-    return LogStructuredStore.open(environment);
+    return open(environment, ObjectStorage.Factory.NONE);
   }
 
   /**
@@ -32,8 +41,10 @@ public interface ShardStore extends AutoCloseable {
    * to its value in watermarksMs, all in one atomic step. The result completes once snapshots show
    * that step; it is durable after the next flush.
    *
-   * <p>Calls take effect in call order. Outstanding calls are processed together, with their
-   * batches in parallel, and wait while flushing lags. The caller bounds the outstanding rows.
+   * <p>Calls take effect in call order, except that one which {@link #needsArchive} is overtaken by
+   * later ones, and fails alone if the archive does. Outstanding calls are processed together, with
+   * their batches in parallel, and wait while flushing lags. The caller bounds the outstanding
+   * rows.
    */
   CompletableFuture<FoldResult> fold(
       List<EventBatch> batches, Coverage coverage, Map<String, Long> watermarksMs);
@@ -70,6 +81,15 @@ public interface ShardStore extends AutoCloseable {
 
   /** Thread-safe. */
   StoreStatus getStatus();
+
+  /** Returns whether a fold of batches may wait for the archive. */
+  boolean needsArchive(List<EventBatch> batches);
+
+  /** Thread-safe. */
+  ArchiveStatus getArchiveStatus();
+
+  /** Returns the archived segments that the store or a pinned snapshot uses. Thread-safe. */
+  List<ArchiveId> listArchiveReferences();
 
   /** Pins the result of all completed folds, in constant time. Thread-safe. */
   StoreSnapshot pinSnapshot();

@@ -19,6 +19,12 @@ public interface StoreSnapshot extends AutoCloseable {
 
   Retention getRetention();
 
+  /**
+   * Returns whether planning or reading [fromMs, toMs) may wait for the archive, and fail with
+   * {@code archive_unavailable}. Such work belongs on the archive's worker pool.
+   */
+  boolean hasArchivedRows(long fromMs, long toMs);
+
   /** Returns the watermarks by site group, in epoch milliseconds, sorted by group. */
   Map<String, Long> getWatermarksMs();
 

@@ -25,6 +25,7 @@ final class StoreFixture {
   private final Simulation simulation;
   private final SimulatedMachine machine;
   private ShardStore store;
+  private MemoryStorage storage = new MemoryStorage();
 
   StoreFixture(long seed, Settings settings) {
     this(seed, settings, UnaryOperator.identity());
@@ -44,7 +45,8 @@ final class StoreFixture {
                     node.disk(),
                     node.rpc(),
                     node.topologyStore(),
-                    node.random())));
+                    node.random()),
+                _ -> storage));
   }
 
   /** Returns settings under which a few thousand events exercise every kind of job. */
@@ -54,6 +56,10 @@ final class StoreFixture {
         .with(StoreSettings.SEGMENT_ROWS.key(), Integer.toString(100 << random.nextInt(8)))
         .with(StoreSettings.DICTIONARY_SIZE.key(), random.nextInt(4) == 0 ? "60KB" : "0")
         .with(StoreSettings.ROLLUP_MIN_ROWS.key(), "1");
+  }
+
+  void setArchiveStorage(MemoryStorage archiveStorage) {
+    storage = archiveStorage;
   }
 
   ShardStore getStore() {
@@ -89,7 +95,7 @@ final class StoreFixture {
 
   void restartAfterPowerCut() {
     machine.cutPower();
-    store = simulation.await(ShardStore.open(machine.start()));
+    store = simulation.await(ShardStore.open(machine.start(), _ -> storage));
   }
 
   /** Receives all files of source, without installing them. */

@@ -9,5 +9,7 @@ public enum WorkerPool {
   /** Scanning and merging for queries. */
   QUERY,
   /** Compaction, scrubbing and other work that no client waits for. */
-  BACKGROUND
+  BACKGROUND,
+  /** Work that may wait for object storage. */
+  ARCHIVE
 }

@@ -1,8 +1,11 @@
 package com.caravel.adrollup.backup.storage;
 
 import com.caravel.adrollup.transport.Disk;
+import com.caravel.adrollup.transport.DiskFile;
+import com.caravel.adrollup.transport.ObjectStorage;
 import com.caravel.adrollup.transport.system.LocalDisk;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -12,9 +15,9 @@ final class DirectoryStorage implements ObjectStorage {
   private final Disk disk;
 
   DirectoryStorage(Path root) throws IOException {
-    // Creating root would put backups on the local disk whenever a network share is not mounted.
+    // Creating root would put objects on the local disk whenever a network share is not mounted.
     if (!Files.isDirectory(root)) {
-      throw new IOException("backup_url=%s is not an existing directory".formatted(root));
+      throw new IOException("url=%s is not an existing directory".formatted(root));
     }
     disk = new LocalDisk(root);
   }
@@ -28,6 +31,15 @@ final class DirectoryStorage implements ObjectStorage {
   @Override
   public byte[] getObject(String key) throws IOException {
     return disk.readAll(key);
+  }
+
+  @Override
+  public byte[] getRange(String key, long offset, int length) throws IOException {
+    try (DiskFile file = disk.open(key)) {
+      byte[] contents = new byte[length];
+      file.read(offset, ByteBuffer.wrap(contents));
+      return contents;
+    }
   }
 
   @Override

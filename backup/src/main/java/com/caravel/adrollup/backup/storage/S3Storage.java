@@ -1,19 +1,29 @@
 package com.caravel.adrollup.backup.storage;
 
+import com.caravel.adrollup.transport.ObjectStorage;
 import com.github.davidmoten.aws.lw.client.Client;
 import com.github.davidmoten.aws.lw.client.Credentials;
 import com.github.davidmoten.aws.lw.client.HttpMethod;
 import com.github.davidmoten.aws.lw.client.Request;
+import com.github.davidmoten.aws.lw.client.Response;
 import com.github.davidmoten.aws.lw.client.xml.XmlElement;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** Stores objects in an S3-compatible bucket, with path-style requests. */
 final class S3Storage implements ObjectStorage {
+  private static final int RANGE_TIMEOUT_SECONDS = 4;
+  private static final int RANGE_ATTEMPT_COUNT = 2;
+  private static final int NOT_FOUND = 404;
+  private static final int RANGE_NOT_SATISFIABLE = 416;
+
   private final Client client;
   private final String bucketUrl;
   private final String keyPrefix;
@@ -24,8 +34,7 @@ final class S3Storage implements ObjectStorage {
     String sessionToken = variables.get("AWS_SESSION_TOKEN");
     if (accessKey == null || secretKey == null) {
       throw new IOException(
-          "backup_url=%s needs the variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"
-              .formatted(url));
+          "url=%s needs the variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY".formatted(url));
     }
     client =
         Client.s3()
@@ -54,7 +63,25 @@ final class S3Storage implements ObjectStorage {
 
   @Override
   public byte[] getObject(String key) throws IOException {
-    return sendRequest(key, createRequest(key)::responseAsBytes);
+    return readObject(key, createRequest(key));
+  }
+
+  @Override
+  public byte[] getRange(String key, long offset, int length) throws IOException {
+    byte[] contents =
+        readObject(
+            key,
+            createRequest(key)
+                .header("Range", "bytes=" + offset + "-" + (offset + length - 1))
+                .connectTimeout(RANGE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .readTimeout(RANGE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .retryMaxAttempts(RANGE_ATTEMPT_COUNT));
+    if (contents.length != length) {
+      throw new EOFException(
+          "key=%s has %d bytes at offset=%d, expected %d"
+              .formatted(key, contents.length, offset, length));
+    }
+    return contents;
   }
 
   @Override
@@ -77,6 +104,21 @@ final class S3Storage implements ObjectStorage {
   @Override
   public void deleteObject(String key) throws IOException {
     sendRequest(key, createRequest(key).method(HttpMethod.DELETE)::responseAsBytes);
+  }
+
+  private byte[] readObject(String key, Request request) throws IOException {
+    Response response = sendRequest(key, request::response);
+    if (response.isOk()) {
+      return response.content();
+    }
+    String message =
+        "The request for %s/%s%s failed with status=%d"
+            .formatted(bucketUrl, keyPrefix, key, response.statusCode());
+    throw switch (response.statusCode()) {
+      case NOT_FOUND -> new NoSuchFileException(message);
+      case RANGE_NOT_SATISFIABLE -> new EOFException(message);
+      default -> new IOException(message + ": " + response.contentUtf8());
+    };
   }
 
   private Request createRequest(String key) {

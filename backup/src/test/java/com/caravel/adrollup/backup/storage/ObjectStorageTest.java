@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.caravel.adrollup.model.settings.CommonSettings;
+import com.caravel.adrollup.transport.ObjectStorage;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -25,8 +28,8 @@ class ObjectStorageTest {
 
   @Test
   void storesObjectsInAnExistingDirectory(@TempDir Path root) throws IOException {
-    assertContract(ObjectStorage.open(root.toString(), Map.of()), 3);
-    assertThatThrownBy(() -> ObjectStorage.open(root + "/unmounted", Map.of()))
+    assertContract(ObjectStorages.openStorage(root.toString(), Map.of()), 3);
+    assertThatThrownBy(() -> ObjectStorages.openStorage(root + "/unmounted", Map.of()))
         .hasMessageContaining("not an existing directory");
   }
 
@@ -52,12 +55,12 @@ class ObjectStorageTest {
     Process server = startServer(root, port);
     try {
       String url = "http://127.0.0.1:%d/bucket/some/prefix".formatted(port);
-      ObjectStorage storage = ObjectStorage.open(url, CREDENTIALS);
+      ObjectStorage storage = ObjectStorages.openStorage(url, CREDENTIALS);
       waitUntilListening(server, port, root.resolve("log"));
       // One page of a listing has at most 1,000 keys.
       assertContract(storage, 1_003);
       ObjectStorage unauthorized =
-          ObjectStorage.open(
+          ObjectStorages.openStorage(
               url, Map.of("AWS_ACCESS_KEY_ID", "test-key", "AWS_SECRET_ACCESS_KEY", "wrong"));
       assertThatThrownBy(() -> unauthorized.listNames("chunks/a"))
           .isInstanceOf(IOException.class)
@@ -78,6 +81,14 @@ class ObjectStorageTest {
     storage.putObject("chunks/a/0000", contents);
     storage.putObject("chunks/ab/other", new byte[] {2});
     assertThat(Arrays.mismatch(storage.getObject("chunks/a/0000"), contents)).isEqualTo(-1);
+    assertThat(storage.getRange("chunks/a/0000", 1 << 20, 100))
+        .isEqualTo(Arrays.copyOfRange(contents, 1 << 20, (1 << 20) + 100));
+    for (int offset : new int[] {0, 5}) {
+      assertThatThrownBy(() -> storage.getRange("chunks/ab/other", offset, 2))
+          .isInstanceOf(EOFException.class);
+    }
+    assertThatThrownBy(() -> storage.getRange("chunks/ab/missing", 0, 1))
+        .isInstanceOf(NoSuchFileException.class);
 
     storage.deleteObject("chunks/a/0000");
     storage.deleteObject("chunks/a/0000");

@@ -28,13 +28,14 @@ public final class CommonSettings {
           "backup_url",
           "",
           "An absolute directory, or https://HOST/BUCKET/PREFIX on S3. Empty turns backups off.",
-          CommonSettings::parseBackupUrl);
+          CommonSettings::parseStorageUrl);
 
   public static final List<Setting<?>> ALL = List.of(MAX_LATENESS, MAX_LAG, BACKUP_URL);
 
   private CommonSettings() {}
 
-  private static String parseBackupUrl(String text) {
+  /** Returns text if it is empty or names a directory or bucket, and throws otherwise. */
+  public static String parseStorageUrl(String text) {
     if (!text.matches("|/.+|https?://[A-Za-z0-9.-]+(:\\d{1,5})?(/\\w[\\w.-]*)+/?")) {
       throw new IllegalArgumentException(
           "expected an absolute directory, or https://HOST/BUCKET/PREFIX without credentials");

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.server.replica;
 
+import com.caravel.adrollup.backup.storage.ObjectStorages;
 import com.caravel.adrollup.mirror.Mirror;
 import com.caravel.adrollup.mirror.MirrorSettings;
 import com.caravel.adrollup.model.Json;
@@ -11,6 +12,7 @@ import com.caravel.adrollup.replica.ReplicaStatus;
 import com.caravel.adrollup.server.node.Feature;
 import com.caravel.adrollup.server.node.NodeContext;
 import com.caravel.adrollup.store.StoreSettings;
+import com.caravel.adrollup.store.archive.ArchiveSettings;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
@@ -34,7 +36,8 @@ public final class ReplicaFeature implements Feature {
 
   @Override
   public List<Setting<?>> getSettings() {
-    return Stream.of(MirrorSettings.ALL, ReplicaSettings.ALL, StoreSettings.ALL)
+    return Stream.of(
+            MirrorSettings.ALL, ReplicaSettings.ALL, StoreSettings.ALL, ArchiveSettings.ALL)
         .flatMap(List::stream)
         .toList();
   }
@@ -46,7 +49,7 @@ public final class ReplicaFeature implements Feature {
     }
     NodeEnvironment environment = node.getEnvironment();
     Mirror mirror = new Mirror(environment);
-    Replica replica = new Replica(environment);
+    Replica replica = new Replica(environment, ObjectStorages::openStorage);
     mirror.start();
     environment.loop().haltOnFailure(replica.start());
     node.addComponent(Mirror.class, mirror);

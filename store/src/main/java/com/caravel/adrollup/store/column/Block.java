@@ -1,8 +1,6 @@
 package com.caravel.adrollup.store.column;
 
 import com.caravel.adrollup.model.Checksums;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,7 +94,7 @@ final class Block {
           new byte
               [Math.max(length, Math.min(2 * length, MAX_WINDOW_BYTES)) + BitPacking.PADDING_BYTES];
     }
-    MemorySegment.copy(newSource.getBytes(), ValueLayout.JAVA_BYTE, offset, bytes, 0, length);
+    newSource.copyBytes(offset, bytes, length);
     windowOffset = offset;
     windowLength = length;
   }

@@ -2,15 +2,33 @@ package com.caravel.adrollup.store.column;
 
 import com.caravel.adrollup.store.CorruptStoreException;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Immutable bytes whose readers verify checksums and report mismatches to one listener. */
 public final class ByteSource {
+  /** Reads the bytes before offset 0, which are not in memory. */
+  public interface PrefixReader {
+    /** Copies length bytes from the negative offset to the start of target. Blocks. */
+    void readBytes(long offset, byte[] target, int length);
+  }
+
   private final String name;
+  private final @Nullable PrefixReader prefix;
   private final MemorySegment bytes;
   private final Consumer<String> corruptionListener;
 
   public ByteSource(String name, MemorySegment bytes, Consumer<String> corruptionListener) {
+    this(name, null, bytes, corruptionListener);
+  }
+
+  private ByteSource(
+      String name,
+      @Nullable PrefixReader prefix,
+      MemorySegment bytes,
+      Consumer<String> corruptionListener) {
+    this.prefix = prefix;
     this.name = name;
     this.bytes = bytes;
     this.corruptionListener = corruptionListener;
@@ -18,6 +36,28 @@ public final class ByteSource {
 
   public MemorySegment getBytes() {
     return bytes;
+  }
+
+  public ByteSource withPrefix(PrefixReader reader) {
+    return new ByteSource(name, reader, bytes, corruptionListener);
+  }
+
+  /** Copies length bytes from offset, which may lie in the prefix, to the start of target. */
+  void copyBytes(long offset, byte[] target, int length) {
+    int prefixLength = 0;
+    if (offset < 0 && prefix != null) {
+      prefixLength = (int) Math.min(length, -offset);
+      prefix.readBytes(offset, target, prefixLength);
+    }
+    if (prefixLength < length) {
+      MemorySegment.copy(
+          bytes,
+          ValueLayout.JAVA_BYTE,
+          offset + prefixLength,
+          target,
+          prefixLength,
+          length - prefixLength);
+    }
   }
 
   /**

@@ -48,6 +48,11 @@ public final class Table {
     return rowCount;
   }
 
+  /** Returns the offset at which the blocks end and their index starts. */
+  public long getIndexOffset() {
+    return indexOffset;
+  }
+
   public long getValue(BlockCache cache, int column, int row) {
     return loadBlock(cache, column, row).getValue(row % Block.ROW_COUNT);
   }

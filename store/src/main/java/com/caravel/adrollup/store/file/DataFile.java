@@ -3,6 +3,9 @@ package com.caravel.adrollup.store.file;
 import com.caravel.adrollup.model.Checksums;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
+import com.caravel.adrollup.store.archive.Archive;
+import com.caravel.adrollup.store.archive.ArchiveId;
+import com.caravel.adrollup.store.archive.ArchivedRange;
 import com.caravel.adrollup.store.column.ByteSource;
 import com.caravel.adrollup.store.column.LittleEndian;
 import com.caravel.adrollup.transport.CorruptFileException;
@@ -14,9 +17,11 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable, memory-mapped and reference-counted segment or rollup file. Thread-safe.
@@ -38,6 +43,7 @@ public final class DataFile {
   private final MappedFile mapping;
   private final ByteSource source;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
+  private volatile @Nullable ArchiveId archiveId;
 
   private DataFile(StoreDirectory directory, FileEntry entry, MappedFile mapping) {
     this.directory = directory;
@@ -66,7 +72,7 @@ public final class DataFile {
     try {
       return factory.apply(file, Json.fromBytes(file.readMetadata(), metadataType));
     } catch (IOException | RuntimeException e) {
-      file.mapping.close();
+      file.close();
       throw e;
     }
   }
@@ -106,6 +112,40 @@ public final class DataFile {
     return source;
   }
 
+  /** Returns the bytes before the metadata. */
+  public MemorySegment getBody() {
+    long trailerOffset = entry.sizeBytes() - TRAILER_BYTES;
+    return mapping
+        .segment()
+        .asSlice(0, trailerOffset - mapping.segment().get(LittleEndian.INT_LAYOUT, trailerOffset));
+  }
+
+  /** Returns the file's bytes preceded by range, which stays referenced while the file is open. */
+  public ByteSource attachArchive(ArchivedRange range) {
+    Archive archive = directory.archive();
+    archive.addReference(range.id());
+    archiveId = range.id();
+    return source.withPrefix(
+        (offset, target, length) ->
+            archive.readRange(range, range.sizeBytes() + offset, target, length));
+  }
+
+  /** Marks the store as corrupt, and throws, unless the mapped bytes have the file's checksum. */
+  public void verifyMapping() {
+    long end = entry.sizeBytes() - Integer.BYTES;
+    CRC32C checksum = new CRC32C();
+    for (long offset = 0; offset < end; offset += READ_BUFFER_BYTES) {
+      checksum.update(
+          mapping
+              .segment()
+              .asSlice(offset, Math.min(READ_BUFFER_BYTES, end - offset))
+              .toArray(ValueLayout.JAVA_BYTE));
+    }
+    if ((int) checksum.getValue() != mapping.segment().get(LittleEndian.INT_LAYOUT, end)) {
+      throw source.reportCorruption("file checksum", end);
+    }
+  }
+
   public void retain() {
     referenceCount.incrementAndGet();
   }
@@ -113,7 +153,7 @@ public final class DataFile {
   /** Drops a reference. The last one unmaps the file, which does not delete it. */
   public void release() {
     if (referenceCount.decrementAndGet() == 0) {
-      directory.runLater(mapping::close);
+      directory.runLater(this::close);
     }
   }
 
@@ -121,6 +161,11 @@ public final class DataFile {
   public void discard() {
     release();
     directory.deleteLater(List.of(entry.name()));
+  }
+
+  private void close() {
+    mapping.close();
+    Optional.ofNullable(archiveId).ifPresent(directory.archive()::removeReference);
   }
 
   private static void checkSize(FileEntry entry, long actualSize) throws CorruptFileException {

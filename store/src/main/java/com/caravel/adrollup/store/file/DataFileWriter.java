@@ -8,6 +8,8 @@ import com.caravel.adrollup.store.column.ByteSink;
 import com.caravel.adrollup.transport.DiskFile;
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.zip.CRC32C;
@@ -52,6 +54,16 @@ public final class DataFileWriter implements ByteSink, Closeable {
     if (position - syncedPosition >= SYNC_INTERVAL_BYTES) {
       file.sync();
       syncedPosition = position;
+    }
+  }
+
+  public void writeBytes(MemorySegment source) throws IOException {
+    for (long offset = 0; offset < source.byteSize(); offset += BUFFER_BYTES) {
+      byte[] part =
+          source
+              .asSlice(offset, Math.min(BUFFER_BYTES, source.byteSize() - offset))
+              .toArray(ValueLayout.JAVA_BYTE);
+      writeBytes(part, part.length);
     }
   }
 

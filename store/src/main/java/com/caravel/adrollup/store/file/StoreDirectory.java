@@ -1,8 +1,10 @@
 package com.caravel.adrollup.store.file;
 
+import com.caravel.adrollup.store.archive.Archive;
 import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.ObjectStorage;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.io.IOException;
 import java.util.Collection;
@@ -16,10 +18,16 @@ import org.slf4j.LoggerFactory;
  *
  * @param corruptionListener receives a description of each checksum mismatch, on any thread
  */
-public record StoreDirectory(NodeEnvironment environment, Consumer<String> corruptionListener) {
+public record StoreDirectory(
+    NodeEnvironment environment, Archive archive, Consumer<String> corruptionListener) {
   public static final String PATH = "store";
 
   private static final Logger LOG = LoggerFactory.getLogger(StoreDirectory.class);
+
+  /** Creates a directory without access to an archive. */
+  public StoreDirectory(NodeEnvironment environment, Consumer<String> corruptionListener) {
+    this(environment, new Archive(environment, ObjectStorage.Factory.NONE), corruptionListener);
+  }
 
   public static String getPath(String fileName) {
     return PATH + "/" + fileName;

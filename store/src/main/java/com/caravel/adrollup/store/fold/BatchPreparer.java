@@ -46,15 +46,20 @@ public final class BatchPreparer {
 
   /**
    * Returns the chunks of each batch, prepared against view, whose version the caller keeps pinned.
+   * Archived segments are not read; archivedCopies has their rows.
    */
-  public static List<List<PreparedChunk>> prepareBatches(StoreView view, List<EventBatch> batches) {
+  public static List<List<PreparedChunk>> prepareBatches(
+      StoreView view, List<ArchivedCopies> archivedCopies, List<EventBatch> batches) {
     int maxRowCount = batches.stream().mapToInt(EventBatch::getRowCount).max().orElse(0);
     BatchPreparer preparer =
         new BatchPreparer(view, Math.min(maxRowCount, Memtable.MAX_CHUNK_ROWS));
-    return batches.stream().map(preparer::prepareBatch).toList();
+    return batches.stream()
+        .map(batch -> BatchFilters.removePurgedRows(batch, view.progress().retention()))
+        .map(batch -> preparer.prepareBatch(batch, archivedCopies))
+        .toList();
   }
 
-  private List<PreparedChunk> prepareBatch(EventBatch batch) {
+  private List<PreparedChunk> prepareBatch(EventBatch batch, List<ArchivedCopies> archivedCopies) {
     List<PreparedChunk> chunks = new ArrayList<>();
     Dictionary dictionary = view.active().getDictionary();
     int[][] storeCodes = new int[DimensionGroup.COUNT][];
@@ -77,6 +82,7 @@ public final class BatchPreparer {
         searchMemtable(flushing.getMemtable(), chunk, copies);
       }
       searchSegments(chunk, copies);
+      archivedCopies.forEach(archived -> archived.addTo(chunk));
       chunks.add(chunk);
     }
     return chunks;
@@ -111,6 +117,7 @@ public final class BatchPreparer {
               dayStartMs,
               _ ->
                   view.version().findSegments(dayStartMs, dayEndMs).stream()
+                      .filter(segment -> !segment.isArchived())
                       .sorted(LATEST_END_FIRST)
                       .toList());
       // Rows after a segment's end are after all remaining segments, so recent rows drop out early.

@@ -169,6 +169,59 @@ final class Compactor {
                         }));
   }
 
+  /** Returns whether the day has no job, and will get none until it changes. */
+  boolean isSettled(long dayStartMs) {
+    return !idleTimesByDay.containsKey(dayStartMs);
+  }
+
+  /** Looks again for data that retention no longer keeps. */
+  void reconsiderRetention() {
+    consideredRetention = Retention.KEEP_ALL;
+    startJobs();
+  }
+
+  /**
+   * Commits outputs instead of input, unless that is in a job or gone. Completes with whether it
+   * did.
+   */
+  CompletableFuture<Boolean> replaceIfUnused(Partition input, List<Partition> outputs) {
+    if (pause != null
+        || !state.isUsable()
+        || !state.getView().version().getContents().partitions().contains(input)
+        || !busyPartitions.add(input)) {
+      return CompletableFuture.completedFuture(false);
+    }
+    runningJobCount.incrementAndGet();
+    return state
+        .commitChange(
+            contents -> contents.replacePartitions(List.of(input), outputs),
+            UnaryOperator.identity())
+        .thenApply(
+            _ -> {
+              busyPartitions.remove(input);
+              runningJobCount.decrementAndGet();
+              startJobs();
+              return true;
+            });
+  }
+
+  /** Returns the day's partitions without the archived ones, which are compacted only to expire. */
+  private List<Partition> listCompactable(long dayStartMs) {
+    List<Partition> day =
+        state
+            .getView()
+            .version()
+            .getDays(dayStartMs, dayStartMs + 1)
+            .getOrDefault(dayStartMs, List.of());
+    List<Partition> local = day.stream().filter(partition -> !partition.hasArchivedRows()).toList();
+    if (dayStartMs >= state.getView().getDurableRetention().rawFloorMs()) {
+      return local;
+    }
+    return local.size() == day.size() || state.getDirectory().archive().isHealthy()
+        ? day
+        : List.of();
+  }
+
   private long getRollupTimeMs() {
     return state.getMonotonicMs()
         + ROLLUP_DELAY_INTERVAL_COUNT * state.getLimits().flushIntervalMs();
@@ -234,12 +287,7 @@ final class Compactor {
   }
 
   private void startDayJobs(long dayStartMs, boolean idle) {
-    List<Partition> day =
-        state
-            .getView()
-            .version()
-            .getDays(dayStartMs, dayStartMs + 1)
-            .getOrDefault(dayStartMs, List.of());
+    List<Partition> day = listCompactable(dayStartMs);
     while (!awaitingRetry && waitingPartitions.size() < MAX_BACKLOG) {
       List<Partition> available =
           day.stream()
@@ -287,7 +335,9 @@ final class Compactor {
     CompactionPolicy policy = state.getLimits().compactionPolicy();
     Collection<List<Partition>> generations = groupByDictionary(available);
     Optional<CompactionJob> rewrite =
-        settled && generations.size() == 1 ? policy.selectRewrite(available) : Optional.empty();
+        settled && generations.size() == 1 && !hasArchivedRows(available.getFirst().getDayStartMs())
+            ? policy.selectRewrite(available)
+            : Optional.empty();
     return rewrite.or(
         () ->
             generations.stream()
@@ -307,6 +357,11 @@ final class Compactor {
             Collectors.groupingBy(
                 Partition::getDictionary, LinkedHashMap::new, Collectors.toList()))
         .values();
+  }
+
+  /** A rewrite cannot cancel the retractions of archived rows, so it would repeat forever. */
+  private boolean hasArchivedRows(long dayStartMs) {
+    return state.getView().version().hasArchivedRows(dayStartMs, dayStartMs + 1);
   }
 
   private void startJob(CompactionJob job) {

@@ -56,7 +56,8 @@ final class Flusher {
   void freezeMemtable() {
     StoreView view = state.getView();
     Dictionary dictionary = view.active().getDictionary();
-    if (dictionary.getMemoryBytes() > state.getLimits().dictionaryBytes()) {
+    if (dictionary.getMemoryBytes() > state.getLimits().dictionaryBytes()
+        || view.progress().retention().hasPurgedAdvertiser(dictionary)) {
       dictionary = new Dictionary();
     }
     frozenProgress = view.progress();

@@ -4,6 +4,7 @@ import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.store.Conflict;
 import com.caravel.adrollup.store.FoldResult;
+import com.caravel.adrollup.store.fold.ArchivedCopies;
 import com.caravel.adrollup.store.fold.BatchPreparer;
 import com.caravel.adrollup.store.fold.ChunkInserter;
 import com.caravel.adrollup.store.fold.PreparedChunk;
@@ -78,17 +79,23 @@ final class FoldExecutor {
     EventLoop loop = state.getLoop();
 
     List<List<EventBatch>> tasks = divideBatches(batches);
+    List<ArchivedCopies> copies =
+        requests.stream()
+            .map(FoldRequest::archivedCopies)
+            .filter(ArchivedCopies::hasCopies)
+            .toList();
     if (tasks.size() == 1) {
       return loop.offload(
           WorkerPool.FOLD,
-          () -> insertChunks(view, requests, BatchPreparer.prepareBatches(view, batches)));
+          () -> insertChunks(view, requests, BatchPreparer.prepareBatches(view, copies, batches)));
     }
     return Futures.collectAll(
             tasks.stream()
                 .map(
                     task ->
                         loop.offload(
-                            WorkerPool.FOLD, () -> BatchPreparer.prepareBatches(view, task)))
+                            WorkerPool.FOLD,
+                            () -> BatchPreparer.prepareBatches(view, copies, task)))
                 .toList())
         .thenCompose(
             results ->

@@ -11,6 +11,9 @@ import com.caravel.adrollup.store.SnapshotDescriptor;
 import com.caravel.adrollup.store.SnapshotImport;
 import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.store.StoreStatus;
+import com.caravel.adrollup.store.archive.ArchiveId;
+import com.caravel.adrollup.store.archive.ArchiveStatus;
+import com.caravel.adrollup.store.archive.ArchivedRange;
 import com.caravel.adrollup.store.compaction.CompactionJob;
 import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.memtable.MemtableView;
@@ -26,6 +29,7 @@ import com.caravel.adrollup.store.version.Recovery;
 import com.caravel.adrollup.store.version.StoreView;
 import com.caravel.adrollup.store.version.Version;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.ObjectStorage;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.util.List;
 import java.util.Map;
@@ -54,11 +58,19 @@ public final class LogStructuredStore implements ShardStore {
     flusher = new Flusher(state, compactor::addPartitions);
     scheduler = new WriteScheduler(state, foldExecutor, flusher, compactor);
     compactor.addPartitions(state.getView().version().getContents().partitions());
+    new PeriodicTask(state, "archiving of a segment", new Archiver(state, compactor)::runStep)
+        .scheduleStep();
+    new PeriodicTask(
+            state,
+            "purge of a dictionary",
+            new DictionaryPurger(state, this::runWithoutCompaction)::runStep)
+        .scheduleStep();
   }
 
   /** Implements {@link ShardStore#open}. */
-  public static CompletableFuture<ShardStore> open(NodeEnvironment environment) {
-    StoreState state = new StoreState(environment);
+  public static CompletableFuture<ShardStore> open(
+      NodeEnvironment environment, ObjectStorage.Factory storageFactory) {
+    StoreState state = new StoreState(environment, storageFactory);
     CompletableFuture<Recovery> recovered =
         environment
             .loop()
@@ -155,6 +167,27 @@ public final class LogStructuredStore implements ShardStore {
         foldExecutor.getTotals(),
         conflicts.subList(Math.max(0, conflicts.size() - STATUS_CONFLICT_COUNT), conflicts.size()),
         state.getCorruption());
+  }
+
+  @Override
+  public boolean needsArchive(List<EventBatch> batches) {
+    return !ArchiveLookups.findSegments(state.getView(), batches).isEmpty();
+  }
+
+  @Override
+  public ArchiveStatus getArchiveStatus() {
+    return state
+        .getDirectory()
+        .archive()
+        .createStatus(
+            state.getView().version().getArchivedRanges().stream()
+                .mapToLong(ArchivedRange::sizeBytes)
+                .sum());
+  }
+
+  @Override
+  public List<ArchiveId> listArchiveReferences() {
+    return state.getDirectory().archive().listReferences();
   }
 
   @Override

@@ -3,6 +3,7 @@ package com.caravel.adrollup.store.lifecycle;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.store.CorruptStoreException;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
+import com.caravel.adrollup.store.archive.Archive;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.version.ConflictLog;
 import com.caravel.adrollup.store.version.Contents;
@@ -14,6 +15,7 @@ import com.caravel.adrollup.store.version.Version;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.ObjectStorage;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.io.IOException;
 import java.util.Set;
@@ -45,9 +47,11 @@ final class StoreState {
   private Settings settings;
   private StoreLimits limits;
 
-  StoreState(NodeEnvironment environment) {
+  StoreState(NodeEnvironment environment, ObjectStorage.Factory storageFactory) {
     this.environment = environment;
-    directory = new StoreDirectory(environment, this::reportCorruption);
+    directory =
+        new StoreDirectory(
+            environment, new Archive(environment, storageFactory), this::reportCorruption);
     settings = environment.settings();
     limits = StoreLimits.fromSettings(settings);
   }
@@ -130,6 +134,10 @@ final class StoreState {
             });
     getLoop().haltOnFailure(lastCommit);
     return lastCommit;
+  }
+
+  boolean isClosed() {
+    return closed;
   }
 
   boolean isUsable() {

@@ -22,6 +22,7 @@ final class WriteScheduler {
   private final StoreState state;
   private final FoldExecutor foldExecutor;
   private final Flusher flusher;
+  private final ArchiveLookups archiveLookups;
   private final Compactor compactor;
   private final ArrayDeque<FoldRequest> pendingFolds = new ArrayDeque<>();
 
@@ -44,6 +45,7 @@ final class WriteScheduler {
     this.state = state;
     this.foldExecutor = foldExecutor;
     this.flusher = flusher;
+    archiveLookups = new ArchiveLookups(state, this::submitFold);
     this.compactor = compactor;
   }
 
@@ -123,8 +125,14 @@ final class WriteScheduler {
     List<FoldRequest> requests = new ArrayList<>();
     long maxRowCount = Math.min(MAX_STEP_ROWS, state.getLimits().memtableRows());
     for (long rowCount = 0; rowCount < maxRowCount && !pendingFolds.isEmpty(); ) {
-      requests.add(pendingFolds.remove());
-      rowCount += requests.getLast().getRowCount();
+      FoldRequest request = pendingFolds.remove();
+      if (!archiveLookups.deferRequest(request)) {
+        requests.add(request);
+        rowCount += request.getRowCount();
+      }
+    }
+    if (requests.isEmpty()) {
+      return;
     }
     folding = true;
     state

@@ -40,6 +40,11 @@ public final class PinnedSnapshot implements StoreSnapshot {
   }
 
   @Override
+  public boolean hasArchivedRows(long fromMs, long toMs) {
+    return view.version().hasArchivedRows(fromMs, toMs);
+  }
+
+  @Override
   public Coverage getCoverage() {
     return view.progress().coverage();
   }

@@ -4,8 +4,10 @@ import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.column.Table;
 import com.caravel.adrollup.store.column.TableLocation;
+import com.caravel.adrollup.store.column.TableWriter;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.file.DataFile;
+import com.caravel.adrollup.store.file.DataFileWriter;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.row.Grain;
 import com.caravel.adrollup.store.row.Sections;
@@ -13,8 +15,10 @@ import com.caravel.adrollup.store.segment.Columns;
 import com.caravel.adrollup.store.segment.EventTable;
 import com.caravel.adrollup.store.segment.TableScan;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -140,6 +144,35 @@ public final class RollupFile {
       }
     }
     return rollups;
+  }
+
+  /** Writes a file with the same rollups, except those of the excluded advertisers. Blocks. */
+  public RollupFile copyWithout(StoreDirectory storeDirectory, LongPredicate excluded)
+      throws IOException {
+    file.verifyMapping();
+    ReadBuffers buffers = new ReadBuffers();
+    List<long[]> entries = new ArrayList<>();
+    try (DataFileWriter writer = new DataFileWriter(storeDirectory, EXTENSION)) {
+      for (int index = 0; index < directory.getRowCount(); index++) {
+        long[] entry = new long[DIRECTORY_COLUMN_COUNT];
+        for (int column = 0; column < entry.length; column++) {
+          entry[column] = directory.getValue(buffers, column, index);
+        }
+        if (!excluded.test(
+            Sections.getAdvertiser(
+                dictionary, (int) (entry[Table.KEY_COLUMN] >>> SECTION_SHIFT)))) {
+          MemorySegment table = file.getBody().asSlice(entry[OFFSET_COLUMN], entry[LENGTH_COLUMN]);
+          entry[OFFSET_COLUMN] = writer.getPosition();
+          entries.add(entry);
+          writer.writeBytes(table);
+        }
+      }
+      TableLocation location = TableWriter.writeRows(writer, DIRECTORY_COLUMN_COUNT, entries);
+      return open(
+          storeDirectory,
+          writer.finishFile(new Metadata(location, metadata.minTimeMs(), metadata.maxTimeMs())),
+          dictionary);
+    }
   }
 
   private Table openTable(ReadBuffers buffers, int entry) {

@@ -3,6 +3,7 @@ package com.caravel.adrollup.store.segment;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
+import com.caravel.adrollup.store.archive.ArchivedRange;
 import com.caravel.adrollup.store.column.Table;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.file.DataFile;
@@ -40,9 +41,12 @@ public final class Segment {
   private Segment(DataFile file, SegmentMetadata metadata, Dictionary dictionary) {
     this.file = file;
     this.metadata = metadata;
+    ArchivedRange archivedRows = metadata.archivedRows();
     rows =
         new EventTable(
-            Table.open(file.getSource(), metadata.rows()),
+            Table.open(
+                archivedRows == null ? file.getSource() : file.attachArchive(archivedRows),
+                metadata.rows()),
             dictionary,
             false,
             metadata.minTimeMs(),
@@ -81,6 +85,18 @@ public final class Segment {
 
   public IdentityFilter getFilter() {
     return filter;
+  }
+
+  /**
+   * Returns whether reading rows may wait for the archive. Sections and filter are always local.
+   */
+  public boolean isArchived() {
+    return metadata.archivedRows() != null;
+  }
+
+  /** Returns the size of the row blocks at the start of the file. */
+  public long getRowBlockBytes() {
+    return rows.table().getIndexOffset();
   }
 
   public boolean overlapsRange(long fromMs, long toMs) {

@@ -100,7 +100,8 @@ public final class SegmentWriter {
         maxTimeMs,
         eventCount,
         retractionCount,
-        digests.getDigests());
+        digests.getDigests(),
+        /* archivedRows= */ null);
   }
 
   /** Writes runs minus subtractedRuns as one section, and returns the number of rows left out. */

@@ -7,6 +7,7 @@ import com.caravel.adrollup.store.FileSnapshot;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.SnapshotDescriptor;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
+import com.caravel.adrollup.store.archive.ArchivedRange;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.file.StoreDirectory;
@@ -28,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A {@link FileSnapshot} that owns one reference to a version. */
 public final class PinnedFiles implements FileSnapshot {
@@ -121,6 +123,10 @@ public final class PinnedFiles implements FileSnapshot {
     return new SnapshotDescriptor(
         manifest.progress().coverage(),
         manifest.listFiles(),
+        Partition.listSegments(contents.partitions()).stream()
+            .flatMap(segment -> Stream.ofNullable(segment.getMetadata().archivedRows()))
+            .map(ArchivedRange::id)
+            .toList(),
         Base64.getEncoder().encodeToString(Manifest.FILE.encode(manifest)));
   }
 }

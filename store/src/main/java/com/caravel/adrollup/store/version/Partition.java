@@ -70,6 +70,10 @@ public record Partition(List<Segment> segments, @Nullable RollupFile rollups, in
     return segments.isEmpty();
   }
 
+  public boolean hasArchivedRows() {
+    return segments.stream().anyMatch(Segment::isArchived);
+  }
+
   public Dictionary getDictionary() {
     return hasExpired()
         ? getLongTermRollups().getDictionary()

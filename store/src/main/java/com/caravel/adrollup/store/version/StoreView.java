@@ -26,7 +26,10 @@ public record StoreView(
       Version version, Progress progress, ConflictLog conflictLog) {
     List<DictionaryFile> dictionaries = version.getContents().dictionaries();
     Dictionary dictionary =
-        dictionaries.isEmpty() ? new Dictionary() : dictionaries.getLast().dictionary();
+        dictionaries.isEmpty()
+                || progress.retention().hasPurgedAdvertiser(dictionaries.getLast().dictionary())
+            ? new Dictionary()
+            : dictionaries.getLast().dictionary();
     return new StoreView(
         version, null, new Memtable(dictionary, 0).createView(), progress, conflictLog);
   }

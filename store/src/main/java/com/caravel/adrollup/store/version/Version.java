@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.version;
 
+import com.caravel.adrollup.store.archive.ArchivedRange;
 import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.row.Grain;
 import com.caravel.adrollup.store.segment.Segment;
@@ -7,7 +8,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Immutable {@link Contents}, indexed by day, whose files stay mapped while it has references. */
@@ -24,6 +27,8 @@ public final class Version {
   private final Contents contents;
   private final Sizes sizes;
   private final List<DataFile> files;
+  private final List<ArchivedRange> archivedRanges = new ArrayList<>();
+  private final NavigableSet<Long> archivedDayEndsMs = new TreeSet<>();
   private final NavigableMap<Long, List<Partition>> partitionsByDay = new TreeMap<>();
   private final AtomicInteger referenceCount = new AtomicInteger(1);
 
@@ -37,6 +42,13 @@ public final class Version {
       partitionsByDay
           .computeIfAbsent(partition.getDayStartMs(), _ -> new ArrayList<>())
           .add(partition);
+      for (Segment segment : partition.segments()) {
+        ArchivedRange range = segment.getMetadata().archivedRows();
+        if (range != null) {
+          archivedRanges.add(range);
+          archivedDayEndsMs.add(Grain.DAY.getCellEnd(segment.getMetadata().minTimeMs()));
+        }
+      }
     }
   }
 
@@ -65,6 +77,21 @@ public final class Version {
     }
     segments.removeIf(segment -> !segment.overlapsRange(fromMs, toMs));
     return segments;
+  }
+
+  public List<ArchivedRange> getArchivedRanges() {
+    return Collections.unmodifiableList(archivedRanges);
+  }
+
+  /** Returns the end of the last day that has archived rows, or Long.MIN_VALUE. */
+  public long getArchivedEndMs() {
+    return archivedDayEndsMs.isEmpty() ? Long.MIN_VALUE : archivedDayEndsMs.last();
+  }
+
+  /** Returns whether a day that overlaps [fromMs, toMs) has archived rows. */
+  public boolean hasArchivedRows(long fromMs, long toMs) {
+    Long dayEndMs = archivedDayEndsMs.higher(fromMs);
+    return dayEndMs != null && dayEndMs - Grain.DAY.getWidthMs() < toMs;
   }
 
   /** Adds a reference. The caller must hold one already. */

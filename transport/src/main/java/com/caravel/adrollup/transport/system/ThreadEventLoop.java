@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** The production event loop and its worker pools. Idle workers exit. */
 public final class ThreadEventLoop implements EventLoop, AutoCloseable {
   private static final int DISK_THREAD_COUNT = 16;
+  private static final int MIN_ARCHIVE_THREAD_COUNT = 16;
   private static final long WORKER_IDLE_TIMEOUT_SECONDS = 60;
 
   private final ScheduledThreadPoolExecutor loopExecutor;
@@ -84,6 +85,7 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
     int coreCount = Runtime.getRuntime().availableProcessors();
     return switch (pool) {
       case DISK -> DISK_THREAD_COUNT;
+      case ARCHIVE -> Math.max(MIN_ARCHIVE_THREAD_COUNT, 2 * coreCount);
       case FOLD -> Math.max(2, coreCount);
       case QUERY -> coreCount;
       case BACKGROUND -> Math.max(2, coreCount / 4);

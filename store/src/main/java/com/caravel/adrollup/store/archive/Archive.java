@@ -1,0 +1,202 @@
+package com.caravel.adrollup.store.archive;
+
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.transport.CorruptFileException;
+import com.caravel.adrollup.transport.EventLoop;
+import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.ObjectStorage;
+import com.caravel.adrollup.transport.WorkerPool;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One store's access to the {@link ArchiveRepository}. Thread-safe. Reads and writes block, so
+ * callers that can reach them use {@link WorkerPool#ARCHIVE}.
+ *
+ * <p>Once the storage has failed to answer, every request fails at once with {@value #UNAVAILABLE}
+ * until a background probe succeeds. An outage therefore occupies threads for one timeout only.
+ */
+public final class Archive {
+  /** The code of every failure. */
+  public static final String UNAVAILABLE = "archive_unavailable";
+
+  private static final Logger LOG = LoggerFactory.getLogger(Archive.class);
+  private static final long PROBE_INTERVAL_MS = 1_000;
+  private static final long RETRY_DELAY_MS = 5_000;
+  private static final long ERROR_REPORT_DURATION_MS = 60_000;
+
+  private interface Request<T> {
+    T execute(ArchiveRepository repository) throws IOException;
+  }
+
+  private record Failure(String description, long timeMs) {}
+
+  private final NodeEnvironment environment;
+  private final ObjectStorage.Factory storageFactory;
+  private final PageCache cache = new PageCache();
+  private final Map<ArchiveId, Integer> referenceCounts = new ConcurrentHashMap<>();
+  private final AtomicBoolean unreachable = new AtomicBoolean();
+  private final AtomicLong readBytes = new AtomicLong();
+  private final AtomicLong failureCount = new AtomicLong();
+  private volatile @Nullable Failure lastFailure;
+
+  public Archive(NodeEnvironment environment, ObjectStorage.Factory storageFactory) {
+    this.environment = environment;
+    this.storageFactory = storageFactory;
+  }
+
+  /** Returns whether failure, which may be wrapped, is one of the archive. */
+  public static boolean isArchiveFailure(Throwable failure) {
+    return Futures.unwrap(failure) instanceof ServiceException error
+        && error.getCode().equals(UNAVAILABLE);
+  }
+
+  /** Uploads bytes. The caller must {@link #removeReference} the result's id. */
+  public ArchivedRange writeRange(MemorySegment bytes) {
+    ArchiveId id =
+        new ArchiveId(
+            environment.random().nextLong(),
+            Math.toIntExact(Math.ceilDiv(bytes.byteSize(), ArchivedRange.OBJECT_BYTES)));
+    addReference(id);
+    try {
+      return sendRequest(repository -> repository.writeSegment(id, bytes));
+    } catch (RuntimeException e) {
+      removeReference(id);
+      throw e;
+    }
+  }
+
+  /** Copies length verified bytes from offset of range to the start of target. */
+  public void readRange(ArchivedRange range, long offset, byte[] target, int length) {
+    for (int copiedBytes = 0; copiedBytes < length; ) {
+      long position = offset + copiedBytes;
+      byte[] page = getPage(range, (int) (position / ArchivedRange.PAGE_BYTES));
+      int start = (int) (position % ArchivedRange.PAGE_BYTES);
+      int byteCount = Math.min(length - copiedBytes, ArchivedRange.PAGE_BYTES - start);
+      System.arraycopy(page, start, target, copiedBytes, byteCount);
+      copiedBytes += byteCount;
+    }
+  }
+
+  /** Throws unless the storage has the objects of id. */
+  public void checkExists(ArchiveId id) {
+    var _ =
+        sendRequest(
+            repository -> {
+              repository.checkSegmentExists(id);
+              return true;
+            });
+  }
+
+  public void addReference(ArchiveId id) {
+    referenceCounts.merge(id, 1, Integer::sum);
+  }
+
+  public void removeReference(ArchiveId id) {
+    referenceCounts.computeIfPresent(id, (_, count) -> count == 1 ? null : count - 1);
+  }
+
+  /** Returns the ids of all open files, pinned old versions included, and of running uploads. */
+  public List<ArchiveId> listReferences() {
+    return List.copyOf(referenceCounts.keySet());
+  }
+
+  /** Returns whether background work should use the archive, as it has not just failed. */
+  public boolean isHealthy() {
+    return findError(RETRY_DELAY_MS) == null;
+  }
+
+  public ArchiveStatus createStatus(long archivedBytes) {
+    return new ArchiveStatus(
+        archivedBytes, readBytes.get(), failureCount.get(), findError(ERROR_REPORT_DURATION_MS));
+  }
+
+  private byte[] getPage(ArchivedRange range, int pageIndex) {
+    PageCache.Key key = new PageCache.Key(range.id(), pageIndex);
+    byte[] page = cache.findPage(key);
+    if (page == null) {
+      page = sendRequest(repository -> repository.readPage(range, pageIndex));
+      readBytes.addAndGet(page.length);
+      cache.addPage(key, page);
+    }
+    return page;
+  }
+
+  private <T> T sendRequest(Request<T> request) {
+    if (!unreachable.get()) {
+      try {
+        return request.execute(openRepository());
+      } catch (NoSuchFileException | CorruptFileException | EOFException e) {
+        // One object is damaged, and the others stay readable.
+        recordFailure(e);
+      } catch (IOException | UncheckedIOException e) {
+        recordFailure(e);
+        if (unreachable.compareAndSet(false, true)) {
+          scheduleProbe();
+        }
+      }
+    }
+    // Clients see this message, so it names neither the storage nor an object.
+    throw ServiceException.unavailable(
+        UNAVAILABLE,
+        "node=%s cannot access the archive of old raw events".formatted(environment.nodeName()),
+        RETRY_DELAY_MS);
+  }
+
+  private ArchiveRepository openRepository() throws IOException {
+    String url = environment.settings().get(ArchiveSettings.URL);
+    if (url.isEmpty()) {
+      throw new IOException("archive_url is empty, but the store has archived rows");
+    }
+    return new ArchiveRepository(
+        storageFactory.openStorage(url), environment.topology().clusterId());
+  }
+
+  private void scheduleProbe() {
+    EventLoop loop = environment.loop();
+    loop.schedule(
+        PROBE_INTERVAL_MS,
+        () -> loop.haltOnFailure(loop.offload(WorkerPool.ARCHIVE, this::probeStorage)));
+  }
+
+  private boolean probeStorage() {
+    try {
+      openRepository().checkReachable();
+      unreachable.set(false);
+      return true;
+    } catch (IOException | UncheckedIOException e) {
+      failureCount.incrementAndGet();
+      scheduleProbe();
+      return false;
+    }
+  }
+
+  private void recordFailure(Exception failure) {
+    if (isHealthy()) {
+      LOG.warn("A request to the archive failed: {}", failure.toString());
+    }
+    failureCount.incrementAndGet();
+    lastFailure = new Failure(failure.toString(), environment.clock().getMonotonicMs());
+  }
+
+  private @Nullable String findError(long maxAgeMs) {
+    Failure failure = lastFailure;
+    return failure != null
+            && (unreachable.get()
+                || environment.clock().getMonotonicMs() - failure.timeMs() < maxAgeMs)
+        ? failure.description()
+        : null;
+  }
+}

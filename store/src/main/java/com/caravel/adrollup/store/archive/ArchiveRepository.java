@@ -1,0 +1,88 @@
+package com.caravel.adrollup.store.archive;
+
+import com.caravel.adrollup.model.Checksums;
+import com.caravel.adrollup.store.file.DataFile;
+import com.caravel.adrollup.transport.CorruptFileException;
+import com.caravel.adrollup.transport.ObjectStorage;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The archived segments of one cluster. Thread-safe; methods block.
+ *
+ * <p>Layout under {@code archive-v1/CLUSTER_ID}: {@code rows/XX/ID.INDEX} is a part of a segment's
+ * row blocks, where XX is the start of the {@link ArchiveId}. The marker {@code segments/ID} is
+ * written before the parts and deleted after them, so an interrupted upload can be found.
+ */
+public record ArchiveRepository(ObjectStorage storage, String clusterId) {
+  /** Returns the segments of which any object may exist. */
+  public List<ArchiveId> listSegments() throws IOException {
+    return storage.listNames(getKey("segments")).stream()
+        .filter(ArchiveId.TEXT_FORM.asMatchPredicate())
+        .map(ArchiveId::parse)
+        .toList();
+  }
+
+  /** Throws unless every part of id exists. */
+  public void checkSegmentExists(ArchiveId id) throws IOException {
+    for (int index = 0; index < id.objectCount(); index++) {
+      storage.getRange(getPartKey(id, index), 0, 1);
+    }
+  }
+
+  public void deleteSegment(ArchiveId id) throws IOException {
+    for (int index = 0; index < id.objectCount(); index++) {
+      storage.deleteObject(getPartKey(id, index));
+    }
+    storage.deleteObject(getKey("segments/" + id));
+  }
+
+  /** Throws unless the storage answers. */
+  void checkReachable() throws IOException {
+    storage.listNames(getKey("probe"));
+  }
+
+  /** Uploads bytes, and reads them back, because the caller will delete the original. */
+  ArchivedRange writeSegment(ArchiveId id, MemorySegment bytes) throws IOException {
+    storage.putObject(getKey("segments/" + id), new byte[1]);
+    List<Integer> checksums = new ArrayList<>();
+    for (int index = 0; index < id.objectCount(); index++) {
+      long offset = (long) index * ArchivedRange.OBJECT_BYTES;
+      byte[] part =
+          bytes
+              .asSlice(offset, Math.min(ArchivedRange.OBJECT_BYTES, bytes.byteSize() - offset))
+              .toArray(ValueLayout.JAVA_BYTE);
+      for (int start = 0; start < part.length; start += ArchivedRange.PAGE_BYTES) {
+        checksums.add(
+            Checksums.computeChecksum(
+                part, start, Math.min(ArchivedRange.PAGE_BYTES, part.length - start)));
+      }
+      storage.putObject(getPartKey(id, index), part);
+      if (!Arrays.equals(storage.getObject(getPartKey(id, index)), part)) {
+        throw new CorruptFileException(getPartKey(id, index), "it differs from what was uploaded");
+      }
+    }
+    return new ArchivedRange(id, bytes.byteSize(), checksums);
+  }
+
+  byte[] readPage(ArchivedRange range, int pageIndex) throws IOException {
+    String key = getPartKey(range.id(), pageIndex / ArchivedRange.PAGES_PER_OBJECT);
+    long offset = (long) (pageIndex % ArchivedRange.PAGES_PER_OBJECT) * ArchivedRange.PAGE_BYTES;
+    byte[] page = storage.getRange(key, offset, range.getPageLength(pageIndex));
+    DataFile.checkChecksum(
+        key, Checksums.computeChecksum(page, 0, page.length), range.pageChecksums().get(pageIndex));
+    return page;
+  }
+
+  private String getPartKey(ArchiveId id, int index) {
+    return getKey("rows/%.2s/%s.%s".formatted(id, id, index));
+  }
+
+  private String getKey(String suffix) {
+    return "archive-v1/" + clusterId + "/" + suffix;
+  }
+}

@@ -1,0 +1,37 @@
+package com.caravel.adrollup.store.archive;
+
+import com.caravel.adrollup.model.settings.CommonSettings;
+import com.caravel.adrollup.model.settings.Setting;
+import java.time.Duration;
+import java.util.List;
+
+/** Where and when the rows of old segments leave the central nodes. By default they stay. */
+public final class ArchiveSettings {
+  /**
+   * Off by default, because it needs storage that only the operator can name, and makes reads of
+   * old raw rows slow. It frees about 90% of the segments' disk space, so set it before the disks
+   * fill; see journal/archive.md.
+   */
+  public static final Setting<String> URL =
+      new Setting<>(
+          "archive_url",
+          "",
+          "Where old raw rows move to, in the form of backup_url. Empty keeps them on the nodes.",
+          CommonSettings::parseStorageUrl);
+
+  public static final Setting<Duration> AFTER =
+      Setting.ofDuration(
+          "archive_after",
+          "90d",
+          "Time from the end of a UTC day until its raw rows move; at least max_lateness.");
+
+  public static final Setting<Duration> DELETION_DELAY =
+      Setting.ofDuration(
+          "archive_deletion_delay",
+          "24h",
+          "Time for which archived rows stay once no replica or backup refers to them.");
+
+  public static final List<Setting<?>> ALL = List.of(URL, AFTER, DELETION_DELAY);
+
+  private ArchiveSettings() {}
+}

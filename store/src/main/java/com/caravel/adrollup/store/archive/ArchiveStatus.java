@@ -1,0 +1,12 @@
+package com.caravel.adrollup.store.archive;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's use of the archive. Counters start at 0 when the store opens.
+ *
+ * @param archivedBytes the size of the row blocks that the replica keeps only in the archive
+ * @param error the latest failure, if the storage is unreachable or has failed within a minute
+ */
+public record ArchiveStatus(
+    long archivedBytes, long readBytes, long failureCount, @Nullable String error) {}

@@ -1,0 +1,174 @@
+package com.caravel.adrollup.store.compaction;
+
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.model.event.Tuples;
+import com.caravel.adrollup.store.ReadBuffers;
+import com.caravel.adrollup.store.Retention;
+import com.caravel.adrollup.store.Scan;
+import com.caravel.adrollup.store.column.Table;
+import com.caravel.adrollup.store.dictionary.Dictionary;
+import com.caravel.adrollup.store.dictionary.DictionaryFile;
+import com.caravel.adrollup.store.file.StoreDirectory;
+import com.caravel.adrollup.store.rollup.DimensionMask;
+import com.caravel.adrollup.store.rollup.Rollup;
+import com.caravel.adrollup.store.rollup.RollupFile;
+import com.caravel.adrollup.store.row.RowBuffer;
+import com.caravel.adrollup.store.row.RowRun;
+import com.caravel.adrollup.store.row.Sections;
+import com.caravel.adrollup.store.segment.Segment;
+import com.caravel.adrollup.store.version.Contents;
+import com.caravel.adrollup.store.version.Partition;
+import com.caravel.adrollup.store.version.Progress;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Copies a dictionary without the values of purged advertisers. Placeholders take the positions of
+ * their ad tuples, and of all other tuples that no row uses, so every stored code keeps its
+ * meaning. Methods block; one worker at a time may call them.
+ */
+public final class DictionaryRewrite {
+  private final Dictionary source;
+  private final Retention retention;
+  private final List<BitSet> usedCodesByGroup =
+      DimensionGroup.ALL.stream().map(_ -> new BitSet()).toList();
+  private final Set<String> markedFileNames = new HashSet<>();
+  private final ReadBuffers buffers = new ReadBuffers();
+
+  /** Starts the rewrite of source, to which no tuple is added any more. */
+  public DictionaryRewrite(Dictionary source, Retention retention) {
+    this.source = source;
+    this.retention = retention;
+  }
+
+  /** Marks the codes of segment as used, and returns false if that was done before. */
+  public boolean markSegment(Segment segment) {
+    if (!markedFileNames.add(segment.getFile().getEntry().name())) {
+      return false;
+    }
+    for (RowRun run : segment.createRuns(null, buffers)) {
+      RowBuffer rows = new RowBuffer(run.source().getIdWordCount(), 0);
+      for (int start = run.startRow(); start < run.endRow(); start += Table.BLOCK_ROW_COUNT) {
+        run.source().readRows(start, Math.min(Table.BLOCK_ROW_COUNT, run.endRow() - start), rows);
+        markRows(rows);
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Writes the new dictionary, and returns it with partitions, which are all that use the old one,
+   * opened again. The caller has one reference to each of their files.
+   */
+  public Contents writeContents(StoreDirectory directory, List<Partition> partitions)
+      throws IOException {
+    for (Partition partition : partitions) {
+      partition.segments().forEach(this::markSegment);
+      if (partition.rollups() != null) {
+        markRollups(partition.rollups());
+      }
+    }
+    Dictionary target = new Dictionary();
+    String placeholderPrefix =
+        HexFormat.of().toHexDigits(directory.environment().random().nextLong());
+    DimensionGroup.ALL.forEach(group -> copyGroup(group, target, placeholderPrefix));
+    DictionaryFile file =
+        DictionaryFile.createEmpty(directory, target).appendNewTuples(directory.getDisk());
+    target.spillToDisk(directory);
+    List<Partition> reopened = new ArrayList<>();
+    for (Partition partition : partitions) {
+      List<Segment> segments = new ArrayList<>();
+      for (Segment segment : partition.segments()) {
+        segments.add(Segment.open(directory, segment.getFile().getEntry(), target));
+      }
+      RollupFile rollups = partition.rollups();
+      reopened.add(
+          new Partition(
+              List.copyOf(segments),
+              rollups == null
+                  ? null
+                  : RollupFile.open(directory, rollups.getFile().getEntry(), target),
+              partition.purgedCount()));
+    }
+    return new Contents(Progress.EMPTY, List.of(file), reopened);
+  }
+
+  /** Marks the codes of file as used, and returns false if that was done before. */
+  public boolean markRollups(RollupFile file) {
+    if (!markedFileNames.add(file.getFile().getEntry().name())) {
+      return false;
+    }
+    for (int sectionId : file.listSections(buffers).distinct().toArray()) {
+      for (Rollup rollup :
+          file.findRollups(buffers, sectionId, Sections.getAdvertiser(source, sectionId), 0)) {
+        DimensionGroup.ALL.stream()
+            .filter(
+                group ->
+                    (DimensionMask.createMask(group.getDimensions()) & rollup.dimensionMask()) != 0)
+            .forEach(group -> markScan(rollup.rows(), group));
+      }
+    }
+    return true;
+  }
+
+  private void markRows(RowBuffer rows) {
+    for (int groupIndex = 0; groupIndex < DimensionGroup.COUNT; groupIndex++) {
+      BitSet usedCodes = usedCodesByGroup.get(groupIndex);
+      for (int row = 0; row < rows.getRowCount(); row++) {
+        usedCodes.set(rows.getTupleCode(row, groupIndex));
+      }
+    }
+  }
+
+  private void markScan(Scan scan, DimensionGroup group) {
+    int[] codes = new int[Table.BLOCK_ROW_COUNT];
+    for (int start = 0; start < scan.getRowCount(); start += codes.length) {
+      int count = Math.min(codes.length, scan.getRowCount() - start);
+      scan.readTupleCodes(buffers, group, start, count, codes);
+      Arrays.stream(codes, 0, count).forEach(usedCodesByGroup.get(group.getIndex())::set);
+    }
+  }
+
+  private void copyGroup(DimensionGroup group, Dictionary target, String placeholderPrefix) {
+    for (int code = 0; code < source.getTupleCount(group); code++) {
+      byte[] tuple = source.getGroup(group).getTuple(code);
+      boolean used = usedCodesByGroup.get(group.getIndex()).get(code);
+      if (group == DimensionGroup.AD && retention.isPurged(Tuples.readLong(tuple, 0, 0))) {
+        if (used) {
+          throw new IllegalStateException("A row still has the purged tupleCode=" + code);
+        }
+        tuple = createAdPlaceholder(code);
+      } else if (group != DimensionGroup.AD && !used) {
+        tuple = createTextPlaceholder(group, placeholderPrefix + code);
+      }
+      if (target.getGroup(group).internTuple(tuple) != code) {
+        throw new IllegalStateException(
+            "tupleCode=%d of group=%s is not unique".formatted(code, group));
+      }
+    }
+  }
+
+  /** Section ids contain advertisers' value codes, so each advertiser gets one negative id. */
+  private byte[] createAdPlaceholder(int code) {
+    byte[] tuple = new byte[Tuples.AD_TUPLE_BYTES];
+    int position =
+        Tuples.writeLong(-1L - source.getValueCode(Dimension.ADVERTISER, code), tuple, 0);
+    Tuples.writeLong(code, tuple, position);
+    return tuple;
+  }
+
+  private static byte[] createTextPlaceholder(DimensionGroup group, String text) {
+    byte[] value = text.getBytes(StandardCharsets.UTF_8);
+    byte[] tuple = new byte[value.length + group.getDimensionCount() * Short.BYTES];
+    Tuples.writeString(value, 0, value.length, tuple, 0);
+    return tuple;
+  }
+}

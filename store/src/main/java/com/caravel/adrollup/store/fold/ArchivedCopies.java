@@ -1,0 +1,92 @@
+package com.caravel.adrollup.store.fold;
+
+import com.caravel.adrollup.model.batch.EventBatch;
+import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.store.ReadBuffers;
+import com.caravel.adrollup.store.dictionary.Dictionary;
+import com.caravel.adrollup.store.row.RowBuffer;
+import com.caravel.adrollup.store.row.RowCodec;
+import com.caravel.adrollup.store.segment.IdentityFilter;
+import com.caravel.adrollup.store.segment.Segment;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What some archived segments hold of the identities of some batches. It is read before their fold,
+ * so that no fold step waits for the archive. Immutable once returned.
+ */
+public final class ArchivedCopies {
+  public static final ArchivedCopies NONE = new ArchivedCopies(List.of());
+
+  /** The rows of one identity in one segment. */
+  private record Copies(long advertiser, RowBuffer rows, Dictionary dictionary) {}
+
+  private final List<Segment> segments;
+  private final Map<Long, List<Copies>> copiesByHash = new HashMap<>();
+
+  private ArchivedCopies(List<Segment> segments) {
+    this.segments = segments;
+  }
+
+  /** Looks batches up in segments, which the caller keeps pinned. Blocks on the archive. */
+  public static ArchivedCopies readCopies(List<Segment> segments, List<EventBatch> batches) {
+    ArchivedCopies result = new ArchivedCopies(segments);
+    ReadBuffers buffers = new ReadBuffers();
+    for (EventBatch batch : batches) {
+      // Tuples are no part of an identity, so all their codes may be 0.
+      int[][] codes =
+          DimensionGroup.ALL.stream()
+              .map(group -> new int[batch.getTuples(group).getTupleCount()])
+              .toArray(int[][]::new);
+      RowBuffer rows = RowCodec.encodeRows(batch, 0, batch.getRowCount(), codes);
+      segments.forEach(
+          segment -> result.searchSegment(segment, rows, batch.getAdvertisers(), buffers));
+    }
+    return result;
+  }
+
+  /** Returns the segments that were searched. They may have been closed since. */
+  public List<Segment> getSegments() {
+    return segments;
+  }
+
+  public boolean hasCopies() {
+    return !copiesByHash.isEmpty();
+  }
+
+  /** Adds the copies to chunk, as a search of the segments would. */
+  void addTo(PreparedChunk chunk) {
+    RowBuffer scratch = new RowBuffer(chunk.rows.getIdWordCount(), 1);
+    for (int row = 0; row < chunk.rows.getRowCount(); row++) {
+      for (Copies copies : copiesByHash.getOrDefault(chunk.hashes[row], List.of())) {
+        if (copies.advertiser() == chunk.advertisers[row]
+            && copies.rows().hasSameIdentity(0, chunk.rows, row)) {
+          scratch.appendRows(copies.rows(), 0, copies.rows().getRowCount());
+          chunk.addStoredCopies(row, scratch, copies.dictionary());
+        }
+      }
+    }
+  }
+
+  private void searchSegment(
+      Segment segment, RowBuffer rows, long[] advertisers, ReadBuffers buffers) {
+    IdentityFilter filter = segment.getFilter();
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      if (!segment.overlapsRange(rows.getTimeMs(row), rows.getTimeMs(row) + 1)) {
+        continue;
+      }
+      long hash = rows.computeIdentityHash(row, advertisers[row]);
+      if (filter.mayContain(hash, filter.readWord(hash))) {
+        RowBuffer copies = new RowBuffer(rows.getIdWordCount(), 1);
+        segment.findCopies(buffers, rows, row, advertisers[row], copies);
+        if (copies.getRowCount() > 0) {
+          copiesByHash
+              .computeIfAbsent(hash, _ -> new ArrayList<>(1))
+              .add(new Copies(advertisers[row], copies, segment.getDictionary()));
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package com.caravel.adrollup.store.lifecycle;
+
+import com.caravel.adrollup.store.Retention;
+import com.caravel.adrollup.store.compaction.DictionaryRewrite;
+import com.caravel.adrollup.store.dictionary.DictionaryFile;
+import com.caravel.adrollup.store.file.DataFile;
+import com.caravel.adrollup.store.rollup.RollupFile;
+import com.caravel.adrollup.store.segment.Segment;
+import com.caravel.adrollup.store.version.Contents;
+import com.caravel.adrollup.store.version.Partition;
+import com.caravel.adrollup.transport.EventLoop;
+import com.caravel.adrollup.transport.WorkerPool;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+
+/**
+ * Applies a {@link DictionaryRewrite} to each generation that has a purged advertiser, once
+ * compaction has removed that advertiser's rows. For the event loop only.
+ */
+final class DictionaryPurger {
+  /** Runs a task while no compaction or import does. */
+  interface ExclusiveRunner {
+    CompletableFuture<Boolean> runTask(Supplier<CompletableFuture<Boolean>> task);
+  }
+
+  private final StoreState state;
+  private final ExclusiveRunner exclusiveRunner;
+
+  DictionaryPurger(StoreState state, ExclusiveRunner exclusiveRunner) {
+    this.state = state;
+    this.exclusiveRunner = exclusiveRunner;
+  }
+
+  /** Rewrites one generation if that is due, and completes with whether it did. */
+  CompletableFuture<Boolean> runStep() {
+    Retention retention = state.getView().getDurableRetention();
+    for (DictionaryFile file : getContents().dictionaries()) {
+      if (retention.hasPurgedAdvertiser(file.dictionary()) && isReady(file, retention)) {
+        DictionaryRewrite rewrite = new DictionaryRewrite(file.dictionary(), retention);
+        return markFiles(rewrite, listPartitions(file))
+            .thenCompose(_ -> exclusiveRunner.runTask(() -> replaceFile(file, rewrite)));
+      }
+    }
+    return CompletableFuture.completedFuture(false);
+  }
+
+  private boolean isReady(DictionaryFile file, Retention retention) {
+    List<Partition> partitions = listPartitions(file);
+    return state.getView().listMemtables().stream()
+            .noneMatch(memtable -> memtable.getDictionary() == file.dictionary())
+        && partitions.stream()
+            .allMatch(partition -> partition.purgedCount() == retention.purgedAdvertisers().size())
+        && (state.getDirectory().archive().isHealthy()
+            || partitions.stream().noneMatch(Partition::hasArchivedRows));
+  }
+
+  /** Reads a file per task while compaction goes on, so that the exclusive part has few left. */
+  private CompletableFuture<?> markFiles(DictionaryRewrite rewrite, List<Partition> partitions) {
+    List<DataFile> files = Partition.listFiles(partitions);
+    files.forEach(DataFile::retain);
+    EventLoop loop = state.getLoop();
+    CompletableFuture<Boolean> marked = CompletableFuture.completedFuture(true);
+    for (Partition partition : partitions) {
+      for (Segment segment : partition.segments()) {
+        WorkerPool pool = segment.isArchived() ? WorkerPool.ARCHIVE : WorkerPool.BACKGROUND;
+        marked = marked.thenCompose(_ -> loop.offload(pool, () -> rewrite.markSegment(segment)));
+      }
+      RollupFile rollups = partition.rollups();
+      if (rollups != null) {
+        marked =
+            marked.thenCompose(
+                _ -> loop.offload(WorkerPool.BACKGROUND, () -> rewrite.markRollups(rollups)));
+      }
+    }
+    return marked.whenComplete((_, _) -> files.forEach(DataFile::release));
+  }
+
+  private CompletableFuture<Boolean> replaceFile(DictionaryFile file, DictionaryRewrite rewrite) {
+    if (!getContents().dictionaries().contains(file)) {
+      return CompletableFuture.completedFuture(true);
+    }
+    List<Partition> inputs = listPartitions(file);
+    return state
+        .runPinned(
+            _ ->
+                state
+                    .getLoop()
+                    .offload(
+                        WorkerPool.BACKGROUND,
+                        () -> rewrite.writeContents(state.getDirectory(), inputs)))
+        .thenCompose(
+            output ->
+                state
+                    .commitChange(
+                        contents -> substituteFiles(contents, file, inputs, output),
+                        UnaryOperator.identity())
+                    .thenRun(
+                        () -> Partition.listFiles(output.partitions()).forEach(DataFile::release)))
+        .thenApply(_ -> true);
+  }
+
+  private static Contents substituteFiles(
+      Contents contents, DictionaryFile file, List<Partition> inputs, Contents output) {
+    List<DictionaryFile> dictionaries = new ArrayList<>(contents.dictionaries());
+    Collections.replaceAll(dictionaries, file, output.dictionaries().getFirst());
+    return new Contents(contents.progress(), dictionaries, contents.partitions())
+        .replacePartitions(inputs, output.partitions());
+  }
+
+  private List<Partition> listPartitions(DictionaryFile file) {
+    return getContents().partitions().stream()
+        .filter(partition -> partition.getDictionary() == file.dictionary())
+        .toList();
+  }
+
+  private Contents getContents() {
+    return state.getView().version().getContents();
+  }
+}

@@ -1,0 +1,215 @@
+package com.caravel.adrollup.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.simulation.Simulation;
+import com.caravel.adrollup.store.archive.Archive;
+import com.caravel.adrollup.store.archive.ArchiveSettings;
+import com.caravel.adrollup.store.archive.ArchivedRange;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ArchiveTest {
+  private static final long DAY_MS = Duration.ofDays(1).toMillis();
+  private static final long SETTLING_TIME_MS = 60_000;
+
+  private final MemoryStorage storage = new MemoryStorage();
+  private final List<Event> events = new ArrayList<>();
+  private SplittableRandom random;
+  private RandomEvents generator;
+  private Settings settings;
+  private StoreFixture fixture;
+  private long nextOffset;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void matchesTheModelThroughOutagesAndPowerCuts(long seed) {
+    startStore(seed);
+    List<List<Event>> batches = new ArrayList<>();
+    for (int step = 0; step < 25; step++) {
+      batches.add(generator.createEvents(1 + random.nextInt(150)));
+      var _ = fixture.startFold(step, batches.getLast());
+      storage.reachable = random.nextInt(5) > 0;
+      fixture.getSimulation().runFor(random.nextInt(4 << random.nextInt(12)));
+      if (random.nextInt(6) == 0) {
+        fixture.restartAfterPowerCut();
+      }
+    }
+    storage.reachable = true;
+    settleStore();
+    for (int offset = 0; offset < batches.size(); offset++) {
+      events.addAll(batches.get(offset));
+      if (!fixture.getStore().getCoverage().contains(StoreFixture.STREAM, offset)) {
+        fixture.foldEvents(offset, batches.get(offset));
+      }
+    }
+    settleStore();
+    assertThat(fixture.getStore().getArchiveStatus().archivedBytes()).isPositive();
+    assertThat(fixture.foldEvents(0, events).duplicateCount()).isEqualTo(events.size());
+    fixture.assertContents(events);
+    assertThat(fixture.await(fixture.getStore().scrub())).isTrue();
+  }
+
+  @Test
+  void outageDelaysOnlyWhatNeedsArchivedRows() {
+    startArchivedStore(1);
+    storage.reachable = false;
+    List<Event> mixed =
+        List.of(
+            events.getFirst().toBuilder().setRevision(Event.MAX_REVISION).setCostMicros(5).build(),
+            createRecentEvent("mixed"));
+    long blockedOffset = nextOffset++;
+    assertUnavailable(() -> fixture.foldEvents(blockedOffset, mixed));
+    assertUnavailable(() -> fixture.assertContents(events));
+    foldEvents(List.of(createRecentEvent("alone")));
+    fixture.getSimulation().runFor(500);
+    assertThat(fixture.getStore().getStatus().eventCount())
+        .isEqualTo(new StoreModel(events).countEvents() + 1);
+    assertThat(fixture.getStore().getCoverage().contains(StoreFixture.STREAM, blockedOffset))
+        .isFalse();
+
+    storage.reachable = true;
+    fixture.getSimulation().runFor(1_500);
+    foldEvents(mixed);
+    fixture.assertContents(events);
+  }
+
+  @Test
+  void damagedObjectsFailReadsWithoutCorruptingTheStore() {
+    startArchivedStore(2);
+    storage.objects.values().forEach(contents -> contents[contents.length / 2] ^= 1);
+    assertUnavailable(() -> fixture.assertContents(events));
+    storage.objects.clear();
+    assertUnavailable(() -> fixture.foldEvents(nextOffset, events));
+    assertThat(fixture.getStore().getCorruption()).isNull();
+
+    // This storage is evidently the wrong one, so no further rows move to it.
+    foldEvents(List.of(createRecentEvent("later")));
+    settleStore();
+    assertThat(storage.objects).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void importedCopyPurgesAndExpiresArchivedRows(long seed) throws IOException {
+    startArchivedStore(seed);
+    try (FileSnapshot files = fixture.getStore().pinFiles()) {
+      fixture = new StoreFixture(-seed, settings);
+      fixture.setArchiveStorage(storage);
+      assertThat(fixture.await(fixture.getStore().installImport(fixture.importFiles(files))))
+          .isTrue();
+      assertThat(fixture.getStore().listArchiveReferences())
+          .hasSameElementsAs(files.getDescriptor().archiveIds());
+    }
+    foldEvents(generator.createEvents(300));
+    fixture.assertContents(events);
+
+    applyRetentionDuringOutage(new Retention(Long.MIN_VALUE, Long.MIN_VALUE, Set.of(7L)));
+    events.removeIf(event -> event.advertiser() == 7);
+    fixture.assertContents(events);
+
+    long floorMs = RandomEvents.FIRST_TIME_MS + RandomEvents.SPAN_MS;
+    applyRetentionDuringOutage(new Retention(floorMs, Long.MIN_VALUE, Set.of()));
+    assertThat(fixture.getStore().listArchiveReferences()).isEmpty();
+    var request =
+        new ScanRequest(
+            null,
+            RandomEvents.FIRST_TIME_MS,
+            floorMs,
+            Set.of(Dimension.PUBLISHER),
+            ScanRequest.SINGLE_BUCKET,
+            false);
+    try (StoreSnapshot snapshot = fixture.getStore().pinSnapshot()) {
+      assertThat(StoreModel.aggregateScans(snapshot, request))
+          .isEqualTo(new StoreModel(events).aggregateEvents(request));
+    }
+  }
+
+  @Test
+  void readsBlocksThatCrossPagesAndObjects() {
+    settings = Settings.DEFAULTS.with(ArchiveSettings.URL.key(), "/archive");
+    NodeEnvironment environment =
+        new Simulation(1, Simulation.createTopology(List.of("east"), 1, settings))
+            .getMachine("central-1")
+            .start();
+    Archive archive = new Archive(environment, _ -> storage);
+    byte[] contents = new byte[(9 << 20) + 3];
+    new SplittableRandom(1).nextBytes(contents);
+    ArchivedRange range = archive.writeRange(MemorySegment.ofArray(contents));
+    for (int pageIndex = 1; pageIndex <= 9; pageIndex++) {
+      byte[] actual = new byte[10];
+      int offset = (pageIndex << 20) - 7;
+      archive.readRange(range, offset, actual, actual.length);
+      assertThat(actual).isEqualTo(Arrays.copyOfRange(contents, offset, offset + actual.length));
+    }
+  }
+
+  private void startStore(long seed) {
+    random = new SplittableRandom(seed);
+    generator = new RandomEvents(random);
+    settings =
+        StoreFixture.createSmallSettings(random)
+            .with(ArchiveSettings.URL.key(), "/archive")
+            .with(StoreSettings.FLUSH_INTERVAL.key(), "200ms");
+    fixture = new StoreFixture(seed, settings);
+    fixture.setArchiveStorage(storage);
+    fixture
+        .getMachine()
+        .setClockOffsetMs(RandomEvents.FIRST_TIME_MS - Simulation.START_TIME_MS + 200 * DAY_MS);
+  }
+
+  private void startArchivedStore(long seed) {
+    startStore(seed);
+    foldEvents(generator.createEvents(1_500));
+    settleStore();
+    // The restart empties the page cache.
+    fixture.restartAfterPowerCut();
+    assertThat(fixture.getStore().getArchiveStatus().archivedBytes()).isPositive();
+  }
+
+  private void applyRetentionDuringOutage(Retention retention) {
+    storage.reachable = false;
+    fixture.await(fixture.getStore().flush());
+    fixture.restartAfterPowerCut();
+    fixture.await(fixture.getStore().applyRetention(retention));
+    settleStore();
+    storage.reachable = true;
+    settleStore();
+  }
+
+  private void foldEvents(List<Event> batch) {
+    fixture.foldEvents(nextOffset++, batch);
+    events.addAll(batch);
+  }
+
+  /** Runs until all background work has ended, and checks that it has. */
+  private void settleStore() {
+    fixture.getSimulation().runFor(SETTLING_TIME_MS);
+    List<String> paths = fixture.listPaths("");
+    fixture.getSimulation().runFor(SETTLING_TIME_MS / 6);
+    assertThat(fixture.listPaths("")).isEqualTo(paths);
+  }
+
+  private static Event createRecentEvent(String id) {
+    return Event.builder(id, RandomEvents.FIRST_TIME_MS + 10 * DAY_MS, EventType.CLICK, 7).build();
+  }
+
+  private static void assertUnavailable(Runnable action) {
+    assertThatThrownBy(action::run).matches(Archive::isArchiveFailure);
+  }
+}

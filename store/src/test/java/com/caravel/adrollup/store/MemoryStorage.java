@@ -1,0 +1,57 @@
+package com.caravel.adrollup.store;
+
+import com.caravel.adrollup.transport.Disk;
+import com.caravel.adrollup.transport.ObjectStorage;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Objects in memory, which can become unreachable. */
+final class MemoryStorage implements ObjectStorage {
+  final Map<String, byte[]> objects = new TreeMap<>();
+  boolean reachable = true;
+
+  @Override
+  public void putObject(String key, byte[] contents) throws IOException {
+    checkReachable();
+    objects.put(key, contents);
+  }
+
+  @Override
+  public byte[] getObject(String key) throws IOException {
+    checkReachable();
+    if (!objects.containsKey(key)) {
+      throw new NoSuchFileException(key);
+    }
+    return objects.get(key);
+  }
+
+  @Override
+  public byte[] getRange(String key, long offset, int length) throws IOException {
+    return Arrays.copyOfRange(getObject(key), (int) offset, (int) offset + length);
+  }
+
+  @Override
+  public List<String> listNames(String directory) throws IOException {
+    checkReachable();
+    return objects.keySet().stream()
+        .filter(key -> Disk.getParent(key).equals(directory))
+        .map(key -> key.substring(directory.length() + 1))
+        .toList();
+  }
+
+  @Override
+  public void deleteObject(String key) throws IOException {
+    checkReachable();
+    objects.remove(key);
+  }
+
+  private void checkReachable() throws IOException {
+    if (!reachable) {
+      throw new IOException("Connection refused");
+    }
+  }
+}
