@@ -3,11 +3,9 @@ package com.caravel.adrollup.mirror;
 import com.caravel.adrollup.log.LogRecord;
 import com.caravel.adrollup.model.batch.BatchCodec;
 import com.caravel.adrollup.model.batch.BatchCompression;
-import com.caravel.adrollup.model.batch.BatchSplitter;
 import com.caravel.adrollup.model.batch.CorruptBatchException;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.StreamId;
-import com.caravel.adrollup.model.topology.HashRange;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
@@ -15,29 +13,29 @@ import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The result of one fetch, as one sequence of {@link BatchFrames} per shard. Immutable. */
+/** The result of one fetch, as one sequence of {@link BatchFrames} per part. Immutable. */
 final class Chunk {
   private static final Logger LOGGER = LoggerFactory.getLogger(Chunk.class);
   private static final long MAX_UNCOMPRESSED_BYTES = 8 << 20;
   private static final long MAX_EXPANSION = 12;
 
   private final BatchRun run;
-  private final List<byte[]> framesByShardIndex;
+  private final List<byte[]> framesByPartIndex;
   private final long sizeBytes;
 
-  private Chunk(BatchRun run, List<byte[]> framesByShardIndex) {
+  private Chunk(BatchRun run, List<byte[]> framesByPartIndex) {
     this.run = run;
-    this.framesByShardIndex = framesByShardIndex;
-    sizeBytes = framesByShardIndex.stream().mapToLong(frames -> frames.length).sum();
+    this.framesByPartIndex = framesByPartIndex;
+    sizeBytes = framesByPartIndex.stream().mapToLong(frames -> frames.length).sum();
   }
 
-  /** Splits consecutive records by ranges. With several ranges this decodes, so use a worker. */
-  static Chunk create(StreamId stream, List<LogRecord> records, List<HashRange> ranges) {
+  /** Splits consecutive records by routing. With several parts this decodes, so use a worker. */
+  static Chunk create(StreamId stream, List<LogRecord> records, Routing routing) {
     List<List<ByteBuffer>> partsByRecord =
-        records.stream().map(record -> splitRecord(stream, record, ranges)).toList();
+        records.stream().map(record -> splitRecord(stream, record, routing)).toList();
     return new Chunk(
         new BatchRun(stream, records.getFirst().getOffset(), records.getLast().getOffset() + 1),
-        IntStream.range(0, ranges.size())
+        IntStream.range(0, routing.getPartCount())
             .mapToObj(
                 index ->
                     BatchFrames.encodeFrames(
@@ -49,17 +47,16 @@ final class Chunk {
     return run;
   }
 
-  byte[] getFrames(int shardIndex) {
-    return framesByShardIndex.get(shardIndex);
+  byte[] getFrames(int partIndex) {
+    return framesByPartIndex.get(partIndex);
   }
 
   long getSizeBytes() {
     return sizeBytes;
   }
 
-  private static List<ByteBuffer> splitRecord(
-      StreamId stream, LogRecord record, List<HashRange> ranges) {
-    if (ranges.size() == 1) {
+  private static List<ByteBuffer> splitRecord(StreamId stream, LogRecord record, Routing routing) {
+    if (routing.getPartCount() == 1) {
       return List.of(record.getBatch());
     }
     try {
@@ -69,7 +66,7 @@ final class Chunk {
           batch.estimateHeapBytes()
               < Math.min(MAX_UNCOMPRESSED_BYTES, MAX_EXPANSION * record.getSizeBytes());
       BatchCompression compression = small ? BatchCompression.NONE : BatchCompression.ZSTD;
-      return BatchSplitter.split(batch, ranges).stream()
+      return routing.splitBatch(batch).stream()
           .map(
               part ->
                   part.getRowCount() == batch.getRowCount()
@@ -79,7 +76,7 @@ final class Chunk {
     } catch (CorruptBatchException e) {
       // Replicas reject this batch alone, so it stops the watermark but not its neighbours.
       LOGGER.error("Cannot decode offset={} of stream={}", record.getOffset(), stream, e);
-      return Collections.nCopies(ranges.size(), ByteBuffer.allocate(0));
+      return Collections.nCopies(routing.getPartCount(), ByteBuffer.allocate(0));
     }
   }
 }

@@ -190,9 +190,9 @@ final class ChunkFetcher {
         fetch.run().stream(), records, fetchedBytes - fetch.fetchedBytesAtStart(), durationMs);
     timeoutMs =
         Math.clamp(4 * durationMs, Math.max(MIN_TIMEOUT_MS, timeoutMs * 7 / 8), MAX_TIMEOUT_MS);
-    Supplier<Chunk> splitter = () -> Chunk.create(fetch.run().stream(), records, context.ranges());
+    Supplier<Chunk> splitter = () -> Chunk.create(fetch.run().stream(), records, context.routing());
     CompletableFuture<Chunk> result =
-        context.ranges().size() == 1
+        context.routing().getPartCount() == 1
             ? CompletableFuture.completedFuture(splitter.get())
             : loop.offload(WorkerPool.FOLD, splitter::get);
     loop.haltOnFailure(

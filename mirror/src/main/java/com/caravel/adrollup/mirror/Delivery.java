@@ -5,23 +5,23 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Collects one shard's part of several chunks for a response. */
+/** Collects one part of several chunks for a response. */
 final class Delivery {
   private static final int MAX_PAYLOAD_BYTES = Message.MAX_PAYLOAD_BYTES / 4;
 
-  private final int shardIndex;
+  private final int partIndex;
   private final int maxBytes;
   private final List<Chunk> chunks = new ArrayList<>();
   private int byteCount;
 
-  Delivery(int shardIndex, int maxBytes) {
-    this.shardIndex = shardIndex;
+  Delivery(int partIndex, int maxBytes) {
+    this.partIndex = partIndex;
     this.maxBytes = Math.min(maxBytes, MAX_PAYLOAD_BYTES);
   }
 
   /** Adds chunk and returns true, unless the response is full. */
   boolean offerChunk(Chunk chunk) {
-    int length = chunk.getFrames(shardIndex).length;
+    int length = chunk.getFrames(partIndex).length;
     if (byteCount >= maxBytes || (byteCount > 0 && length > MAX_PAYLOAD_BYTES)) {
       return false;
     }
@@ -30,16 +30,20 @@ final class Delivery {
     return true;
   }
 
+  int getPartIndex() {
+    return partIndex;
+  }
+
   List<BatchRun> getRuns() {
     return chunks.stream().map(Chunk::getRun).toList();
   }
 
   ByteBuffer createPayload() {
     if (chunks.size() == 1) {
-      return ByteBuffer.wrap(chunks.getFirst().getFrames(shardIndex));
+      return ByteBuffer.wrap(chunks.getFirst().getFrames(partIndex));
     }
     ByteBuffer payload = ByteBuffer.allocate(byteCount);
-    chunks.forEach(chunk -> payload.put(chunk.getFrames(shardIndex)));
+    chunks.forEach(chunk -> payload.put(chunk.getFrames(partIndex)));
     return payload.flip();
   }
 }

@@ -8,14 +8,10 @@ import com.caravel.adrollup.mirror.MirrorProtocol.Cursor;
 import com.caravel.adrollup.mirror.MirrorProtocol.FreshRequest;
 import com.caravel.adrollup.mirror.MirrorProtocol.FreshResponse;
 import com.caravel.adrollup.model.coverage.Coverage;
-import com.caravel.adrollup.model.error.ServiceException;
-import com.caravel.adrollup.model.topology.HashRange;
-import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -33,11 +29,14 @@ final class GroupMirror {
   private static final long IDLE_TIMEOUT_MS = 5_000;
 
   private record Waiter(
-      FreshRequest request, long sequence, CompletableFuture<Message<FreshResponse>> response) {}
+      FreshRequest request,
+      int partIndex,
+      long sequence,
+      CompletableFuture<Message<FreshResponse>> response) {}
 
   private final NodeEnvironment environment;
   private final String groupName;
-  private final List<Integer> shardIds;
+
   private final long sessionId;
   private final MirrorContext context;
   private final InventoryPoller poller;
@@ -45,7 +44,7 @@ final class GroupMirror {
   private final BacklogLane backlogLane;
   private final Releaser releaser;
   private final CoverageDelta.Encoder encoder;
-  private final Map<String, Waiter> waitersByNode = new TreeMap<>();
+  private final Map<String, Waiter> waitersByReader = new TreeMap<>();
   private Coverage known = Coverage.EMPTY;
   private Connectivity connectivity = Connectivity.UNREACHABLE;
   private @Nullable String problem;
@@ -60,12 +59,12 @@ final class GroupMirror {
   GroupMirror(NodeEnvironment environment, LogClient client, SiteGroup group) {
     this.environment = environment;
     groupName = group.name();
-    shardIds = listShardIds(environment.topology());
+
     sessionId = environment.random().nextLong(1, Long.MAX_VALUE);
     poller = new InventoryPoller(environment, client, group.nodes(), this::processInventories);
     context =
         new MirrorContext(
-            environment, client, poller, new ChunkIndex(), listRanges(environment.topology()));
+            environment, client, poller, new ChunkIndex(), new Routing(environment.topology()));
     freshLane = new FreshLane(context, this::notifyReaders);
     backlogLane = new BacklogLane(context, freshLane);
     releaser = new Releaser(context);
@@ -74,19 +73,20 @@ final class GroupMirror {
   }
 
   CompletableFuture<Message<FreshResponse>> readFresh(String nodeName, FreshRequest request) {
-    getShardIndex(request.shardId());
+    int partIndex = context.routing().registerReader(nodeName, request.part());
     Cursor cursor = request.cursor();
     boolean resumed = cursor.sessionId() == sessionId;
     Waiter waiter =
         new Waiter(
             request,
+            partIndex,
             resumed ? cursor.sequence() : freshLane.getNextSequence(),
             new CompletableFuture<>());
     boolean hasData = request.maxBytes() > 0 && waiter.sequence() < freshLane.getNextSequence();
     Waiter answerable =
         !resumed || hasData || cursor.updateCount() != updateCount
             ? waiter
-            : waitersByNode.put(nodeName, waiter);
+            : waitersByReader.put(request.part().getReaderName(nodeName), waiter);
     if (answerable != null) {
       sendResponse(answerable);
     }
@@ -96,9 +96,10 @@ final class GroupMirror {
   CompletableFuture<Message<BacklogResponse>> readBacklog(String nodeName, BacklogRequest request) {
     recordActivity();
     return backlogLane.readBatches(
-        nodeName,
+        request.part().getReaderName(nodeName),
         request.missing(),
-        new Delivery(getShardIndex(request.shardId()), request.maxBytes()));
+        new Delivery(
+            context.routing().registerReader(nodeName, request.part()), request.maxBytes()));
   }
 
   Connectivity getConnectivity() {
@@ -116,8 +117,7 @@ final class GroupMirror {
 
   boolean isCompatibleWith(Topology topology) {
     return topology.findGroup(groupName) != null
-        && shardIds.equals(listShardIds(topology))
-        && context.ranges().equals(listRanges(topology));
+        && context.routing().hasSameParts(new Routing(topology));
   }
 
   /** Runs once per poll interval. */
@@ -179,7 +179,7 @@ final class GroupMirror {
   }
 
   private boolean hasReaders() {
-    return !waitersByNode.isEmpty() || context.getNowMs() < readerExpiryMs;
+    return !waitersByReader.isEmpty() || context.getNowMs() < readerExpiryMs;
   }
 
   /** Returns to the normal poll interval. */
@@ -216,15 +216,15 @@ final class GroupMirror {
     problem = describeProblem();
     groupIdle =
         problem == null && lastUpdateMs - lastActivityMs > context.scaleTimeoutMs(IDLE_TIMEOUT_MS);
-    List<Waiter> waiters = List.copyOf(waitersByNode.values());
-    waitersByNode.clear();
+    List<Waiter> waiters = List.copyOf(waitersByReader.values());
+    waitersByReader.clear();
     waiters.forEach(this::sendResponse);
   }
 
   private void sendResponse(Waiter waiter) {
     readerExpiryMs = context.getNowMs() + context.scaleTimeoutMs(READER_TIMEOUT_MS);
     FreshRequest request = waiter.request();
-    Delivery delivery = new Delivery(getShardIndex(request.shardId()), request.maxBytes());
+    Delivery delivery = new Delivery(waiter.partIndex(), request.maxBytes());
     long sequence = freshLane.fillDelivery(waiter.sequence(), delivery);
     Checkpoint checkpoint = poller.getCheckpoint();
     FreshResponse response =
@@ -237,7 +237,8 @@ final class GroupMirror {
             checkpoint == null ? Coverage.EMPTY : known.difference(checkpoint.coverage()),
             connectivity,
             problem,
-            groupIdle);
+            groupIdle,
+            context.routing().listOmittedAdvertisers(waiter.partIndex()));
     waiter.response().complete(new Message<>(response, delivery.createPayload()));
   }
 
@@ -257,24 +258,5 @@ final class GroupMirror {
         ? poller.describeProblem()
         : "none of the site nodes %s stores the batches %s"
             .formatted(poller.getInventories().keySet(), unavailable);
-  }
-
-  private int getShardIndex(int shardId) {
-    int index = Collections.binarySearch(shardIds, shardId);
-    if (index < 0) {
-      throw ServiceException.unavailable(
-          "unknown_shard",
-          "shard=%d is not among the folding shards %s".formatted(shardId, shardIds),
-          0);
-    }
-    return index;
-  }
-
-  private static List<HashRange> listRanges(Topology topology) {
-    return topology.getFoldingShards().stream().map(Shard::range).toList();
-  }
-
-  private static List<Integer> listShardIds(Topology topology) {
-    return topology.getFoldingShards().stream().map(Shard::id).toList();
   }
 }

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The query service of a central node: it coordinates queries over all shards, and serves its own
@@ -62,7 +63,9 @@ public final class QueryService {
   /** Answers {@code query} whole, or fails. Cancelling the result stops the query on every node. */
   public CompletableFuture<Report> execute(ReportQuery query) {
     QueryKind kind =
-        ReportComposer.needsMultipleCalls(query) ? QueryKind.MULTIPLE_CALLS : QueryKind.SINGLE_CALL;
+        ReportComposer.needsMultipleCalls(query)
+            ? QueryKind.COMPOSITE_REPORT
+            : QueryKind.SIMPLE_REPORT;
     return runQuery(query, kind, attempt -> composer.composeReport(query, attempt));
   }
 
@@ -82,6 +85,15 @@ public final class QueryService {
   /** Lets the bodies of {@link #runQuery}, on any node, call {@code operation} on this node. */
   public void registerOperation(ShardOperation<?, ?> operation) {
     loop.execute(() -> sessions.registerOperation(operation));
+  }
+
+  /**
+   * Lets coordinators read this node's home replica.
+   *
+   * @param homeSupplier pins a snapshot on the event loop, or returns null while it may not answer
+   */
+  public void serveHomeReplica(Supplier<@Nullable StoreSnapshot> homeSupplier) {
+    loop.execute(() -> sessions.setHomeSupplier(homeSupplier));
   }
 
   public ShardEngine getEngine() {

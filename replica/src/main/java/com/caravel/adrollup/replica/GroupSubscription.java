@@ -15,6 +15,11 @@ import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.transport.Lane;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one site group's batches and checkpoints from a mirror, on both lanes. Event loop only. */
@@ -32,7 +37,7 @@ final class GroupSubscription {
   private final SiteGroup group;
   private final FoldQueue foldQueue;
   private final WatermarkTracker watermarks;
-  private final AntiEntropy antiEntropy;
+  private final Subscriber subscriber;
   private final MirrorSelector selector;
   private final DrainEstimator drainEstimator = new DrainEstimator();
   private Cursor cursor = Cursor.START;
@@ -55,18 +60,32 @@ final class GroupSubscription {
       SiteGroup group,
       FoldQueue foldQueue,
       WatermarkTracker watermarks,
-      AntiEntropy antiEntropy) {
+      Subscriber subscriber) {
     this.context = context;
     this.group = group;
     this.foldQueue = foldQueue;
     this.watermarks = watermarks;
-    this.antiEntropy = antiEntropy;
+    this.subscriber = subscriber;
     selector = new MirrorSelector(context, group.name());
     backlogProgressMs = context.getNowMs();
   }
 
-  void start() {
-    readFresh();
+  /** Starts and closes subscriptions, so that there is one for each group of the topology. */
+  static void updateSubscriptions(
+      ReplicaContext context,
+      Map<String, GroupSubscription> subscriptionsByGroup,
+      Function<SiteGroup, GroupSubscription> factory) {
+    List<SiteGroup> groups =
+        context.isRetired() ? List.of() : context.environment().topology().groups();
+    Set<String> removedNames = new TreeSet<>(subscriptionsByGroup.keySet());
+    for (SiteGroup group : groups) {
+      if (!removedNames.remove(group.name())) {
+        GroupSubscription subscription = factory.apply(group);
+        subscriptionsByGroup.put(group.name(), subscription);
+        subscription.readFresh();
+      }
+    }
+    removedNames.forEach(name -> Objects.requireNonNull(subscriptionsByGroup.remove(name)).close());
   }
 
   void close() {
@@ -136,9 +155,9 @@ final class GroupSubscription {
     }
     String mirror = selector.getMirror();
     // A reader without room keeps polling, for checkpoints and to notice a failed mirror.
-    int maxBytes = antiEntropy.allowsFolding() ? foldQueue.getRequestBytes(Lane.FRESH) : 0;
+    int maxBytes = subscriber.allowsFolding() ? foldQueue.getRequestBytes(Lane.FRESH) : 0;
     long startMs = context.getNowMs();
-    var request = new FreshRequest(group.name(), context.shardId(), cursor, base.id(), maxBytes);
+    var request = new FreshRequest(group.name(), createPart(), cursor, base.id(), maxBytes);
     context.sendRequest(
         mirror,
         Lane.FRESH,
@@ -171,6 +190,7 @@ final class GroupSubscription {
     groupIdle = response.groupIdle();
     lastHealthyMs = getLastHealthyMs();
     problem = response.problem();
+    subscriber.excludeAdvertisers(response.omittedAdvertisers());
     addBatches(Lane.FRESH, response.runs(), payload);
     Long checkpointTimeMs = response.checkpointTimeMs();
     if (checkpointTimeMs != null) {
@@ -189,11 +209,11 @@ final class GroupSubscription {
   /** Keeps one request outstanding at the current mirror for as long as anything is missing. */
   private void readBacklog() {
     String mirror = selector.getMirror();
-    if (closed || mirror.equals(backlogMirror) || !antiEntropy.allowsFolding()) {
+    if (closed || mirror.equals(backlogMirror) || !subscriber.allowsFolding()) {
       return;
     }
     Coverage missing =
-        antiEntropy
+        subscriber
             .adjustDemand(group.name(), known)
             .difference(pending)
             .difference(foldQueue.getReceived());
@@ -214,7 +234,7 @@ final class GroupSubscription {
       foldQueue.awaitCapacity(Lane.BACKLOG, continuation);
       return;
     }
-    var request = new BacklogRequest(group.name(), context.shardId(), missing, maxBytes);
+    var request = new BacklogRequest(group.name(), createPart(), missing, maxBytes);
     context.sendRequest(
         mirror,
         Lane.BACKLOG,
@@ -228,6 +248,7 @@ final class GroupSubscription {
           }
           if (!response.body().runs().isEmpty()) {
             backlogProgressMs = context.getNowMs();
+            subscriber.excludeAdvertisers(response.body().omittedAdvertisers());
             addBatches(Lane.BACKLOG, response.body().runs(), response.payload());
           }
           continuation.run();
@@ -235,9 +256,13 @@ final class GroupSubscription {
   }
 
   private void addBatches(Lane lane, List<BatchRun> runs, ByteBuffer payload) {
-    if (!closed && antiEntropy.allowsFolding()) {
+    if (!closed && subscriber.allowsFolding()) {
       foldQueue.addBatches(lane, runs, payload);
     }
+  }
+
+  private MirrorProtocol.Part createPart() {
+    return new MirrorProtocol.Part(context.shardId(), subscriber.getHomeExclusions());
   }
 
   private @Nullable Long getWatermarkMs() {

@@ -5,7 +5,6 @@ import com.caravel.adrollup.mirror.MirrorProtocol;
 import com.caravel.adrollup.mirror.MirrorSettings;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.topology.Shard;
-import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.replica.ReplicaProtocol.StateRequest;
 import com.caravel.adrollup.replica.ReplicaProtocol.StateResponse;
@@ -14,10 +13,7 @@ import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -78,17 +74,10 @@ final class ReplicaNode {
 
   private void applyTopology(Topology topology) {
     updatePeers(topology);
-    List<SiteGroup> groups = context.isRetired() ? List.of() : topology.groups();
-    Set<String> removedNames = new TreeSet<>(subscriptionsByGroup.keySet());
-    for (SiteGroup group : groups) {
-      if (!removedNames.remove(group.name())) {
-        GroupSubscription subscription =
-            new GroupSubscription(context, group, foldQueue, watermarks, antiEntropy);
-        subscriptionsByGroup.put(group.name(), subscription);
-        subscription.start();
-      }
-    }
-    removedNames.forEach(name -> Objects.requireNonNull(subscriptionsByGroup.remove(name)).close());
+    GroupSubscription.updateSubscriptions(
+        context,
+        subscriptionsByGroup,
+        group -> new GroupSubscription(context, group, foldQueue, watermarks, antiEntropy));
   }
 
   private void updatePeers(Topology topology) {

@@ -2,6 +2,8 @@ package com.caravel.adrollup.replica;
 
 import com.caravel.adrollup.model.batch.BatchCodec;
 import com.caravel.adrollup.model.batch.EventBatch;
+import com.caravel.adrollup.model.topology.HashRange;
+import com.caravel.adrollup.model.topology.HomePlacement;
 import com.caravel.adrollup.replica.ReplicaProtocol.OpenRowsRequest;
 import com.caravel.adrollup.replica.ReplicaProtocol.OpenRowsResponse;
 import com.caravel.adrollup.store.ExportRequest;
@@ -42,6 +44,22 @@ final class RowPager implements SnapshotServer.Source {
       pager.close();
       throw e;
     }
+  }
+
+  /** Pins the store for the copy to a home replica. */
+  static RowPager openHomeRows(
+      ReplicaContext context, ReplicaProtocol.OpenHomeRowsRequest request) {
+    RowPager pager = new RowPager(context.store().pinSnapshot());
+    pager.remainingRequests.add(
+        new ExportRequest(
+            Long.MIN_VALUE,
+            Long.MAX_VALUE,
+            null,
+            HashRange.FULL,
+            advertiser ->
+                request.homeRange().contains(HomePlacement.hashAdvertiser(advertiser))
+                    && !request.exclusions().contains(advertiser)));
+    return pager;
   }
 
   OpenRowsResponse describeSnapshot() {

@@ -33,6 +33,7 @@ final class RunningQuery<T> {
   private final long startTimeMs;
   private @Nullable ClusterSession session;
   private long topologyVersion;
+  private boolean readsHome;
   private Timer timeoutTimer = () -> {};
 
   RunningQuery(
@@ -53,13 +54,17 @@ final class RunningQuery<T> {
             query.advertiser(),
             query.options().requirement().minWatermarkMs(),
             background,
-            kind != QueryKind.SINGLE_CALL,
+            kind.hasMultipleCalls(),
             environment
                 .settings()
                 .getMillis(
                     background
                         ? QuerySettings.BACKGROUND_QUERY_TIMEOUT
-                        : QuerySettings.QUERY_TIMEOUT));
+                        : QuerySettings.QUERY_TIMEOUT),
+            false);
+    // A recount must not depend on a derived copy, and a failed wait for a watermark must not
+    // repeat.
+    readsHome = kind.allowsHome() && !query.rawOnly() && options.minWatermarkMs() == null;
     startTimeMs = environment.clock().getMonotonicMs();
   }
 
@@ -102,7 +107,9 @@ final class RunningQuery<T> {
     var _ =
         Futures.invokeSafely(
                 () -> {
-                  session = sessions.openSession(options);
+                  ClusterSession homeSession = readsHome ? sessions.openHomeSession(options) : null;
+                  readsHome = homeSession != null;
+                  session = homeSession == null ? sessions.openSession(options) : homeSession;
                   return body.apply(
                       new QueryAttempt(environment, query, session, this::getElapsedMs));
                 })
@@ -124,7 +131,11 @@ final class RunningQuery<T> {
     boolean topologyChanged =
         environment.topology().version() != topologyVersion
             && SessionErrors.hasCategory(cause, ErrorCategory.UNAVAILABLE);
-    if ((SessionErrors.isSessionLost(cause) || topologyChanged)
+    if (readsHome && !result.isDone()) {
+      readsHome = false;
+      closeSession();
+      startAttempt(attemptNumber);
+    } else if ((SessionErrors.isSessionLost(cause) || topologyChanged)
         && attemptNumber < MAX_ATTEMPTS
         && !result.isDone()) {
       closeSession();

@@ -32,6 +32,7 @@ final class HedgedCall<R> {
   private final Function<ReplicaSession, CompletableFuture<R>> call;
   private final CompletableFuture<Winner<R>> winner;
   private final List<Shard> shards;
+  private final boolean home;
   private final List<ReplicaSession> attempts = new ArrayList<>();
   private final Map<String, Throwable> failuresByNode = new TreeMap<>();
   private Timer timer = () -> {};
@@ -46,6 +47,7 @@ final class HedgedCall<R> {
       CompletableFuture<Winner<R>> winner) {
     this.manager = manager;
     this.shards = shards;
+    this.home = options.home();
     this.candidates = new ArrayDeque<>(candidates);
     this.sessionFactory = node -> manager.createReplicaSession(node, shards, options);
     this.call = call;
@@ -54,7 +56,9 @@ final class HedgedCall<R> {
 
   void start() {
     var _ = winner.whenComplete((_, _) -> stopAttempts());
-    if (!winner.isDone()) {
+    if (candidates.isEmpty()) {
+      winner.completeExceptionally(SessionErrors.createHomeError("is unhealthy, stale or busy"));
+    } else if (!winner.isDone()) {
       scheduleHedgeCheck();
       startAttempt();
     }
@@ -109,7 +113,7 @@ final class HedgedCall<R> {
   }
 
   private void checkHedge() {
-    if (winner.isDone() || candidates.isEmpty()) {
+    if (winner.isDone() || (candidates.isEmpty() && !home)) {
       return;
     }
     scheduleHedgeCheck();
@@ -118,7 +122,11 @@ final class HedgedCall<R> {
             && isSlow(attempts.getFirst())
             && manager.getSelector().tryAcquireHedge())) {
       manager.countHedge();
-      startAttempt();
+      if (home) {
+        winner.completeExceptionally(SessionErrors.createHomeError("is slow"));
+      } else {
+        startAttempt();
+      }
     }
   }
 

@@ -39,6 +39,7 @@ final class NodeMonitor {
   private CompletableFuture<?> lastProbe = CompletableFuture.completedFuture(null);
   private @Nullable Map<String, Long> watermarkMsByGroup;
   private final Map<Long, Integer> sessionCountByFlow = new HashMap<>();
+  private @Nullable List<Long> homeExclusions;
   private long loadMs;
   private long probeSentMs = NEVER_MS;
   private long stateReceivedMs = NEVER_MS;
@@ -71,8 +72,17 @@ final class NodeMonitor {
 
   /** Probes the node unless its state is recent. Returns the probe if that state is obsolete. */
   @Nullable CompletableFuture<?> refreshState() {
-    boolean obsolete = getAgeMs(probeSentMs) > MAX_STATE_AGE_MS;
+    boolean obsolete = isStateObsolete();
     return sendProbe(REFRESH_INTERVAL_MS) && obsolete ? lastProbe : null;
+  }
+
+  boolean isStateObsolete() {
+    return getAgeMs(probeSentMs) > MAX_STATE_AGE_MS;
+  }
+
+  /** Returns whether the node's home replica answers, and has not excluded {@code advertiser}. */
+  boolean isHomeOf(long advertiser) {
+    return homeExclusions != null && !homeExclusions.contains(advertiser);
   }
 
   void recordFailure() {
@@ -162,6 +172,7 @@ final class NodeMonitor {
   private void recordResponse(ProbeResponse response, List<ReplicaSession> probedSessions) {
     watermarkMsByGroup = response.watermarkMsByGroup();
     loadMs = response.loadMs();
+    homeExclusions = response.homeExclusions();
     stateReceivedMs = environment.clock().getMonotonicMs();
     // The cap keeps one long pause from hiding the next.
     smoothedRoundTripMs +=

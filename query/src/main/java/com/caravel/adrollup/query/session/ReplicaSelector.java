@@ -1,5 +1,6 @@
 package com.caravel.adrollup.query.session;
 
+import com.caravel.adrollup.model.topology.HomePlacement;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaSelector {
   private static final long MAX_LAG_MS = 1_500;
   private static final long MAX_EXTRA_LOAD_MS = 20;
+  private static final long MAX_EXTRA_HOME_LOAD_MS = 100;
   private static final long REFRESH_WAIT_MS = 20;
 
   /** Hedges of slow calls on responsive nodes add at most this share of calls. */
@@ -28,7 +30,14 @@ final class ReplicaSelector {
 
   private static final double MAX_HEDGE_BURST = 10;
 
-  private record Candidate(NodeMonitor node, boolean unhealthy, long lagMs, long extraLoadMs) {}
+  private record Candidate(NodeMonitor node, boolean unhealthy, long lagMs, long extraLoadMs) {
+    boolean isUsableHome(NodeMonitor home) {
+      return node.equals(home)
+          && !unhealthy
+          && lagMs <= MAX_LAG_MS
+          && extraLoadMs <= MAX_EXTRA_HOME_LOAD_MS;
+    }
+  }
 
   private static final Comparator<Candidate> PREFERENCE_ORDER =
       Comparator.comparing(Candidate::unhealthy)
@@ -45,14 +54,15 @@ final class ReplicaSelector {
 
   /**
    * Returns the replicas of {@code shard}, best first. After an idle period it probes them first.
+   * For a home session it returns the home node, or none if that is unhealthy, stale or busy.
    */
-  CompletableFuture<List<NodeMonitor>> rankReplicas(Shard shard, @Nullable Long advertiser) {
+  CompletableFuture<List<NodeMonitor>> rankReplicas(Shard shard, SessionOptions options) {
+    Long advertiser = options.advertiser();
     hedgeBudget = Math.min(MAX_HEDGE_BURST, hedgeBudget + HEDGE_RATIO);
     List<NodeMonitor> replicas = new ArrayList<>();
     List<CompletableFuture<?>> probes = new ArrayList<>();
     for (String nodeName : shard.replicas()) {
-      replicas.add(
-          monitorsByNode.computeIfAbsent(nodeName, name -> new NodeMonitor(environment, name)));
+      replicas.add(getMonitor(nodeName));
       CompletableFuture<?> probe = replicas.getLast().refreshState();
       if (probe != null) {
         probes.add(probe);
@@ -66,7 +76,20 @@ final class ReplicaSelector {
     if (!refreshed.isDone()) {
       environment.loop().schedule(REFRESH_WAIT_MS, () -> refreshed.complete(null));
     }
-    return refreshed.handle((_, _) -> sortReplicas(replicas, advertiser));
+    NodeMonitor home = options.home() ? getHome(shard, Objects.requireNonNull(advertiser)) : null;
+    return refreshed.handle(
+        (_, _) ->
+            describeReplicas(replicas, advertiser).stream()
+                .filter(candidate -> home == null || candidate.isUsableHome(home))
+                .sorted(PREFERENCE_ORDER)
+                .map(Candidate::node)
+                .toList());
+  }
+
+  /** Returns false if the last probe showed that the home node, in shard, refuses advertiser. */
+  boolean mayUseHome(Shard shard, long advertiser) {
+    NodeMonitor home = getHome(shard, advertiser);
+    return home.isStateObsolete() || home.isHomeOf(advertiser);
   }
 
   /** Takes one hedge from the budget, if it has one. */
@@ -78,7 +101,15 @@ final class ReplicaSelector {
     return true;
   }
 
-  private static List<NodeMonitor> sortReplicas(
+  private NodeMonitor getHome(Shard shard, long advertiser) {
+    return getMonitor(HomePlacement.getNode(shard, advertiser));
+  }
+
+  private NodeMonitor getMonitor(String nodeName) {
+    return monitorsByNode.computeIfAbsent(nodeName, name -> new NodeMonitor(environment, name));
+  }
+
+  private static List<Candidate> describeReplicas(
       List<NodeMonitor> replicas, @Nullable Long advertiser) {
     long minLoadMs =
         replicas.stream()
@@ -96,6 +127,6 @@ final class ReplicaSelector {
               lagMs,
               replica.estimateLoadMs(advertiser) - minLoadMs));
     }
-    return candidates.stream().sorted(PREFERENCE_ORDER).map(Candidate::node).toList();
+    return candidates;
   }
 }

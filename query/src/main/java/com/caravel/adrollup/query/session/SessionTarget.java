@@ -57,7 +57,7 @@ final class SessionTarget {
     var _ =
         manager
             .getSelector()
-            .rankReplicas(shards.getFirst(), options.advertiser())
+            .rankReplicas(shards.getFirst(), options)
             .thenAccept(
                 replicas ->
                     new HedgedCall<>(manager, shards, options, replicas, call, winner).start())

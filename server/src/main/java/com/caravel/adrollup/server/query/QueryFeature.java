@@ -5,6 +5,7 @@ import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.query.QueryService;
 import com.caravel.adrollup.query.QuerySettings;
 import com.caravel.adrollup.query.QueryStatus;
+import com.caravel.adrollup.replica.HomeReplica;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.server.metrics.MetricSink;
 import com.caravel.adrollup.server.node.Feature;
@@ -29,6 +30,7 @@ public final class QueryFeature implements Feature {
     QueryService service =
         new QueryService(node.getEnvironment(), node.getComponent(Replica.class)::pinSnapshot);
     ResponseMemory responseMemory = new ResponseMemory(Runtime.getRuntime().maxMemory() / 4);
+    service.serveHomeReplica(node.getComponent(HomeReplica.class)::pinSnapshot);
     node.addComponent(QueryService.class, service);
     node.addComponent(ResponseMemory.class, responseMemory);
     new QueryRoutes(service, responseMemory).addRoutes(node.getRouter());

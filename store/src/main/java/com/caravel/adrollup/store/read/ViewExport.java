@@ -166,6 +166,7 @@ final class ViewExport implements RowExport {
       runsByAdvertiser.computeIfAbsent(run.getAdvertiser(), _ -> new ArrayList<>()).add(run);
     }
     runsByAdvertiser.keySet().removeAll(retention.purgedAdvertisers());
+    runsByAdvertiser.keySet().removeIf(advertiser -> !request.advertiserFilter().test(advertiser));
     return true;
   }
 }

@@ -5,6 +5,7 @@ import com.caravel.adrollup.mirror.MirrorSettings;
 import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.settings.Setting;
 import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.model.topology.HomePlacement;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.replica.ReplicaSettings;
 import com.caravel.adrollup.simulation.Simulation;
@@ -30,7 +31,10 @@ public record RunConfiguration(
     SplittableRandom random = new SplittableRandom(~seed);
     List<String> sites = random.nextBoolean() ? List.of("east") : List.of("east", "west");
     Topology topology =
-        Simulation.createTopology(sites, random.nextInt(3) == 0 ? 2 : 1, drawSettings(random));
+        Simulation.createTopology(
+            sites,
+            random.nextInt(3) == 0 ? 2 : 1,
+            drawSettings(random).with(HomePlacement.MIN_SHARDS.key(), seed % 2 == 0 ? "2" : "100"));
     List<Fault> faults = new ArrayList<>(availableFaults);
     Collections.shuffle(faults, random);
     int faultTypeCount =

@@ -84,7 +84,7 @@ public final class QueryClient {
         Simulation.START_TIME_MS - MARGIN_MS, simulation.getTimeMs() + MARGIN_MS);
   }
 
-  private CompletableFuture<Report> sendQuery(SimulatedNode node, ReportQuery query) {
+  public CompletableFuture<Report> sendQuery(SimulatedNode node, ReportQuery query) {
     CentralProcess central = node.getCentral();
     if (central == null) {
       return CompletableFuture.failedFuture(new IOException("Connection refused"));
