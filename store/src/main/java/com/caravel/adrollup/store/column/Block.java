@@ -1,6 +1,9 @@
 package com.caravel.adrollup.store.column;
 
 import com.caravel.adrollup.model.Checksums;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +55,13 @@ final class Block {
   private int exceptionIndexOffset;
   private int exceptionValueOffset;
 
+  /**
+   * For each value, the number of its exception plus 1, or 0. Set by the first {@link #getValue}.
+   */
+  private byte[] exceptionNumbers = new byte[0];
+
+  private boolean hasExceptionNumbers;
+
   /** Loads the block that the index entry at newEntryOffset names, unless it is loaded already. */
   void load(ByteSource newSource, long tableOffset, long newEntryOffset, int valueCount) {
     if (newSource == source && newEntryOffset == entryOffset) {
@@ -86,6 +96,7 @@ final class Block {
         exceptionIndexOffset + BitPacking.getPackedBytes(exceptionCount, ROW_COUNT_BITS);
     source = newSource;
     entryOffset = newEntryOffset;
+    hasExceptionNumbers = false;
   }
 
   private void copyWindow(ByteSource newSource, long offset, int length) {
@@ -104,9 +115,12 @@ final class Block {
   }
 
   long getValue(int index) {
-    for (int exception = 0; exception < exceptionCount; exception++) {
-      if (getExceptionIndex(exception) == index) {
-        return getExceptionValue(exception);
+    if (exceptionCount > 0) {
+      if (!hasExceptionNumbers) {
+        indexExceptions();
+      }
+      if (exceptionNumbers[index] > 0) {
+        return getExceptionValue(exceptionNumbers[index] - 1);
       }
     }
     return base
@@ -149,6 +163,17 @@ final class Block {
         target[targetStart + index] = (int) getExceptionValue(exception);
       }
     }
+  }
+
+  private void indexExceptions() {
+    if (exceptionNumbers.length == 0) {
+      exceptionNumbers = new byte[ROW_COUNT];
+    }
+    Arrays.fill(exceptionNumbers, (byte) 0);
+    for (int exception = 0; exception < exceptionCount; exception++) {
+      exceptionNumbers[getExceptionIndex(exception)] = (byte) (exception + 1);
+    }
+    hasExceptionNumbers = true;
   }
 
   private int getExceptionIndex(int exception) {

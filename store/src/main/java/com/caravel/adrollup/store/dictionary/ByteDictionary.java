@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.dictionary;
 
+import com.caravel.adrollup.model.batch.TupleTable;
 import com.caravel.adrollup.store.column.LittleEndian;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -20,7 +21,7 @@ final class ByteDictionary {
   private static final Hasher64 HASHER = Hashing.wyhashFinal4();
 
   private static final int ENTRY_HEADER_BYTES = 8;
-  private static final int TYPICAL_ENTRY_BYTES = 48;
+  
 
   private final NativeBuffer entries = new NativeBuffer();
   private final NativeBuffer entryWordsByCode = new NativeBuffer();
@@ -51,35 +52,78 @@ final class ByteDictionary {
         return -1;
       }
       if ((int) (slot >>> Integer.SIZE) == (int) hash) {
-        MemorySegment memory = entries.getMemory();
-        long offset = getEntryOffset(slot);
-        long header = memory.get(LittleEndian.LONG_LAYOUT, offset);
-        if ((int) (header >>> Integer.SIZE) == end - start
-            && hasBytes(memory, offset + ENTRY_HEADER_BYTES, bytes, start, end - start)) {
-          return (int) header;
+        int code = matchEntry(entries.getMemory(), slot, bytes, start, end);
+        if (code >= 0) {
+          return code;
         }
       }
     }
   }
 
   /**
-   * Loads the first slot and entry of each hash into the CPU cache. The loops have no dependent
-   * branch, so their cache misses overlap. Overwrites scratch, which keeps the loads alive.
+   * Sets codes[start, end) to the codes of those tuples of table, whose hashes are given. A code is
+   * -1 if the tuple is absent, and rarely if it is present. Each pass loads the memory for the next
+   * without a dependent branch, so that its cache misses overlap.
    */
-  void prefetchEntries(long[] hashes, int start, int end, int[] scratch) {
-    MemorySegment table = slots.getMemory();
+  void findCodes(TupleTable table, long[] hashes, int start, int end, int[] codes) {
+    MemorySegment slotTable = slots.getMemory();
+    long[] candidates = new long[end - start];
     for (int index = start; index < end; index++) {
-      scratch[index] =
-          (int) table.get(LittleEndian.LONG_LAYOUT, getSlotOffset(table, (int) hashes[index]));
+      candidates[index - start] =
+          slotTable.get(LittleEndian.LONG_LAYOUT, getSlotOffset(slotTable, (int) hashes[index]));
     }
+    resolveCollisions(slotTable, hashes, start, candidates);
     VarHandle.acquireFence();
     MemorySegment memory = entries.getMemory();
-    for (int index = start; index < end; index++) {
-      long offset = getEntryOffset(scratch[index]);
-      long endOffset = Math.min(offset + TYPICAL_ENTRY_BYTES, memory.byteSize()) - 1;
-      scratch[index] =
-          memory.get(ValueLayout.JAVA_BYTE, offset) + memory.get(ValueLayout.JAVA_BYTE, endOffset);
+    prefetchEntries(memory, candidates, table, start, codes);
+    compareEntries(memory, candidates, table, start, codes);
+  }
+
+  /** Replaces each first slot in candidates by the first one that is empty or has its hash. */
+  private static void resolveCollisions(
+      MemorySegment table, long[] hashes, int start, long[] candidates) {
+    for (int index = 0; index < candidates.length; index++) {
+      int hash = (int) hashes[start + index];
+      for (int probe = hash + 1;
+          candidates[index] != 0 && (int) (candidates[index] >>> Integer.SIZE) != hash;
+          probe++) {
+        candidates[index] = table.get(LittleEndian.LONG_LAYOUT, getSlotOffset(table, probe));
+      }
     }
+  }
+
+  /** Loads both ends of each candidate's entry. Overwrites scratch, which keeps the loads alive. */
+  private static void prefetchEntries(
+      MemorySegment memory, long[] candidates, TupleTable table, int start, int[] scratch) {
+    for (int index = start; index < start + candidates.length; index++) {
+      long offset = getEntryOffset(candidates[index - start]);
+      long endOffset = offset + ENTRY_HEADER_BYTES + table.getEnd(index) - table.getStart(index);
+      scratch[index] =
+          memory.get(ValueLayout.JAVA_BYTE, offset)
+              + memory.get(ValueLayout.JAVA_BYTE, Math.min(endOffset, memory.byteSize()) - 1);
+    }
+  }
+
+  private static void compareEntries(
+      MemorySegment memory, long[] candidates, TupleTable table, int start, int[] codes) {
+    for (int index = start; index < start + candidates.length; index++) {
+      long slot = candidates[index - start];
+      codes[index] =
+          slot == 0
+              ? -1
+              : matchEntry(
+                  memory, slot, table.getBytes(), table.getStart(index), table.getEnd(index));
+    }
+  }
+
+  /** Returns the code of the entry of slot if it is bytes[start, end), or else -1. */
+  private static int matchEntry(MemorySegment memory, long slot, byte[] bytes, int start, int end) {
+    long offset = getEntryOffset(slot);
+    long header = memory.get(LittleEndian.LONG_LAYOUT, offset);
+    return (int) (header >>> Integer.SIZE) == end - start
+            && hasBytes(memory, offset + ENTRY_HEADER_BYTES, bytes, start, end - start)
+        ? (int) header
+        : -1;
   }
 
   /** Adds bytes[start, end), which must be absent, and returns its code. */

@@ -63,15 +63,12 @@ public final class GroupDictionary {
   public int[] internTuples(TupleTable table) {
     byte[] bytes = table.getBytes();
     int[] codes = new int[table.getTupleCount()];
-    long[] hashes = new long[codes.length];
+    long[] hashes = hashTuples(table);
     for (int start = 0; start < codes.length; start += PREFETCH_COUNT) {
-      int end = Math.min(codes.length, start + PREFETCH_COUNT);
-      for (int index = start; index < end; index++) {
-        hashes[index] =
-            ByteDictionary.computeHash(bytes, table.getStart(index), table.getEnd(index));
-      }
-      tuples.prefetchEntries(hashes, start, end, codes);
-      for (int index = start; index < end; index++) {
+      tuples.findCodes(table, hashes, start, Math.min(codes.length, start + PREFETCH_COUNT), codes);
+    }
+    for (int index = 0; index < codes.length; index++) {
+      if (codes[index] < 0) {
         codes[index] =
             internHashedTuple(hashes[index], bytes, table.getStart(index), table.getEnd(index));
       }

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.fold;
 
+import com.caravel.adrollup.store.segment.CopyFinder;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.ReadBuffers;
@@ -35,13 +36,8 @@ public final class ArchivedCopies {
     ArchivedCopies result = new ArchivedCopies(segments);
     ReadBuffers buffers = new ReadBuffers();
     for (EventBatch batch : batches) {
-      // Tuples are no part of an identity, so all their codes may be 0.
-      int[][] codes =
-          DimensionGroup.ALL.stream()
-              .map(group -> new int[batch.getTuples(group).getTupleCount()])
-              .toArray(int[][]::new);
-      RowBuffer rows = RowCodec.encodeRows(batch, 0, batch.getRowCount(), codes);
-      segments.forEach(
+      RowBuffer rows = RowCodec.encodeWithoutTuples(batch);
+segments.forEach(
           segment -> result.searchSegment(segment, rows, batch.getAdvertisers(), buffers));
     }
     return result;
@@ -80,7 +76,7 @@ public final class ArchivedCopies {
       long hash = rows.computeIdentityHash(row, advertisers[row]);
       if (filter.mayContain(hash, filter.readWord(hash))) {
         RowBuffer copies = new RowBuffer(rows.getIdWordCount(), 1);
-        segment.findCopies(buffers, rows, row, advertisers[row], copies);
+        for (CopyFinder finder : segment.createFinders(buffers, advertisers[row])) { finder.findCopies(rows, row, RowBuffer.createSortKey(rows.getTimeMs(row), hash), copies); }
         if (copies.getRowCount() > 0) {
           copiesByHash
               .computeIfAbsent(hash, _ -> new ArrayList<>(1))

@@ -1,18 +1,16 @@
 package com.caravel.adrollup.store.fold;
 
 import com.caravel.adrollup.model.batch.EventBatch;
-import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.ReadBuffers;
-import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.memtable.Memtable;
 import com.caravel.adrollup.store.memtable.MemtableView;
 import com.caravel.adrollup.store.row.Grain;
 import com.caravel.adrollup.store.row.RowBuffer;
+import com.caravel.adrollup.store.segment.CopyFinder;
 import com.caravel.adrollup.store.segment.IdentityFilter;
 import com.caravel.adrollup.store.segment.Segment;
 import com.caravel.adrollup.store.version.StoreView;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -29,68 +27,85 @@ public final class BatchPreparer {
       ThreadLocal.withInitial(ReadBuffers::new);
 
   private final StoreView view;
+private final List<ArchivedCopies> archivedCopies;
 
   private final Map<Long, List<Segment>> segmentsByDay = new HashMap<>();
-  private final int[] dayRows;
-  private final long[] dayTimesMs;
-  private final int[] selectedRows;
-  private final long[] scratchWords;
+  private int[] dayRows = {};
+  private long[] dayTimesMs = {};
+  private int[] selectedRows = {};
+  private long[] scratchWords = {};
 
-  private BatchPreparer(StoreView view, int maxChunkRows) {
+  private BatchPreparer(StoreView view, List<ArchivedCopies> archivedCopies) { this.archivedCopies = archivedCopies;
     this.view = view;
-    dayRows = new int[maxChunkRows];
-    dayTimesMs = new long[maxChunkRows];
-    selectedRows = new int[maxChunkRows];
-    scratchWords = new long[maxChunkRows];
   }
 
   /**
-   * Returns the chunks of each batch, prepared against view, whose version the caller keeps pinned.
-   * Archived segments are not read; archivedCopies has their rows.
+   * Returns the chunks of each group of batches, prepared against view, whose version the caller
+   * keeps pinned. No chunk has rows of two groups. Archived segments are not read; archivedCopies has their rows.
    */
   public static List<List<PreparedChunk>> prepareBatches(
-      StoreView view, List<ArchivedCopies> archivedCopies, List<EventBatch> batches) {
-    int maxRowCount = batches.stream().mapToInt(EventBatch::getRowCount).max().orElse(0);
-    BatchPreparer preparer =
-        new BatchPreparer(view, Math.min(maxRowCount, Memtable.MAX_CHUNK_ROWS));
-    return batches.stream()
-        .map(batch -> BatchFilters.removePurgedRows(batch, view.progress().retention()))
-        .map(batch -> preparer.prepareBatch(batch, archivedCopies))
-        .toList();
+      StoreView view, List<ArchivedCopies> archivedCopies, List<List<EventBatch>> groups) {
+    List<List<PreparedChunk>> chunksByGroup = new ArrayList<>();
+    BatchPreparer preparer = new BatchPreparer(view, archivedCopies);
+    for (List<EventBatch> group : groups) {
+      chunksByGroup.add(preparer.prepareGroup(group));
+    }
+    return chunksByGroup;
   }
 
-  private List<PreparedChunk> prepareBatch(EventBatch batch, List<ArchivedCopies> archivedCopies) {
+  private List<PreparedChunk> prepareGroup(List<EventBatch> batches) {
     List<PreparedChunk> chunks = new ArrayList<>();
-    Dictionary dictionary = view.active().getDictionary();
-    int[][] storeCodes = new int[DimensionGroup.COUNT][];
-    for (DimensionGroup group : DimensionGroup.ALL) {
-      storeCodes[group.getIndex()] =
-          dictionary.getGroup(group).internTuples(batch.getTuples(group));
-    }
-    for (int start = 0; start < batch.getRowCount(); start += Memtable.MAX_CHUNK_ROWS) {
-      PreparedChunk chunk =
-          new PreparedChunk(
-              batch,
-              start,
-              Math.min(Memtable.MAX_CHUNK_ROWS, batch.getRowCount() - start),
-              dictionary,
-              storeCodes);
-      RowBuffer copies = new RowBuffer(chunk.rows.getIdWordCount(), 1);
-      chunk.dropExpiredRows(view.progress().retention());
-      MemtableView flushing = view.flushing();
-      if (flushing != null) {
-        searchMemtable(flushing.getMemtable(), chunk, copies);
+    List<CodedSlice> slices = new ArrayList<>();
+    int rowCount = 0;
+    for (EventBatch batch : batches) {
+      EventBatch retained = BatchFilters.removePurgedRows(batch, view.progress().retention());
+for (CodedSlice slice : CodedSlice.sliceBatch(retained, view.active().getDictionary())) {
+        if (rowCount + slice.getRowCount() > Memtable.MAX_CHUNK_ROWS) {
+          chunks.add(prepareChunk(slices));
+          slices.clear();
+          rowCount = 0;
+        }
+        slices.add(slice);
+        rowCount += slice.getRowCount();
       }
-      searchSegments(chunk, copies);
-      archivedCopies.forEach(archived -> archived.addTo(chunk));
-      chunks.add(chunk);
+    }
+    if (rowCount > 0) {
+      chunks.add(prepareChunk(slices));
     }
     return chunks;
   }
 
-  private void searchMemtable(Memtable memtable, PreparedChunk chunk, RowBuffer copies) {
-    memtable.prefetchSlots(chunk.hashes, scratchWords);
+  private PreparedChunk prepareChunk(List<CodedSlice> slices) {
+    PreparedChunk chunk = new PreparedChunk(slices, view.active().getMemtable());
+    int rowCount = chunk.rows.getRowCount();
+    if (dayRows.length < rowCount) {
+      dayRows = new int[rowCount];
+      dayTimesMs = new long[rowCount];
+      selectedRows = new int[rowCount];
+      scratchWords = new long[rowCount];
+    }
+    RowBuffer copies = new RowBuffer(chunk.rows.getIdWordCount(), 1);
+    chunk.dropExpiredRows(view.progress().retention());
+    MemtableView flushing = view.flushing();
+    if (flushing != null) {
+      searchMemtable(flushing, chunk, copies);
+    }
+    searchSegments(chunk, copies);archivedCopies.forEach(archived -> archived.addTo(chunk));
+    return chunk;
+  }
+
+  private void searchMemtable(MemtableView flushing, PreparedChunk chunk, RowBuffer copies) {
+    int selectedCount = 0;
     for (int row = 0; row < chunk.hashes.length; row++) {
+      if (flushing.overlapsRange(chunk.getTimeMs(row), chunk.getTimeMs(row) + 1)) {
+        scratchWords[selectedCount] = chunk.hashes[row];
+        selectedRows[selectedCount++] = row;
+      }
+    }
+    Memtable memtable = flushing.getMemtable();
+    memtable.prefetchSlots(scratchWords, 0, selectedCount, scratchWords);
+    for (int index = 0; index < selectedCount; index++) {
+      int row = selectedRows[index];
       int reference =
           memtable.getReference(
               memtable.findSlot(chunk.rows, row, chunk.advertisers[row], chunk.hashes[row]));
@@ -104,9 +119,10 @@ public final class BatchPreparer {
   /** Moves the rows of one day after another to the end of dayRows, and searches that day. */
   private void searchSegments(PreparedChunk chunk, RowBuffer copies) {
     int end = chunk.rows.getRowCount();
-    chunk.rows.readColumn(RowBuffer.TIME_WORD, 0, end, dayTimesMs, 0);
+
     for (int row = 0; row < end; row++) {
       dayRows[row] = row;
+      dayTimesMs[row] = chunk.getTimeMs(row);
     }
     while (end > 0) {
       long dayStartMs = Grain.DAY.getCellStart(dayTimesMs[end - 1]);
@@ -174,20 +190,21 @@ public final class BatchPreparer {
     for (int index = 0; index < selectedCount; index++) {
       scratchWords[index] = filter.readWord(chunk.hashes[selectedRows[index]]);
     }
-    int matchCount = 0;
+    List<CopyFinder> finders = List.of();
+    long finderAdvertiser = -1;
     for (int index = 0; index < selectedCount; index++) {
       int row = selectedRows[index];
       if (filter.mayContain(chunk.hashes[row], scratchWords[index])
           && chunk.storedRowIndexes[row] != PreparedChunk.DUPLICATE) {
-        scratchWords[matchCount++] = ((long) chunk.sectionIds[row] << Integer.SIZE) | row;
+        if (chunk.advertisers[row] != finderAdvertiser) {
+          finderAdvertiser = chunk.advertisers[row];
+          finders = segment.createFinders(READ_BUFFERS.get(), finderAdvertiser);
+        }
+        for (CopyFinder finder : finders) {
+          finder.findCopies(chunk.rows, row, chunk.sortKeys[row], copies);
+        }
+        chunk.addStoredCopies(row, copies, segment.getDictionary());
       }
-    }
-    // In a replayed batch, the rows of one advertiser mostly lie in the same blocks.
-    Arrays.sort(scratchWords, 0, matchCount);
-    for (int index = 0; index < matchCount; index++) {
-      int row = (int) scratchWords[index];
-      segment.findCopies(READ_BUFFERS.get(), chunk.rows, row, chunk.advertisers[row], copies);
-      chunk.addStoredCopies(row, copies, segment.getDictionary());
     }
   }
 }

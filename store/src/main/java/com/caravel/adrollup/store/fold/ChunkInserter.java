@@ -9,7 +9,6 @@ import com.caravel.adrollup.store.row.RowCodec;
 import com.caravel.adrollup.store.row.Sections;
 import com.caravel.adrollup.store.version.ConflictLog;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * The serial stage of a fold: adds the new and the winning rows of prepared chunks to a memtable.
  */
 public final class ChunkInserter {
+
+  /** Few enough that their pages stay in the TLB between the prefetch and the probe. */
+  private static final int PREFETCH_ROWS = 128;
 
   private final Memtable memtable;
   private final List<Conflict> conflicts = new ArrayList<>();
@@ -39,10 +41,7 @@ public final class ChunkInserter {
     long rowCount = 0;
     for (PreparedChunk chunk : chunks) {
       rowCount += chunk.rows.getRowCount();
-      if (Arrays.stream(chunk.storedRowIndexes)
-          .anyMatch(index -> index != PreparedChunk.DUPLICATE)) {
-        insertChunk(chunk);
-      }
+      insertChunk(chunk);
     }
     return new FoldResult(
         addedCount, rowCount - addedCount - replacedCount, replacedCount, conflictCount);
@@ -59,14 +58,34 @@ public final class ChunkInserter {
   }
 
   private void insertChunk(PreparedChunk chunk) {
-    int firstStoredReference =
-        chunk.storedRows.getRowCount() == 0 ? -1 : memtable.addChunk(chunk.storedRows);
-    int firstReference = memtable.addChunk(chunk.rows);
+    int firstStoredReference = chunk.storedRows.getRowCount() == 0 ? -1 : addStoredRows(chunk);
+    int firstReference = memtable.addChunk(chunk.rows, chunk.sortKeys);
     if (scratchWords.length < chunk.hashes.length) {
       scratchWords = new long[chunk.hashes.length];
     }
-    memtable.prefetchSlots(chunk.hashes, scratchWords);
-    for (int row = 0; row < chunk.hashes.length; row++) {
+    for (int start = 0; start < chunk.hashes.length; start += PREFETCH_ROWS) {
+      int end = Math.min(chunk.hashes.length, start + PREFETCH_ROWS);
+      memtable.prefetchSlots(chunk.hashes, start, end, scratchWords);
+      insertRows(chunk, start, end, firstReference, firstStoredReference);
+    }
+  }
+
+  /** Adds the stored bodies that chunk may retract, and returns the first one's reference. */
+  private int addStoredRows(PreparedChunk chunk) {
+    long[] sortKeys = new long[chunk.storedRows.getRowCount()];
+    for (int row = 0; row < chunk.sortKeys.length; row++) {
+      if (chunk.storedRowIndexes[row] >= 0) {
+        sortKeys[chunk.storedRowIndexes[row]] = chunk.sortKeys[row];
+      }
+    }
+    RowBuffer rows = memtable.allocateRows(chunk.storedRows.getIdWordCount(), sortKeys.length);
+    rows.setRows(0, chunk.storedRows, 0, sortKeys.length);
+    return memtable.addChunk(rows, sortKeys);
+  }
+
+  private void insertRows(
+      PreparedChunk chunk, int start, int end, int firstReference, int firstStoredReference) {
+    for (int row = start; row < end; row++) {
       int storedRow = chunk.storedRowIndexes[row];
       if (storedRow == PreparedChunk.DUPLICATE) {
         continue;
@@ -77,19 +96,19 @@ public final class ChunkInserter {
       if (winner < 0 && storedRow != PreparedChunk.ABSENT) {
         winner = firstStoredReference + storedRow;
       }
-      long sortKey = chunk.sortKeys[row];
+
       if (winner < 0) {
         addedCount++;
-      } else if (!retractIfDisplaced(chunk, row, winner, sortKey)) {
+      } else if (!retractIfDisplaced(chunk, row, winner)) {
         continue;
       }
       memtable.setReference(slot, chunk.hashes[row], firstReference + row);
-      memtable.addRow(chunk.sectionIds[row], sortKey, firstReference + row);
+      memtable.addRow(chunk.sectionIds[row], firstReference + row);
     }
   }
 
   /** Retracts the memtable row with the reference winner if the chunk's row is better. */
-  private boolean retractIfDisplaced(PreparedChunk chunk, int row, int winner, long sortKey) {
+  private boolean retractIfDisplaced(PreparedChunk chunk, int row, int winner) {
     RowBuffer winnerRows = memtable.getChunk(winner);
     int winnerRow = Memtable.getChunkRow(winner);
     if (chunk.rows.hasSameBody(row, winnerRows, winnerRow)) {
@@ -110,7 +129,6 @@ public final class ChunkInserter {
           Sections.getRetractionSection(
               Sections.getSection(
                   Sections.getAdvertiserCode(chunk.sectionIds[row]), winnerRows.isVoid(winnerRow))),
-          sortKey,
           winner);
     }
     return displaces;

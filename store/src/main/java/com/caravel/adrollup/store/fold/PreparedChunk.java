@@ -1,19 +1,19 @@
 package com.caravel.adrollup.store.fold;
 
-import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.event.ConflictOrder;
 import com.caravel.adrollup.model.event.Dimension;
-import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.dictionary.Dictionary;
+import com.caravel.adrollup.store.memtable.Memtable;
 import com.caravel.adrollup.store.row.RowBuffer;
 import com.caravel.adrollup.store.row.RowCodec;
 import com.caravel.adrollup.store.row.Sections;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Up to {@link Memtable#MAX_CHUNK_ROWS} incoming rows, with what immutable data has of each
- * identity.
+ * identity. The rows are sorted by advertiser, so that lookups, queries and the flush read runs.
  */
 public final class PreparedChunk {
   /** The value in storedRowIndexes if no copy of the row's identity was found. */
@@ -35,26 +35,56 @@ public final class PreparedChunk {
   final RowBuffer storedRows;
   private final Dictionary dictionary;
 
-  PreparedChunk(
-      EventBatch batch, int startRow, int count, Dictionary dictionary, int[][] storeCodes) {
-    this.dictionary = dictionary;
-    rows = RowCodec.encodeRows(batch, startRow, count, storeCodes);
-    advertisers = Arrays.copyOfRange(batch.getAdvertisers(), startRow, startRow + count);
+  PreparedChunk(List<CodedSlice> slices, Memtable memtable) {
+    dictionary = memtable.getDictionary();
+    int count = 0;
+    int idWordCount = 0;
+    for (CodedSlice slice : slices) {
+      count += slice.getRowCount();
+      idWordCount =
+          Math.max(
+              idWordCount, RowCodec.countIdWords(slice.batch(), slice.startRow(), slice.endRow()));
+    }
+    rows = memtable.allocateRows(idWordCount, count);
+    advertisers = new long[count];
     sectionIds = new int[count];
     sortKeys = new long[count];
     hashes = new long[count];
-    for (int row = 0; row < count; row++) {
-      sectionIds[row] = rows.getTupleCode(row, DimensionGroup.AD.getIndex());
+    storedRowIndexes = new int[count];
+    Arrays.fill(storedRowIndexes, ABSENT);
+    storedRows = new RowBuffer(idWordCount, 0);
+    encodeSlices(slices);
+    computeKeys();
+  }
+
+  /** Sets rows and advertisers, and sets sectionIds to the advertisers' codes. */
+  private void encodeSlices(List<CodedSlice> slices) {
+    int[] ranks = new int[rows.getRowCount()];
+    int start = 0;
+    for (CodedSlice slice : slices) {
+      slice.readAdvertiserCodes(ranks, start);
+      start += slice.getRowCount();
+    }
+    StableOrder.replaceKeysByRanks(ranks, dictionary.getValueCount(Dimension.ADVERTISER));
+    start = 0;
+    for (CodedSlice slice : slices) {
+      int[] targetRows = Arrays.copyOfRange(ranks, start, start + slice.getRowCount());
+      RowCodec.encodeRows(slice.batch(), slice.startRow(), slice.storeCodes(), targetRows, rows);
+      slice.scatterAdvertisers(targetRows, advertisers, sectionIds);
+      start += targetRows.length;
+    }
+  }
+
+  private void computeKeys() {
+    for (int row = 0; row < hashes.length; row++) {
+      sectionIds[row] = Sections.getSection(sectionIds[row], rows.isVoid(row));
       hashes[row] = rows.computeIdentityHash(row, advertisers[row]);
       sortKeys[row] = RowBuffer.createSortKey(rows.getTimeMs(row), hashes[row]);
     }
-    dictionary.projectCodes(Dimension.ADVERTISER, sectionIds, count, sectionIds);
-    for (int row = 0; row < count; row++) {
-      sectionIds[row] = Sections.getSection(sectionIds[row], rows.isVoid(row));
-    }
-    storedRowIndexes = new int[count];
-    Arrays.fill(storedRowIndexes, ABSENT);
-    storedRows = new RowBuffer(rows.getIdWordCount(), 0);
+  }
+
+  long getTimeMs(int row) {
+    return sortKeys[row] >> RowBuffer.KEY_HASH_BITS;
   }
 
   /**
@@ -78,7 +108,7 @@ public final class PreparedChunk {
 
   void dropExpiredRows(Retention retention) {
     for (int row = 0; row < advertisers.length; row++) {
-      if (rows.getTimeMs(row) < retention.rawFloorMs() || retention.isPurged(advertisers[row])) {
+      if (getTimeMs(row) < retention.rawFloorMs() || retention.isPurged(advertisers[row])) {
         storedRowIndexes[row] = DUPLICATE;
       }
     }

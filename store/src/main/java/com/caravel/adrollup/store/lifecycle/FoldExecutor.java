@@ -60,25 +60,25 @@ final class FoldExecutor {
    */
   CompletableFuture<List<FoldResult>> foldRequests(List<FoldRequest> requests) {
     MemtableView active = state.getView().active();
-    List<EventBatch> batches =
-        requests.stream().flatMap(request -> request.batches().stream()).toList();
+    List<List<EventBatch>> groups =
+        requests.stream().flatMap(request -> request.groupBatches(MIN_TASK_ROWS).stream()).toList();
     CompletableFuture<Outcome> outcome =
-        batches.isEmpty()
+        groups.isEmpty()
             ? CompletableFuture.completedFuture(
                 new Outcome(
                     active,
                     Collections.nCopies(requests.size(), FoldResult.EMPTY),
                     List.of(),
                     state.getView().conflictLog()))
-            : state.runPinned(view -> foldBatches(view, requests, batches));
+            : state.runPinned(view -> foldBatches(view, requests, groups));
     return outcome.thenApply(result -> publishOutcome(requests, result));
   }
 
   private CompletableFuture<Outcome> foldBatches(
-      StoreView view, List<FoldRequest> requests, List<EventBatch> batches) {
+      StoreView view, List<FoldRequest> requests, List<List<EventBatch>> groups) {
     EventLoop loop = state.getLoop();
 
-    List<List<EventBatch>> tasks = divideBatches(batches);
+    List<List<List<EventBatch>>> tasks = divideGroups(groups);
     List<ArchivedCopies> copies =
         requests.stream()
             .map(FoldRequest::archivedCopies)
@@ -87,7 +87,7 @@ final class FoldExecutor {
     if (tasks.size() == 1) {
       return loop.offload(
           WorkerPool.FOLD,
-          () -> insertChunks(view, requests, BatchPreparer.prepareBatches(view, copies, batches)));
+          () -> insertChunks(view, requests, BatchPreparer.prepareBatches(view, copies, groups)));
     }
     return Futures.collectAll(
             tasks.stream()
@@ -106,37 +106,24 @@ final class FoldExecutor {
                             view, requests, results.stream().flatMap(List::stream).toList())));
   }
 
-  private List<List<EventBatch>> divideBatches(List<EventBatch> batches) {
+  private List<List<List<EventBatch>>> divideGroups(List<List<EventBatch>> groups) {
     int maxTaskCount = Math.min(MAX_TASK_COUNT, state.getLoop().getParallelism(WorkerPool.FOLD));
-    long taskRowCount =
-        Math.max(
-            MIN_TASK_ROWS,
-            batches.stream().mapToLong(EventBatch::getRowCount).sum() / maxTaskCount);
-    List<List<EventBatch>> tasks = new ArrayList<>();
-    int start = 0;
-    long rowCount = 0;
-    for (int index = 0; index < batches.size(); index++) {
-      rowCount += batches.get(index).getRowCount();
-      if (rowCount >= taskRowCount || index == batches.size() - 1) {
-        tasks.add(batches.subList(start, index + 1));
-        start = index + 1;
-        rowCount = 0;
-      }
-    }
-    return tasks;
+    long rowCount = groups.stream().mapToLong(FoldRequest::countRows).sum();
+    return FoldRequest.divideList(
+        groups, FoldRequest::countRows, Math.max(MIN_TASK_ROWS, rowCount / maxTaskCount));
   }
 
   private static Outcome insertChunks(
-      StoreView view, List<FoldRequest> requests, List<List<PreparedChunk>> chunksByBatch) {
+      StoreView view, List<FoldRequest> requests, List<List<PreparedChunk>> chunksByGroup) {
     Memtable memtable = view.active().getMemtable();
     ChunkInserter inserter = new ChunkInserter(memtable, view.conflictLog());
     List<FoldResult> results = new ArrayList<>();
     int start = 0;
     for (FoldRequest request : requests) {
-      int end = start + request.batches().size();
+      int end = start + request.groupBatches(MIN_TASK_ROWS).size();
       results.add(
           inserter.insertChunks(
-              chunksByBatch.subList(start, end).stream().flatMap(List::stream).toList()));
+              chunksByGroup.subList(start, end).stream().flatMap(List::stream).toList()));
       start = end;
     }
     return new Outcome(

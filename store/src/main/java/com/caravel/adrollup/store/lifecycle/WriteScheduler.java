@@ -17,6 +17,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteScheduler {
   private static final int MAX_STEP_ROWS = 1 << 17;
+
+  /** Bounds the chunks that one step adds to a memtable, however small its requests are. */
+  private static final int MAX_STEP_REQUESTS = 1 << 12;
+
   private static final long FLUSH_RETRY_DELAY_MS = 1000;
 
   private final StoreState state;
@@ -124,7 +128,7 @@ final class WriteScheduler {
   private void startFold() {
     List<FoldRequest> requests = new ArrayList<>();
     long maxRowCount = Math.min(MAX_STEP_ROWS, state.getLimits().memtableRows());
-    for (long rowCount = 0; rowCount < maxRowCount && !pendingFolds.isEmpty(); ) {
+    for (long rowCount = 0; rowCount < maxRowCount && requests.size() < MAX_STEP_REQUESTS && !pendingFolds.isEmpty(); ) {
       FoldRequest request = pendingFolds.remove();
       if (!archiveLookups.deferRequest(request)) {
         requests.add(request);

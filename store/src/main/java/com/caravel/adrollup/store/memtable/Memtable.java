@@ -5,48 +5,46 @@ import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.row.RowBuffer;
 import com.caravel.adrollup.store.row.Sections;
+import java.nio.LongBuffer;
 import java.util.Arrays;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The unflushed rows, in arrival order, with a hash index by identity and a list of rows per
- * section. One thread at a time may add rows. Others read through {@link MemtableView}s, and may
- * search the index once no more rows are added.
+ * The unflushed rows, in chunks, with a hash index by identity and a list of rows per section. One
+ * thread at a time may add rows. Others read through {@link MemtableView}s, and may search the
+ * index once no more rows are added.
  *
- * <p>A row reference is {@code (chunk index << 12) | row}. An index slot is {@code (low 32 bits of
+ * <p>A row reference is {@code (chunk index << 14) | row}. An index slot is {@code (low 32 bits of
  * the identity's hash << 32) | (reference + 1)}, or 0.
  */
 public final class Memtable {
-  static final int CHUNK_ROW_BITS = 12;
+  static final int CHUNK_ROW_BITS = 14;
   public static final int MAX_CHUNK_ROWS = 1 << CHUNK_ROW_BITS;
 
-  private static final int MAX_CHUNK_COUNT = 1 << 17;
+  private static final int MAX_CHUNK_COUNT = 1 << 16;
+
+  /** The size of a row with a 16-byte id, and of its sort key. */
+  private static final long WORDS_PER_ROW = RowBuffer.FIRST_ID_WORD + 3;
 
   /** Creating a view copies one count per section. */
   private static final int MAX_SECTION_COUNT = 1 << 17;
 
   private final Dictionary dictionary;
-  private final Map<Integer, MemtableSection> sectionsById = new ConcurrentHashMap<>();
-
-  /** The writer's faster copy of sectionsById. */
-  private @Nullable MemtableSection[] sectionTable = new MemtableSection[0];
-
-  private MemtableSection[] sections = new MemtableSection[4];
-  private int[] sectionRowCounts = new int[4];
-  private int sectionCount;
+  private final WordArena arena;
+  private final SectionRuns runs = new SectionRuns();
   private RowBuffer[] chunks = new RowBuffer[4];
+  private LongBuffer[] chunkKeys = new LongBuffer[4];
   private int chunkCount;
   private long[] slots;
   private int identityCount;
-  private long retainedWordCount;
+  private long minSortKey = Long.MAX_VALUE;
+  private long maxSortKey = Long.MIN_VALUE;
   private int idWordCount = 1;
   private long rowCount;
   private long eventCount;
 
   public Memtable(Dictionary dictionary, long expectedRowCount) {
     this.dictionary = dictionary;
+    arena = new WordArena(WORDS_PER_ROW * expectedRowCount);
     slots = new long[2 * Integer.highestOneBit(Math.clamp(expectedRowCount * 3 / 2, 8, 1 << 24))];
   }
 
@@ -70,24 +68,37 @@ public final class Memtable {
 
   /** Returns whether the chunks take as much memory as maxRowCount rows with 16-byte ids. */
   public boolean isFull(int maxRowCount) {
-    return retainedWordCount >= (RowBuffer.FIRST_ID_WORD + 2L) * maxRowCount
+    return arena.getWordCount() >= WORDS_PER_ROW * maxRowCount
         || chunkCount >= MAX_CHUNK_COUNT
-        || sectionCount >= MAX_SECTION_COUNT;
+        || runs.getSectionCount() >= MAX_SECTION_COUNT;
+  }
+
+  /** Returns zeroed rows for a later {@link #addChunk}. Thread-safe. */
+  public RowBuffer allocateRows(int rowIdWordCount, int count) {
+    LongBuffer memory = arena.allocateWords((RowBuffer.FIRST_ID_WORD + rowIdWordCount) * count);
+    // A sequential pass brings the rows into the cache faster than the caller's scattered writes.
+    Arrays.fill(memory.array(), memory.arrayOffset(), memory.arrayOffset() + memory.capacity(), 0);
+    return new RowBuffer(rowIdWordCount, memory);
   }
 
   /**
    * Retains rows, which must not change afterwards, without making any of them visible. Invalidates
    * earlier results of {@link #findSlot}.
    *
+   * @param rows a result of {@link #allocateRows}
    * @return the reference of the first row; the others follow
    */
-  public int addChunk(RowBuffer rows) {
+  public int addChunk(RowBuffer rows, long[] sortKeys) {
     if (chunkCount == chunks.length) {
       chunks = Arrays.copyOf(chunks, 2 * chunkCount);
+      chunkKeys = Arrays.copyOf(chunkKeys, 2 * chunkCount);
     }
     chunks[chunkCount] = rows;
-    retainedWordCount +=
-        (long) rows.getRowCount() * (RowBuffer.FIRST_ID_WORD + rows.getIdWordCount());
+    chunkKeys[chunkCount] = arena.allocateWords(sortKeys.length).put(sortKeys);
+    for (long sortKey : sortKeys) {
+      minSortKey = Math.min(minSortKey, sortKey);
+      maxSortKey = Math.max(maxSortKey, sortKey);
+    }
     idWordCount = Math.max(idWordCount, rows.getIdWordCount());
     while (3L * (identityCount + rows.getRowCount()) > 2L * slots.length) {
       growSlots();
@@ -95,9 +106,12 @@ public final class Memtable {
     return Math.multiplyExact(chunkCount++, MAX_CHUNK_ROWS);
   }
 
-  /** Loads the first slot of each hash, with overlapping cache misses. Overwrites scratch. */
-  public void prefetchSlots(long[] hashes, long[] scratch) {
-    for (int index = 0; index < hashes.length; index++) {
+  /**
+   * Loads the first slot of each of hashes[start, end), with overlapping cache misses. Overwrites
+   * the same range of scratch.
+   */
+  public void prefetchSlots(long[] hashes, int start, int end, long[] scratch) {
+    for (int index = start; index < end; index++) {
       scratch[index] = slots[(int) hashes[index] & (slots.length - 1)];
     }
   }
@@ -125,12 +139,8 @@ public final class Memtable {
   }
 
   /** Adds the row with reference to a section, which makes it visible in later views. */
-  public void addRow(int sectionId, long sortKey, int reference) {
-    MemtableSection section = sectionId < sectionTable.length ? sectionTable[sectionId] : null;
-    if (section == null) {
-      section = addSection(sectionId);
-    }
-    section.setRow(sectionRowCounts[section.getIndex()]++, sortKey, reference);
+  public void addRow(int sectionId, int reference) {
+    runs.addRow(sectionId, reference);
     rowCount++;
     eventCount += Sections.getEventWeight(sectionId);
   }
@@ -140,15 +150,14 @@ public final class Memtable {
     return new MemtableView(
         this,
         chunks,
-        sections,
-        Arrays.copyOf(sectionRowCounts, sectionCount),
+        chunkKeys,
+        runs.createView(),
         idWordCount,
-        rowCount,
-        eventCount);
-  }
-
-  @Nullable MemtableSection findSection(int sectionId) {
-    return sectionsById.get(sectionId);
+        new MemtableView.Totals(
+            rowCount,
+            eventCount,
+            minSortKey >> RowBuffer.KEY_HASH_BITS,
+            maxSortKey >> RowBuffer.KEY_HASH_BITS));
   }
 
   private boolean hasIdentity(int reference, RowBuffer rows, int row, long advertiser) {
@@ -159,21 +168,6 @@ public final class Memtable {
             Dimension.ADVERTISER, chunk.getTupleCode(chunkRow, DimensionGroup.AD.getIndex()));
     return chunk.hasSameIdentity(chunkRow, rows, row)
         && dictionary.getLong(Dimension.ADVERTISER, advertiserCode) == advertiser;
-  }
-
-  private MemtableSection addSection(int sectionId) {
-    if (sectionId >= sectionTable.length) {
-      sectionTable = Arrays.copyOf(sectionTable, 2 * sectionId + 1);
-    }
-    if (sectionCount == sections.length) {
-      sections = Arrays.copyOf(sections, 2 * sectionCount);
-      sectionRowCounts = Arrays.copyOf(sectionRowCounts, 2 * sectionCount);
-    }
-    MemtableSection section = new MemtableSection(sectionId, sectionCount);
-    sections[sectionCount++] = section;
-    sectionTable[sectionId] = section;
-    sectionsById.put(sectionId, section);
-    return section;
   }
 
   private void growSlots() {

@@ -25,7 +25,7 @@ final class MemtableScan implements Scan {
     this.sectionId = sectionId;
     this.selection = selection;
     advertiser = Sections.getAdvertiser(dictionary, sectionId);
-    references = selection.references();
+    references = selection.getReferences();
   }
 
   @Override
@@ -40,7 +40,7 @@ final class MemtableScan implements Scan {
 
   @Override
   public int getRowCount() {
-    return selection.rowCount();
+    return selection.getRowCount();
   }
 
   @Override
@@ -60,12 +60,12 @@ final class MemtableScan implements Scan {
 
   @Override
   public long getMinTimeMs() {
-    return selection.minTimeMs();
+    return selection.getMinTimeMs();
   }
 
   @Override
   public long getMaxTimeMs() {
-    return selection.maxTimeMs();
+    return selection.getMaxTimeMs();
   }
 
   @Override

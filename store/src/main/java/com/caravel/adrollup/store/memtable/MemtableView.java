@@ -8,36 +8,41 @@ import com.caravel.adrollup.store.row.RowBuffer;
 import com.caravel.adrollup.store.row.RowRun;
 import com.caravel.adrollup.store.row.Sections;
 import com.caravel.adrollup.store.row.SortedRows;
+import java.nio.LongBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The rows that a {@link Memtable} had at one moment. Immutable and thread-safe. */
 public final class MemtableView {
+  /** The counts of all rows, and inclusive bounds of their times. */
+  record Totals(long rowCount, long eventCount, long minTimeMs, long maxTimeMs) {}
+
   private final Memtable memtable;
   private final RowBuffer[] chunks;
-  private final MemtableSection[] sections;
-  private final int[] sectionRowCounts;
+  private final LongBuffer[] chunkKeys;
+  private final SectionRuns.View sections;
   private final int idWordCount;
-  private final long rowCount;
-  private final long eventCount;
+  private final Totals totals;
 
   MemtableView(
       Memtable memtable,
       RowBuffer[] chunks,
-      MemtableSection[] sections,
-      int[] sectionRowCounts,
+      LongBuffer[] chunkKeys,
+      SectionRuns.View sections,
       int idWordCount,
-      long rowCount,
-      long eventCount) {
+      Totals totals) {
     this.memtable = memtable;
     this.chunks = chunks;
+    this.chunkKeys = chunkKeys;
     this.sections = sections;
-    this.sectionRowCounts = sectionRowCounts;
     this.idWordCount = idWordCount;
-    this.rowCount = rowCount;
-    this.eventCount = eventCount;
+    this.totals = totals;
+  }
+
+  /** Returns false if no row has a time in [fromMs, toMs). */
+  public boolean overlapsRange(long fromMs, long toMs) {
+    return totals.minTimeMs() < toMs && totals.maxTimeMs() >= fromMs;
   }
 
   public Memtable getMemtable() {
@@ -50,23 +55,21 @@ public final class MemtableView {
 
   /** Returns the number of rows of all kinds. */
   public long getRowCount() {
-    return rowCount;
+    return totals.rowCount();
   }
 
   /** Returns the number of live rows minus their retractions. */
   public long getEventCount() {
-    return eventCount;
+    return totals.eventCount();
   }
 
   /** Adds to target the scans of the live and retracted rows that request selects. */
   public void planScans(ScanRequest request, List<Scan> target) {
-    for (MemtableSection section : findSections(request.advertiser())) {
-      if (Sections.getEventWeight(section.getSectionId()) != 0) {
-        RowSelection selection =
-            section.selectRows(
-                sectionRowCounts[section.getIndex()], request.fromMs(), request.toMs(), null);
-        if (selection.rowCount() > 0) {
-          target.add(new MemtableScan(getDictionary(), chunks, section.getSectionId(), selection));
+    for (int sectionId : findSections(request.advertiser(), request.fromMs(), request.toMs())) {
+      if (Sections.getEventWeight(sectionId) != 0) {
+        RowSelection selection = selectRows(sectionId, request.fromMs(), request.toMs(), null);
+        if (selection.getRowCount() > 0) {
+          target.add(new MemtableScan(getDictionary(), chunks, sectionId, selection));
         }
       }
     }
@@ -77,32 +80,39 @@ public final class MemtableView {
    */
   public List<RowRun> createRuns(@Nullable Long advertiser, long fromMs, long toMs) {
     List<RowRun> runs = new ArrayList<>();
-    for (MemtableSection section : findSections(advertiser)) {
-      long[] sortKeys = new long[sectionRowCounts[section.getIndex()]];
-      RowSelection selection = section.selectRows(sortKeys.length, fromMs, toMs, sortKeys);
-      if (selection.rowCount() > 0) {
-        KeySorter.sortRows(sortKeys, selection.references(), 0, selection.rowCount());
+    for (int sectionId : findSections(advertiser, fromMs, toMs)) {
+      long[] sortKeys = new long[sections.countRows(sectionId)];
+      RowSelection selection = selectRows(sectionId, fromMs, toMs, sortKeys);
+      if (selection.getRowCount() > 0) {
+        KeySorter.sortRows(sortKeys, selection.getReferences(), 0, selection.getRowCount());
         SortedRows rows =
             new SortedMemtableRows(
-                getDictionary(), chunks, idWordCount, sortKeys, selection.references());
-        runs.add(new RowRun(rows, section.getSectionId(), 0, selection.rowCount()));
+                getDictionary(), chunks, idWordCount, sortKeys, selection.getReferences());
+        runs.add(new RowRun(rows, sectionId, 0, selection.getRowCount()));
       }
     }
     return runs;
   }
 
-  private List<MemtableSection> findSections(@Nullable Long advertiser) {
-    if (advertiser == null) {
-      return Arrays.asList(sections).subList(0, sectionRowCounts.length);
+  private RowSelection selectRows(
+      int sectionId, long fromMs, long toMs, long @Nullable [] sortKeys) {
+    RowSelection selection =
+        new RowSelection(fromMs, toMs, sections.countRows(sectionId), sortKeys);
+    sections.forEachRun(
+        sectionId,
+        (reference, count) ->
+            selection.addRun(chunkKeys[reference >>> Memtable.CHUNK_ROW_BITS], reference, count));
+    return selection;
+  }
+
+  private int[] findSections(@Nullable Long advertiser, long fromMs, long toMs) {
+    if (!overlapsRange(fromMs, toMs)) {
+      return new int[0];
     }
-    int advertiserCode = getDictionary().findValueCode(Dimension.ADVERTISER, advertiser);
-    List<MemtableSection> found = new ArrayList<>();
-    for (int sectionId : Sections.listSections(advertiserCode).toArray()) {
-      MemtableSection section = memtable.findSection(sectionId);
-      if (section != null && section.getIndex() < sectionRowCounts.length) {
-        found.add(section);
-      }
-    }
-    return found;
+    return advertiser == null
+        ? sections.listSections().toArray()
+        : Sections.listSections(getDictionary().findValueCode(Dimension.ADVERTISER, advertiser))
+            .filter(sectionId -> sections.countRows(sectionId) > 0)
+            .toArray();
   }
 }

@@ -1,5 +1,62 @@
 package com.caravel.adrollup.store.memtable;
 
-/** The memtable rows references[0, rowCount), with the inclusive bounds of their times. */
-@SuppressWarnings("ArrayRecordComponent")
-record RowSelection(int[] references, int rowCount, long minTimeMs, long maxTimeMs) {}
+import com.caravel.adrollup.store.row.RowBuffer;
+import java.nio.LongBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Collects the references of the memtable rows with a time in [fromMs, toMs). */
+final class RowSelection {
+  private final long fromMs;
+  private final long toMs;
+  private final int[] references;
+  private final long @Nullable [] sortKeys;
+  private int rowCount;
+  private long minTimeMs = Long.MAX_VALUE;
+  private long maxTimeMs = Long.MIN_VALUE;
+
+  /**
+   * Creates an empty selection.
+   *
+   * @param sortKeys receives the selected rows' keys, unless it is null
+   */
+  RowSelection(long fromMs, long toMs, int maxRowCount, long @Nullable [] sortKeys) {
+    this.fromMs = fromMs;
+    this.toMs = toMs;
+    this.sortKeys = sortKeys;
+    references = new int[maxRowCount];
+  }
+
+  /** Considers count rows from firstReference, whose chunk has the sort keys chunkKeys. */
+  void addRun(LongBuffer chunkKeys, int firstReference, int count) {
+    int firstRow = Memtable.getChunkRow(firstReference);
+    for (int index = 0; index < count; index++) {
+      long sortKey = chunkKeys.get(firstRow + index);
+      long timeMs = sortKey >> RowBuffer.KEY_HASH_BITS;
+      if (timeMs >= fromMs && timeMs < toMs) {
+        if (sortKeys != null) {
+          sortKeys[rowCount] = sortKey;
+        }
+        references[rowCount++] = firstReference + index;
+        minTimeMs = Math.min(minTimeMs, timeMs);
+        maxTimeMs = Math.max(maxTimeMs, timeMs);
+      }
+    }
+  }
+
+  /** Returns an array whose first {@link #getRowCount} elements are valid. */
+  int[] getReferences() {
+    return references;
+  }
+
+  int getRowCount() {
+    return rowCount;
+  }
+
+  long getMinTimeMs() {
+    return minTimeMs;
+  }
+
+  long getMaxTimeMs() {
+    return maxTimeMs;
+  }
+}

@@ -63,7 +63,11 @@ final class SortedMemtableRows implements SortedRows {
       int reference = references[startRow + index];
       RowBuffer chunk = Memtable.getChunk(chunks, reference);
       int row = Memtable.getChunkRow(reference);
-      target.setWord(index, 0, chunk.getWord(row, 0) ^ chunk.getWord(row, RowBuffer.FIRST_ID_WORD));
+      target.setWord(
+          index,
+          0,
+          chunk.getWord(row, 0)
+              ^ chunk.getWord(row, RowBuffer.FIRST_ID_WORD + chunk.getIdWordCount() - 1));
     }
     for (int index = 0; index < count; index++) {
       int reference = references[startRow + index];

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.row;
 
+import java.nio.LongBuffer;
 import java.util.Arrays;
 
 /**
@@ -30,12 +31,22 @@ public final class RowBuffer {
   private static final long IDENTITY_HEADER_MASK = (1L << VOID_SHIFT) - 1;
 
   private final int stride;
+  private final int offset;
   private long[] words;
   private int rowCount;
 
   public RowBuffer(int idWordCount, int rowCapacity) {
     stride = FIRST_ID_WORD + idWordCount;
+    offset = 0;
     words = new long[stride * rowCapacity];
+  }
+
+  /** Creates a buffer whose rows are exactly the words of memory. Its row count must not grow. */
+  public RowBuffer(int idWordCount, LongBuffer memory) {
+    stride = FIRST_ID_WORD + idWordCount;
+    offset = memory.arrayOffset();
+    words = memory.array();
+    rowCount = memory.capacity() / stride;
   }
 
   /**
@@ -68,11 +79,11 @@ public final class RowBuffer {
   }
 
   public long getWord(int row, int word) {
-    return words[row * stride + word];
+    return words[offset + row * stride + word];
   }
 
   public void setWord(int row, int word, long value) {
-    words[row * stride + word] = value;
+    words[offset + row * stride + word] = value;
   }
 
   /** Copies one word of count rows from startRow to target[targetStart]. */
@@ -172,7 +183,12 @@ public final class RowBuffer {
   /** Overwrites count rows from targetRow with those of source from startRow. */
   public void setRows(int targetRow, RowBuffer source, int startRow, int count) {
     if (source.stride == stride) {
-      System.arraycopy(source.words, startRow * stride, words, targetRow * stride, count * stride);
+      System.arraycopy(
+          source.words,
+          source.offset + startRow * stride,
+          words,
+          offset + targetRow * stride,
+          count * stride);
       return;
     }
     for (int index = 0; index < count; index++) {
@@ -195,12 +211,12 @@ public final class RowBuffer {
 
   private boolean hasSameWords(int row, int startWord, RowBuffer other, int otherRow) {
     int endWord = FIRST_ID_WORD + getUsedIdWordCount(row);
-    int offset = row * stride;
-    int otherOffset = otherRow * other.stride;
+    int rowOffset = offset + row * stride;
+    int otherOffset = other.offset + otherRow * other.stride;
     return Arrays.equals(
         words,
-        offset + startWord,
-        offset + endWord,
+        rowOffset + startWord,
+        rowOffset + endWord,
         other.words,
         otherOffset + startWord,
         otherOffset + endWord);

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.row;
 
+import java.util.stream.IntStream;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.batch.EventBatchBuilder;
 import com.caravel.adrollup.model.event.DimensionGroup;
@@ -13,36 +14,57 @@ public final class RowCodec {
 
   private RowCodec() {}
 
+  /** Returns the number of words that the longest id in the rows [startRow, endRow) needs. */
+  public static int countIdWords(EventBatch batch, int startRow, int endRow) {
+    int[] idOffsets = batch.getIdOffsets();
+    int maxIdLength = 0;
+    for (int row = startRow; row < endRow; row++) {
+      maxIdLength = Math.max(maxIdLength, idOffsets[row + 1] - idOffsets[row] - 1);
+    }
+    return Math.ceilDiv(maxIdLength, Long.BYTES);
+  }
+
   /**
-   * Encodes count rows of batch from startRow.
+   * Encodes row (startRow + i) of batch as row targetRows[i] of target, which must be zeroed.
    *
    * @param storeCodes for each group index, the store's code of each of the batch's tuple codes
    */
-  public static RowBuffer encodeRows(
-      EventBatch batch, int startRow, int count, int[][] storeCodes) {
-    int[] idOffsets = batch.getIdOffsets();
-    int maxIdLength = 0;
-    for (int row = startRow; row < startRow + count; row++) {
-      maxIdLength = Math.max(maxIdLength, idOffsets[row + 1] - idOffsets[row] - 1);
+  public static void encodeRows(
+      EventBatch batch, int startRow, int[][] storeCodes, int[] targetRows, RowBuffer target) {
+    encodeHeadersAndIds(batch, startRow, targetRows, target);
+    long[] timesMs = batch.getEventTimesMs();
+    long[] costs = batch.getCostMicros();
+    long[] revenues = batch.getRevenueMicros();
+    int[] adCodes = batch.getCodes(DimensionGroup.AD);
+    int[] inventoryCodes = batch.getCodes(DimensionGroup.INVENTORY);
+    int[] geoCodes = batch.getCodes(DimensionGroup.GEO);
+    int[] clientCodes = batch.getCodes(DimensionGroup.CLIENT);
+    for (int index = 0; index < targetRows.length; index++) {
+      int batchRow = startRow + index;
+      int row = targetRows[index];
+      target.setWord(row, RowBuffer.TIME_WORD, timesMs[batchRow]);
+      target.setWord(row, RowBuffer.COST_WORD, costs[batchRow]);
+      target.setWord(row, RowBuffer.REVENUE_WORD, revenues[batchRow]);
+      target.setTupleCodes(
+          row,
+          storeCodes[0][adCodes[batchRow]],
+          storeCodes[1][inventoryCodes[batchRow]],
+          storeCodes[2][geoCodes[batchRow]],
+          storeCodes[3][clientCodes[batchRow]]);
     }
-    RowBuffer rows = new RowBuffer(Math.ceilDiv(maxIdLength, Long.BYTES), count);
-    rows.setRowCount(count);
-    encodeHeadersAndIds(batch, startRow, rows);
-    rows.writeColumn(RowBuffer.TIME_WORD, batch.getEventTimesMs(), startRow);
-    rows.writeColumn(RowBuffer.COST_WORD, batch.getCostMicros(), startRow);
-    rows.writeColumn(RowBuffer.REVENUE_WORD, batch.getRevenueMicros(), startRow);
-    for (DimensionGroup group : DimensionGroup.ALL) {
-      int groupIndex = group.getIndex();
-      int[] batchCodes = batch.getCodes(group);
-      int[] codes = storeCodes[groupIndex];
-      for (int row = 0; row < count; row++) {
-        rows.setTupleCode(row, groupIndex, codes[batchCodes[startRow + row]]);
-      }
-    }
-    return rows;
   }
 
-  /** Adds one row, whose codes belong to dictionary, to target. */
+  /** Encodes all rows of batch in their order, with 0 for every tuple code. */
+public static RowBuffer encodeWithoutTuples(EventBatch batch) {
+int rowCount = batch.getRowCount();
+int[][] codes = DimensionGroup.ALL.stream().map(group -> new int[batch.getTuples(group).getTupleCount()]).toArray(int[][]::new);
+RowBuffer rows = new RowBuffer(countIdWords(batch, 0, rowCount), rowCount);
+rows.setRowCount(rowCount);
+encodeRows(batch, 0, codes, IntStream.range(0, rowCount).toArray(), rows);
+return rows;
+}
+
+/** Adds one row, whose codes belong to dictionary, to target. */
   public static void decodeRow(
       RowBuffer rows, int row, Dictionary dictionary, EventBatchBuilder target) {
     byte[] id = decodeId(rows, row);
@@ -95,14 +117,16 @@ public final class RowCodec {
     }
   }
 
-  private static void encodeHeadersAndIds(EventBatch batch, int startRow, RowBuffer rows) {
+  private static void encodeHeadersAndIds(
+      EventBatch batch, int startRow, int[] targetRows, RowBuffer rows) {
     byte[] idBytes = batch.getIdBytes();
     int[] idOffsets = batch.getIdOffsets();
     byte[] typeCodes = batch.getTypeCodes();
     int[] revisions = batch.getRevisions();
     boolean[] voidFlags = batch.getVoidFlags();
-    for (int row = 0; row < rows.getRowCount(); row++) {
-      int batchRow = startRow + row;
+    for (int index = 0; index < targetRows.length; index++) {
+      int batchRow = startRow + index;
+      int row = targetRows[index];
       int position = idOffsets[batchRow] + 1;
       int end = idOffsets[batchRow + 1];
       int header =

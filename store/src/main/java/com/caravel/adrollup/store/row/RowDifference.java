@@ -15,7 +15,6 @@ public final class RowDifference {
   private final RowBuffer candidates;
 
   private long candidateKey = Long.MIN_VALUE;
-  private long removedCount;
 
   /** Streams runs minus subtractedRuns, with the codes of dictionary. */
   public RowDifference(
@@ -46,11 +45,6 @@ public final class RowDifference {
     return target.getRowCount() > 0;
   }
 
-  /** Returns the number of rows that were left out so far. */
-  public long getRemovedCount() {
-    return removedCount;
-  }
-
   private void loadCandidates(long key) {
     if (key == candidateKey) {
       return;
@@ -72,7 +66,7 @@ public final class RowDifference {
     for (int candidate = 0; candidate < candidates.getRowCount(); candidate++) {
       if (target.hasSameBody(lastRow, candidates, candidate)) {
         target.setRowCount(lastRow);
-        removedCount++;
+
         return;
       }
     }

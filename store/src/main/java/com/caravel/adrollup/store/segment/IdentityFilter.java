@@ -41,8 +41,8 @@ public final class IdentityFilter {
     return new long[Math.toIntExact(rowCount / ROWS_PER_WORD + 1)];
   }
 
-  static void addHashes(long[] words, long[] hashes, int count) {
-    for (int index = 0; index < count; index++) {
+  static void addHashes(long[] words, long[] hashes, int start, int end) {
+    for (int index = start; index < end; index++) {
       words[getWordIndex(hashes[index], words.length)] |= getMask(hashes[index]);
     }
   }

@@ -9,7 +9,6 @@ import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.row.DigestAccumulator;
-import com.caravel.adrollup.store.row.RowBuffer;
 import com.caravel.adrollup.store.row.RowRun;
 import com.caravel.adrollup.store.row.Sections;
 import com.caravel.adrollup.store.row.SortedRows;
@@ -159,30 +158,27 @@ public final class Segment {
     return runs;
   }
 
-  /** Appends to target the live and void rows that have the identity of one row of candidates. */
-  public void findCopies(
-      ReadBuffers buffers,
-      RowBuffer candidates,
-      int candidateRow,
-      long advertiser,
-      RowBuffer target) {
+  /** Returns a finder for the live rows of advertiser and one for its void rows, if it has any. */
+  public List<CopyFinder> createFinders(ReadBuffers buffers, long advertiser) {
     int advertiserCode = getDictionary().findValueCode(Dimension.ADVERTISER, advertiser);
+    List<CopyFinder> finders = new ArrayList<>(2);
     for (int sectionId :
         new int[] {
           Sections.getLiveSection(advertiserCode), Sections.getSection(advertiserCode, true)
         }) {
       int entry = findSection(buffers, sectionId);
       if (entry >= 0) {
-        new SortedSegmentRows(rows, getIdWordCount(), buffers)
-            .findCopies(
-                getFirstRow(buffers, entry),
-                getEndRow(buffers, entry),
-                candidates,
-                candidateRow,
+        finders.add(
+            new CopyFinder(
+                rows,
+                getIdWordCount(),
+                buffers,
                 advertiser,
-                target);
+                getFirstRow(buffers, entry),
+                getEndRow(buffers, entry)));
       }
     }
+    return finders;
   }
 
   private int getIdWordCount() {

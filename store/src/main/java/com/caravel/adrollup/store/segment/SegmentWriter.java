@@ -31,7 +31,7 @@ public final class SegmentWriter {
   private final boolean computesDigests;
   private final TableWriter table;
   private final RowBuffer block;
-  private final long[] filterWords;
+  private final FilterBuilder filter;
   private final long[] hashes;
   private final DigestAccumulator digests = new DigestAccumulator();
   private final List<long[]> sectionEntries = new ArrayList<>();
@@ -49,7 +49,7 @@ public final class SegmentWriter {
     table = new TableWriter(Columns.FIRST_ID_WORD + idWordCount, maxRowCount);
     hashes = new long[(int) Math.min(maxRowCount, Table.BLOCK_ROW_COUNT)];
     block = new RowBuffer(idWordCount, hashes.length);
-    filterWords = IdentityFilter.createWords(maxRowCount);
+    filter = new FilterBuilder(maxRowCount);
   }
 
   /**
@@ -89,13 +89,13 @@ public final class SegmentWriter {
     TableLocation sectionLocation =
         TableWriter.writeRows(sink, Segment.SECTION_COLUMN_COUNT, sectionEntries);
     long filterOffset = sink.getPosition();
-    IdentityFilter.writeWords(filterWords, sink);
+    filter.writeFilter(sink);
     return new SegmentMetadata(
         rowLocation,
         sectionLocation,
         runsBySection.lastKey(),
         filterOffset,
-        filterWords.length,
+        filter.getWordCount(),
         minTimeMs,
         maxTimeMs,
         eventCount,
@@ -108,12 +108,18 @@ public final class SegmentWriter {
   private long writeSection(int sectionId, List<RowRun> runs, List<RowRun> subtractedRuns)
       throws IOException {
     long advertiser = Sections.getAdvertiser(dictionary, sectionId);
-    RowDifference difference =
-        new RowDifference(runs, subtractedRuns, advertiser, dictionary, idWordCount);
     int firstRow = table.getRowCount();
-    while (difference.readRows(block, table.getFreeRowCount())) {
-      indexBlock(sectionId, advertiser);
-      appendBlock();
+    if (runs.size() == 1
+        && subtractedRuns.isEmpty()
+        && runs.getFirst().source().getDictionary() == dictionary) {
+      copyRun(runs.getFirst(), sectionId, advertiser);
+    } else {
+      RowDifference difference =
+          new RowDifference(runs, subtractedRuns, advertiser, dictionary, idWordCount);
+      while (difference.readRows(block, table.getFreeRowCount())) {
+        indexBlock(sectionId, advertiser);
+        appendBlock();
+      }
     }
     long rowCount = table.getRowCount() - (long) firstRow;
     if (rowCount > 0) {
@@ -121,7 +127,15 @@ public final class SegmentWriter {
       eventCount += Sections.getEventWeight(sectionId) * rowCount;
       retractionCount += Sections.isRetraction(sectionId) ? rowCount : 0;
     }
-    return difference.getRemovedCount();
+    return RowRun.countRows(runs) - rowCount;
+  }
+
+  private void copyRun(RowRun run, int sectionId, long advertiser) throws IOException {
+    for (int row = run.startRow(); row < run.endRow(); row += block.getRowCount()) {
+      run.source().readRows(row, Math.min(table.getFreeRowCount(), run.endRow() - row), block);
+      indexBlock(sectionId, advertiser);
+      appendBlock();
+    }
   }
 
   private void indexBlock(int sectionId, long advertiser) {
@@ -129,7 +143,7 @@ public final class SegmentWriter {
     minTimeMs = Math.min(minTimeMs, block.getTimeMs(0));
     maxTimeMs = Math.max(maxTimeMs, block.getTimeMs(count - 1));
     block.computeIdentityHashes(advertiser, hashes);
-    IdentityFilter.addHashes(filterWords, hashes, count);
+    filter.addHashes(hashes, count);
     if (computesDigests) {
       digests.addRows(block, hashes, dictionary, Sections.getRowWeight(sectionId));
     }

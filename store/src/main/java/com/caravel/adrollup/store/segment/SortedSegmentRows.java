@@ -69,67 +69,6 @@ final class SortedSegmentRows implements SortedRows {
     }
   }
 
-  /**
-   * Appends to target the rows of the section [startRow, endRow) that have a candidate's identity.
-   */
-  void findCopies(
-      int startRow,
-      int endRow,
-      RowBuffer candidates,
-      int candidateRow,
-      long advertiser,
-      RowBuffer target) {
-    long timeMs = candidates.getTimeMs(candidateRow);
-    int low = findRow(startRow, endRow, timeMs);
-    int timeEndRow =
-        table.findRowInBounds(buffers, low, endRow, timeMs + 1, timeMs, source.maxTimeMs());
-    long key = candidates.computeSortKey(candidateRow, advertiser);
-    RowBuffer stored = new RowBuffer(idWordCount, 1);
-    stored.setRowCount(1);
-    stored.setWord(0, RowBuffer.TIME_WORD, timeMs);
-    for (int high = timeEndRow - 1; low < high; ) {
-      int middle = (low + high) >>> 1;
-      if (readSortKey(middle, advertiser, stored) < key) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    for (int row = low; row < timeEndRow && readSortKey(row, advertiser, stored) == key; row++) {
-      if (stored.hasSameIdentity(0, candidates, candidateRow)) {
-        readAmountsAndCodes(row, stored);
-        target.appendRows(stored, 0, 1);
-      }
-    }
-  }
-
-  /** Reads the header and id of row into the only row of target, which has its time already. */
-  private long readSortKey(int row, long advertiser, RowBuffer target) {
-    target.setWord(
-        0,
-        RowBuffer.HEADER_WORD,
-        (readValue(Columns.HEADER, row) << RowBuffer.TYPE_BITS) | readValue(Columns.TYPE, row));
-    for (int index = 0; index < idWordCount; index++) {
-      target.setWord(
-          0,
-          RowBuffer.FIRST_ID_WORD + index,
-          index < target.getUsedIdWordCount(0) ? readValue(Columns.FIRST_ID_WORD + index, row) : 0);
-    }
-    return target.computeSortKey(0, advertiser);
-  }
-
-  private void readAmountsAndCodes(int row, RowBuffer target) {
-    target.setWord(0, RowBuffer.COST_WORD, readValue(Columns.COST, row));
-    target.setWord(0, RowBuffer.REVENUE_WORD, readValue(Columns.REVENUE, row));
-    for (int groupIndex = 0; groupIndex < DimensionGroup.COUNT; groupIndex++) {
-      target.setTupleCode(0, groupIndex, (int) readValue(Columns.FIRST_CODE + groupIndex, row));
-    }
-  }
-
-  private long readValue(int column, int row) {
-    return table.getValue(buffers, column, row);
-  }
-
   private void copyColumn(int column, int startRow, RowBuffer target, int word) {
     table.readLongs(buffers, column, startRow, target.getRowCount(), words);
     target.writeColumn(word, words, 0);

@@ -1,0 +1,114 @@
+package com.caravel.adrollup.store.memtable;
+
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+
+/**
+ * Lists each section's rows as runs of consecutive references in one chunk. All runs are appended
+ * to one array and link to their section's previous run, so adding a chunk writes sequentially. For
+ * one thread at a time.
+ */
+final class SectionRuns {
+  /** A run is its first reference, its row count, and the offset of the previous run or -1. */
+  private static final int RUN_INTS = 3;
+
+  interface RunConsumer {
+    void acceptRun(int firstReference, int rowCount);
+  }
+
+  /** The runs that existed at one moment. Immutable and thread-safe. */
+  final class View {
+    private final int[] visibleRuns = runs;
+    private final int[] visibleSectionIds = sectionIds;
+    private final int[] visibleLastRuns = Arrays.copyOf(lastRuns, sectionCount);
+    private final int[] visibleRowCounts = Arrays.copyOf(rowCounts, sectionCount);
+
+    IntStream listSections() {
+      return Arrays.stream(visibleSectionIds, 0, visibleLastRuns.length);
+    }
+
+    int countRows(int sectionId) {
+      int index = indexesById.getOrDefault(sectionId, Integer.MAX_VALUE);
+      return index < visibleRowCounts.length ? visibleRowCounts[index] : 0;
+    }
+
+    /** Passes the runs of a section that has rows to consumer, newest first. */
+    void forEachRun(int sectionId, RunConsumer consumer) {
+      for (int run = visibleLastRuns[indexesById.getOrDefault(sectionId, -1)];
+          run >= 0;
+          run = visibleRuns[run + 2]) {
+        consumer.acceptRun(visibleRuns[run], visibleRuns[run + 1]);
+      }
+    }
+  }
+
+  private final Map<Integer, Integer> indexesById = new ConcurrentHashMap<>();
+
+  /** The writer's faster copy of indexesById: each section's index plus 1, or 0. */
+  private int[] indexTable = new int[0];
+
+  private int[] sectionIds = new int[4];
+  private int[] lastRuns = new int[4];
+  private int[] rowCounts = new int[4];
+  private int sectionCount;
+  private int[] runs = new int[4 * RUN_INTS];
+  private int runsEnd;
+
+  /** The section of the last run, or -1 if that run is in a view and so cannot grow. */
+  private int openSectionId = -1;
+
+  private int openSectionIndex;
+  private int nextReference;
+
+  void addRow(int sectionId, int reference) {
+    if (sectionId != openSectionId
+        || reference != nextReference
+        || Memtable.getChunkRow(reference) == 0) {
+      startRun(sectionId, reference);
+    }
+    runs[runsEnd - RUN_INTS + 1]++;
+    rowCounts[openSectionIndex]++;
+    nextReference = reference + 1;
+  }
+
+  View createView() {
+    openSectionId = -1;
+    return new View();
+  }
+
+  int getSectionCount() {
+    return sectionCount;
+  }
+
+  private void startRun(int sectionId, int reference) {
+    if (sectionId >= indexTable.length || indexTable[sectionId] == 0) {
+      addSection(sectionId);
+    }
+    if (runsEnd == runs.length) {
+      runs = Arrays.copyOf(runs, 2 * runsEnd);
+    }
+    openSectionId = sectionId;
+    openSectionIndex = indexTable[sectionId] - 1;
+    runs[runsEnd] = reference;
+    runs[runsEnd + 2] = lastRuns[openSectionIndex];
+    lastRuns[openSectionIndex] = runsEnd;
+    runsEnd += RUN_INTS;
+  }
+
+  private void addSection(int sectionId) {
+    if (sectionId >= indexTable.length) {
+      indexTable = Arrays.copyOf(indexTable, 2 * sectionId + 1);
+    }
+    if (sectionCount == sectionIds.length) {
+      sectionIds = Arrays.copyOf(sectionIds, 2 * sectionCount);
+      lastRuns = Arrays.copyOf(lastRuns, 2 * sectionCount);
+      rowCounts = Arrays.copyOf(rowCounts, 2 * sectionCount);
+    }
+    sectionIds[sectionCount] = sectionId;
+    lastRuns[sectionCount] = -1;
+    indexesById.put(sectionId, sectionCount);
+    indexTable[sectionId] = ++sectionCount;
+  }
+}

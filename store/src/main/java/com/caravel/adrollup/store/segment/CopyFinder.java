@@ -1,0 +1,137 @@
+package com.caravel.adrollup.store.segment;
+
+import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.store.ReadBuffers;
+import com.caravel.adrollup.store.column.Table;
+import com.caravel.adrollup.store.row.RowBuffer;
+
+/**
+ * Finds identities in one section of a segment. Consecutive searches for one time share their
+ * search of the time column. Not thread-safe.
+ */
+public final class CopyFinder {
+  /** The probes after this many bisect, which bounds the cost of unevenly spread hashes. */
+  private static final int INTERPOLATED_PROBE_COUNT = 6;
+
+  private final EventTable source;
+  private final ReadBuffers buffers;
+  private final long advertiser;
+  private final int startRow;
+  private final int endRow;
+
+  /** One row, of which a probe reads only the identity. */
+  private final RowBuffer stored;
+
+  private long timeMs = Long.MIN_VALUE;
+  private int timeStartRow;
+  private int timeEndRow;
+
+  CopyFinder(
+      EventTable source,
+      int idWordCount,
+      ReadBuffers buffers,
+      long advertiser,
+      int startRow,
+      int endRow) {
+    this.source = source;
+    this.buffers = buffers;
+    this.advertiser = advertiser;
+    this.startRow = startRow;
+    this.endRow = endRow;
+    stored = new RowBuffer(idWordCount, 1);
+    stored.setRowCount(1);
+  }
+
+  /** Appends to target the rows with the identity of a candidate, whose sort key is key. */
+  public void findCopies(RowBuffer candidates, int candidateRow, long key, RowBuffer target) {
+    if (candidates.getTimeMs(candidateRow) != timeMs) {
+      seekTime(candidates.getTimeMs(candidateRow));
+    }
+    for (int row = findKey(key); row < timeEndRow && readSortKey(row) == key; row++) {
+      if (stored.hasSameIdentity(0, candidates, candidateRow)) {
+        readAmountsAndCodes(row);
+        target.appendRows(stored, 0, 1);
+      }
+    }
+  }
+
+  private void seekTime(long newTimeMs) {
+    Table table = source.table();
+    timeMs = newTimeMs;
+    stored.setWord(0, RowBuffer.TIME_WORD, timeMs);
+    int blockStart = Math.max(startRow, timeEndRow & -Table.BLOCK_ROW_COUNT);
+    int blockEnd = getBlockEnd(timeEndRow);
+    boolean inLastBlock =
+        blockStart < blockEnd
+            && (blockStart == startRow || readValue(Columns.TIME, blockStart) < timeMs)
+            && timeMs <= readValue(Columns.TIME, blockEnd - 1);
+    timeStartRow =
+        inLastBlock
+            ? table.findRow(buffers, blockStart, blockEnd, timeMs)
+            : table.findRowInBounds(
+                buffers, startRow, endRow, timeMs, source.minTimeMs(), source.maxTimeMs());
+    int step = 0;
+    while (step < endRow - timeStartRow && readValue(Columns.TIME, timeStartRow + step) == timeMs) {
+      step = 2 * step + 1;
+    }
+    timeEndRow =
+        table.findRow(
+            buffers,
+            timeStartRow + (step + 1) / 2,
+            Math.min(endRow, timeStartRow + step),
+            timeMs + 1);
+  }
+
+  private int getBlockEnd(int row) {
+    return Math.min(endRow, (row | (Table.BLOCK_ROW_COUNT - 1)) + 1);
+  }
+
+  /** Returns the first row of the current time that has key, or any of them if none has it. */
+  private int findKey(long key) {
+    int low = timeStartRow;
+    int high = timeEndRow - 1;
+    long lowKey = RowBuffer.createSortKey(timeMs, 0);
+    long highKey = RowBuffer.createSortKey(timeMs, -1);
+    for (int probeCount = 0; low < high; probeCount++) {
+      int probe =
+          probeCount < INTERPOLATED_PROBE_COUNT
+              ? low + (int) ((high - low) * (key - lowKey) / (highKey + 1 - lowKey))
+              : (low + high) >>> 1;
+      long probeKey = readSortKey(probe);
+      if (probeKey < key) {
+        low = probe + 1;
+        lowKey = probeKey;
+      } else {
+        high = probe;
+        highKey = probeKey;
+      }
+    }
+    return low;
+  }
+
+  private long readSortKey(int row) {
+    stored.setWord(
+        0,
+        RowBuffer.HEADER_WORD,
+        (readValue(Columns.HEADER, row) << RowBuffer.TYPE_BITS) | readValue(Columns.TYPE, row));
+    for (int index = 0; index < stored.getIdWordCount(); index++) {
+      stored.setWord(
+          0,
+          RowBuffer.FIRST_ID_WORD + index,
+          index < stored.getUsedIdWordCount(0) ? readValue(Columns.FIRST_ID_WORD + index, row) : 0);
+    }
+    return stored.computeSortKey(0, advertiser);
+  }
+
+  private void readAmountsAndCodes(int row) {
+    stored.setWord(0, RowBuffer.COST_WORD, readValue(Columns.COST, row));
+    stored.setWord(0, RowBuffer.REVENUE_WORD, readValue(Columns.REVENUE, row));
+    for (int groupIndex = 0; groupIndex < DimensionGroup.COUNT; groupIndex++) {
+      stored.setTupleCode(0, groupIndex, (int) readValue(Columns.FIRST_CODE + groupIndex, row));
+    }
+  }
+
+  private long readValue(int column, int row) {
+    return source.table().getValue(buffers, column, row);
+  }
+}
