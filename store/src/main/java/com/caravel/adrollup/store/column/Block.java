@@ -1,8 +1,6 @@
 package com.caravel.adrollup.store.column;
 
 import com.caravel.adrollup.model.Checksums;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -21,7 +21,6 @@ final class ByteDictionary {
   private static final Hasher64 HASHER = Hashing.wyhashFinal4();
 
   private static final int ENTRY_HEADER_BYTES = 8;
-  
 
   private final NativeBuffer entries = new NativeBuffer();
   private final NativeBuffer entryWordsByCode = new NativeBuffer();

@@ -1,12 +1,11 @@
 package com.caravel.adrollup.store.fold;
 
-import com.caravel.adrollup.store.segment.CopyFinder;
 import com.caravel.adrollup.model.batch.EventBatch;
-import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.row.RowBuffer;
 import com.caravel.adrollup.store.row.RowCodec;
+import com.caravel.adrollup.store.segment.CopyFinder;
 import com.caravel.adrollup.store.segment.IdentityFilter;
 import com.caravel.adrollup.store.segment.Segment;
 import java.util.ArrayList;
@@ -37,7 +36,7 @@ public final class ArchivedCopies {
     ReadBuffers buffers = new ReadBuffers();
     for (EventBatch batch : batches) {
       RowBuffer rows = RowCodec.encodeWithoutTuples(batch);
-segments.forEach(
+      segments.forEach(
           segment -> result.searchSegment(segment, rows, batch.getAdvertisers(), buffers));
     }
     return result;
@@ -76,7 +75,9 @@ segments.forEach(
       long hash = rows.computeIdentityHash(row, advertisers[row]);
       if (filter.mayContain(hash, filter.readWord(hash))) {
         RowBuffer copies = new RowBuffer(rows.getIdWordCount(), 1);
-        for (CopyFinder finder : segment.createFinders(buffers, advertisers[row])) { finder.findCopies(rows, row, RowBuffer.createSortKey(rows.getTimeMs(row), hash), copies); }
+        for (CopyFinder finder : segment.createFinders(buffers, advertisers[row])) {
+          finder.findCopies(rows, row, RowBuffer.createSortKey(rows.getTimeMs(row), hash), copies);
+        }
         if (copies.getRowCount() > 0) {
           copiesByHash
               .computeIfAbsent(hash, _ -> new ArrayList<>(1))

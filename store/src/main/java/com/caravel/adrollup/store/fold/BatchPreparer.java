@@ -27,7 +27,7 @@ public final class BatchPreparer {
       ThreadLocal.withInitial(ReadBuffers::new);
 
   private final StoreView view;
-private final List<ArchivedCopies> archivedCopies;
+  private final List<ArchivedCopies> archivedCopies;
 
   private final Map<Long, List<Segment>> segmentsByDay = new HashMap<>();
   private int[] dayRows = {};
@@ -35,13 +35,15 @@ private final List<ArchivedCopies> archivedCopies;
   private int[] selectedRows = {};
   private long[] scratchWords = {};
 
-  private BatchPreparer(StoreView view, List<ArchivedCopies> archivedCopies) { this.archivedCopies = archivedCopies;
+  private BatchPreparer(StoreView view, List<ArchivedCopies> archivedCopies) {
+    this.archivedCopies = archivedCopies;
     this.view = view;
   }
 
   /**
    * Returns the chunks of each group of batches, prepared against view, whose version the caller
-   * keeps pinned. No chunk has rows of two groups. Archived segments are not read; archivedCopies has their rows.
+   * keeps pinned. No chunk has rows of two groups. Archived segments are not read; archivedCopies
+   * has their rows.
    */
   public static List<List<PreparedChunk>> prepareBatches(
       StoreView view, List<ArchivedCopies> archivedCopies, List<List<EventBatch>> groups) {
@@ -59,7 +61,7 @@ private final List<ArchivedCopies> archivedCopies;
     int rowCount = 0;
     for (EventBatch batch : batches) {
       EventBatch retained = BatchFilters.removePurgedRows(batch, view.progress().retention());
-for (CodedSlice slice : CodedSlice.sliceBatch(retained, view.active().getDictionary())) {
+      for (CodedSlice slice : CodedSlice.sliceBatch(retained, view.active().getDictionary())) {
         if (rowCount + slice.getRowCount() > Memtable.MAX_CHUNK_ROWS) {
           chunks.add(prepareChunk(slices));
           slices.clear();
@@ -90,7 +92,8 @@ for (CodedSlice slice : CodedSlice.sliceBatch(retained, view.active().getDiction
     if (flushing != null) {
       searchMemtable(flushing, chunk, copies);
     }
-    searchSegments(chunk, copies);archivedCopies.forEach(archived -> archived.addTo(chunk));
+    searchSegments(chunk, copies);
+    archivedCopies.forEach(archived -> archived.addTo(chunk));
     return chunk;
   }
 

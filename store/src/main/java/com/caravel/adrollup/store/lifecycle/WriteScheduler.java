@@ -128,7 +128,10 @@ final class WriteScheduler {
   private void startFold() {
     List<FoldRequest> requests = new ArrayList<>();
     long maxRowCount = Math.min(MAX_STEP_ROWS, state.getLimits().memtableRows());
-    for (long rowCount = 0; rowCount < maxRowCount && requests.size() < MAX_STEP_REQUESTS && !pendingFolds.isEmpty(); ) {
+    for (long rowCount = 0;
+        rowCount < maxRowCount
+            && requests.size() < MAX_STEP_REQUESTS
+            && !pendingFolds.isEmpty(); ) {
       FoldRequest request = pendingFolds.remove();
       if (!archiveLookups.deferRequest(request)) {
         requests.add(request);

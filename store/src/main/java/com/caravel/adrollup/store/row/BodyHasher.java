@@ -6,7 +6,6 @@ import com.caravel.adrollup.store.column.LittleEndian;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.dictionary.GroupDictionary;
 import java.lang.foreign.MemorySegment;
-import java.util.stream.IntStream;
 
 /** Computes a 64-bit hash of all fields of a row, which does not depend on dictionary codes. */
 public final class BodyHasher {
@@ -23,7 +22,7 @@ public final class BodyHasher {
   /** Returns the body hash of each row of batch. */
   public static long[] hashBatch(EventBatch batch) {
     RowBuffer rows = RowCodec.encodeWithoutTuples(batch);
-long[] advertisers = batch.getAdvertisers();
+    long[] advertisers = batch.getAdvertisers();
     long[] hashes = new long[batch.getRowCount()];
     for (int row = 0; row < hashes.length; row++) {
       hashes[row] = rows.computeIdentityHash(row, advertisers[row]);

@@ -1,12 +1,12 @@
 package com.caravel.adrollup.store.row;
 
-import java.util.stream.IntStream;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.batch.EventBatchBuilder;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.store.column.LittleEndian;
 import com.caravel.adrollup.store.dictionary.Dictionary;
+import java.util.stream.IntStream;
 
 /** Converts between {@link EventBatch} rows and {@link RowBuffer} rows. */
 public final class RowCodec {
@@ -55,16 +55,19 @@ public final class RowCodec {
   }
 
   /** Encodes all rows of batch in their order, with 0 for every tuple code. */
-public static RowBuffer encodeWithoutTuples(EventBatch batch) {
-int rowCount = batch.getRowCount();
-int[][] codes = DimensionGroup.ALL.stream().map(group -> new int[batch.getTuples(group).getTupleCount()]).toArray(int[][]::new);
-RowBuffer rows = new RowBuffer(countIdWords(batch, 0, rowCount), rowCount);
-rows.setRowCount(rowCount);
-encodeRows(batch, 0, codes, IntStream.range(0, rowCount).toArray(), rows);
-return rows;
-}
+  public static RowBuffer encodeWithoutTuples(EventBatch batch) {
+    int rowCount = batch.getRowCount();
+    int[][] codes =
+        DimensionGroup.ALL.stream()
+            .map(group -> new int[batch.getTuples(group).getTupleCount()])
+            .toArray(int[][]::new);
+    RowBuffer rows = new RowBuffer(countIdWords(batch, 0, rowCount), rowCount);
+    rows.setRowCount(rowCount);
+    encodeRows(batch, 0, codes, IntStream.range(0, rowCount).toArray(), rows);
+    return rows;
+  }
 
-/** Adds one row, whose codes belong to dictionary, to target. */
+  /** Adds one row, whose codes belong to dictionary, to target. */
   public static void decodeRow(
       RowBuffer rows, int row, Dictionary dictionary, EventBatchBuilder target) {
     byte[] id = decodeId(rows, row);
