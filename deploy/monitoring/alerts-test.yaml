@@ -30,6 +30,7 @@ tests:
       - {series: 'adrollup_topology_version{instance="m"}', values: 2+0x45}
       - {series: 'adrollup_backup_last_success_timestamp_seconds{instance="n",job="adrollup"}', values: 0+60x45}
       - {series: 'adrollup_backup_interval_seconds{instance="n",job="adrollup"}', values: 60+0x45}
+      - {series: 'adrollup_archive_failures_total{instance="n",job="adrollup"}', values: 2+0x45}
       - {series: 'adrollup_reconciliation_differences{instance="n",job="adrollup"}', values: 0+0x45}
       - {series: 'adrollup_reconciliation_last_success_timestamp_seconds{instance="n",job="adrollup"}', values: 0+60x45}
     promql_expr_test:
@@ -64,6 +65,7 @@ tests:
       - {series: 'adrollup_topology_version{instance="m"}', values: 2+0x45}
       - {series: 'adrollup_backup_last_success_timestamp_seconds{instance="n",job="adrollup"}', values: 0+0x45}
       - {series: 'adrollup_backup_interval_seconds{instance="n",job="adrollup"}', values: 60+0x45}
+      - {series: 'adrollup_archive_failures_total{instance="n",job="adrollup"}', values: 0+60x45}
       - {series: 'adrollup_reconciliation_differences{instance="n",job="adrollup"}', values: 2+0x250}
     alert_rule_test:
       - alertname: NodeDown
@@ -156,6 +158,11 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: n, job: adrollup}
             exp_annotations: {summary: "The shard of n has no recent backup"}
+      - alertname: ArchiveFailing
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: n, job: adrollup}
+            exp_annotations: {summary: "Requests of n to the archive fail"}
       - alertname: ReconciliationDifferences
         eval_time: 45m
         exp_alerts:

@@ -141,6 +141,12 @@ groups:
         annotations:
           summary: "The shard of {{ $labels.instance }} has no recent backup"
 
+      - alert: ArchiveFailing
+        expr: increase(adrollup_archive_failures_total[10m]) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: "Requests of {{ $labels.instance }} to the archive fail"
+
       - alert: ReconciliationDifferences
         expr: max(adrollup_reconciliation_differences) > 0
         labels: {severity: warning}

@@ -2,6 +2,7 @@ package com.caravel.adrollup.backup;
 
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.store.archive.ArchiveId;
 import java.io.IOException;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -11,9 +12,16 @@ import java.util.regex.Pattern;
  *
  * @param coverage the batches whose events the backup holds
  * @param files in the order of restoration, which ends with the store's manifest
+ * @param archiveIds the archived segments that the files refer to, and the backup does not copy
  */
 public record BackupManifest(
-    BackupId id, String clusterId, long createdAtMs, Coverage coverage, List<StoredFile> files) {
+    BackupId id,
+    String clusterId,
+    long createdAtMs,
+    Coverage coverage,
+    List<StoredFile> files,
+    String archiveUrl,
+    List<ArchiveId> archiveIds) {
   /**
    * A file of a data directory.
    *

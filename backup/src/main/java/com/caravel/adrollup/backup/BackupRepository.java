@@ -3,6 +3,8 @@ package com.caravel.adrollup.backup;
 import com.caravel.adrollup.backup.BackupManifest.StoredFile;
 import com.caravel.adrollup.backup.storage.ObjectStorages;
 import com.caravel.adrollup.metadata.DocumentId;
+import com.caravel.adrollup.store.archive.ArchiveId;
+import com.caravel.adrollup.store.archive.ArchiveRepository;
 import com.caravel.adrollup.store.version.Manifest;
 import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.transport.Disk;
@@ -148,19 +150,37 @@ public record BackupRepository(ObjectStorage storage) {
   }
 
   private List<IOException> findFailures(BackupId id, Set<String> intactKeys) {
-    List<String> digests;
+    BackupManifest manifest;
     try {
-      digests = listChunkDigests(readManifest(id));
+      manifest = readManifest(id);
     } catch (IOException e) {
       return List.of(e);
     }
-    List<IOException> failures = new ArrayList<>();
-    for (String digest : digests) {
+    List<IOException> failures = findMissingSegments(manifest, intactKeys);
+    for (String digest : listChunkDigests(manifest)) {
       String key = getChunkKey(id.node(), digest);
       try {
         if (!intactKeys.contains(key)) {
           readChunk(id.node(), digest);
           intactKeys.add(key);
+        }
+      } catch (IOException e) {
+        failures.add(e);
+      }
+    }
+    return failures;
+  }
+
+  private static List<IOException> findMissingSegments(
+      BackupManifest manifest, Set<String> intactKeys) {
+    List<IOException> failures = new ArrayList<>();
+    for (ArchiveId archiveId : manifest.archiveIds()) {
+      try {
+        if (!intactKeys.contains(archiveId.toString())) {
+          new ArchiveRepository(
+                  ObjectStorages.openStorage(manifest.archiveUrl()), manifest.clusterId())
+              .checkSegmentExists(archiveId);
+          intactKeys.add(archiveId.toString());
         }
       } catch (IOException e) {
         failures.add(e);

@@ -10,6 +10,7 @@ import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.store.FileSnapshot;
+import com.caravel.adrollup.store.archive.ArchiveSettings;
 import com.caravel.adrollup.transport.Clock;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Lane;
@@ -244,7 +245,9 @@ public final class BackupService implements AutoCloseable {
               environment.topology().clusterId(),
               createdAtMs,
               snapshot.getDescriptor().coverage(),
-              writer.getFiles());
+              writer.getFiles(),
+              environment.settings().get(ArchiveSettings.URL),
+              snapshot.getDescriptor().archiveIds());
       repository.writeManifest(manifest);
       newest = manifest;
     }

@@ -145,11 +145,14 @@ final class FoldQueue {
           .haltOnFailure(
               waitForStore(queue)
                   .thenCompose(_ -> decodeBatches(task))
-                  .thenCompose(
-                      batches -> context.store().fold(batches, task.run().toCoverage(), Map.of()))
+                  .thenCompose(batches -> foldUnlessSlow(queue, task, batches))
                   .handle(
-                      (_, failure) -> {
-                        finishTask(queue, task, failure);
+                      (folded, failure) -> {
+                        if (failure == null && !folded) {
+                          moveToBacklog(task);
+                        } else {
+                          finishTask(queue, task, failure);
+                        }
                         return true;
                       }));
     }
@@ -171,6 +174,29 @@ final class FoldQueue {
     return context
         .getLoop()
         .offload(WorkerPool.FOLD, () -> task.batches().stream().map(BatchCodec::decode).toList());
+  }
+
+  /** Completes with false, without folding, if the fresh lane would wait for the archive. */
+  private CompletableFuture<Boolean> foldUnlessSlow(
+      LaneQueue queue, Task task, List<EventBatch> batches) {
+    return queue == freshQueue && context.store().needsArchive(batches)
+        ? CompletableFuture.completedFuture(false)
+        : context.store().fold(batches, task.run().toCoverage(), Map.of()).thenApply(_ -> true);
+  }
+
+  /** Moves only single batches, so that their neighbors stay in the fresh lane. */
+  private void moveToBacklog(Task task) {
+    freshQueue.activeRows -= task.rowCount();
+    if (task.batches().size() > 1) {
+      addTasks(freshQueue, task.run(), task.batches(), 1);
+    } else if (backlogQueue.queuedBytes < MAX_QUEUED_BYTES) {
+      addTasks(backlogQueue, task.run(), task.batches(), 1);
+    } else {
+      // The backlog lane requests the batch again once it has room.
+      queued = queued.difference(task.run().toCoverage());
+    }
+    startTasks(freshQueue);
+    startTasks(backlogQueue);
   }
 
   private void finishTask(LaneQueue queue, Task task, @Nullable Throwable failure) {

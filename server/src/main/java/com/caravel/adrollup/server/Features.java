@@ -4,6 +4,7 @@ import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.settings.Setting;
 import com.caravel.adrollup.server.auth.AuthSettings;
+import com.caravel.adrollup.server.backup.ArchiveFeature;
 import com.caravel.adrollup.server.backup.BackupFeature;
 import com.caravel.adrollup.server.billing.BillingFeature;
 import com.caravel.adrollup.server.dashboard.DashboardFeature;
@@ -37,6 +38,7 @@ public final class Features {
           new QueryFeature(),
           new BillingFeature(),
           new BackupFeature(),
+          new ArchiveFeature(),
           new ExportFeature());
 
   private Features() {}

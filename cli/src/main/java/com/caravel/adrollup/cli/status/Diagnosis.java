@@ -10,6 +10,7 @@ import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.replica.ReplicaStatus;
 import com.caravel.adrollup.server.health.NodeStatus;
+import com.caravel.adrollup.store.archive.ArchiveStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -84,6 +85,13 @@ final class Diagnosis {
               .formatted(node.name(), node.error()));
     }
     node.findLog().ifPresent(log -> checkLog(node.name(), log));
+    node.findArchive()
+        .map(ArchiveStatus::error)
+        .ifPresent(
+            error ->
+                problems.add(
+                    "%s cannot use the archive, so reports and writes of archived days wait: %s"
+                        .formatted(node.name(), error)));
     node.findReplica()
         .map(ReplicaStatus::repair)
         .ifPresent(

@@ -2,9 +2,11 @@ package com.caravel.adrollup.cli.status;
 
 import com.caravel.adrollup.log.SiteLogStatus;
 import com.caravel.adrollup.replica.ReplicaStatus;
+import com.caravel.adrollup.server.backup.ArchiveFeature;
 import com.caravel.adrollup.server.health.NodeStatus;
 import com.caravel.adrollup.server.replica.ReplicaFeature;
 import com.caravel.adrollup.server.sitelog.SiteLogFeature;
+import com.caravel.adrollup.store.archive.ArchiveStatus;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,11 @@ record NodeView(String name, @Nullable NodeStatus status, @Nullable String error
   Optional<ReplicaStatus> findReplica() {
     return Optional.ofNullable(status)
         .map(node -> node.findSection(ReplicaFeature.REPLICA_SECTION, ReplicaStatus.class));
+  }
+
+  Optional<ArchiveStatus> findArchive() {
+    return Optional.ofNullable(status)
+        .map(node -> node.findSection(ArchiveFeature.STATUS_SECTION, ArchiveStatus.class));
   }
 
   /** Returns a sentence that says why the node is not ready, or empty if it is. */

@@ -79,7 +79,9 @@ final class EventScanOperation<S extends EventScan<R>, R> extends ShardOperation
             rows ->
                 StepLoop.repeatStep(
                     loop,
-                    WorkerPool.QUERY,
+                    snapshot.hasArchivedRows(query.fromMs(), query.toMs())
+                        ? WorkerPool.ARCHIVE
+                        : WorkerPool.QUERY,
                     cancellation,
                     () -> {
                       EventBatch batch = rows.readBatch(BATCH_ROWS);

@@ -1,5 +1,13 @@
 package com.caravel.adrollup.server.backup;
 
+import static com.caravel.adrollup.server.backup.RecoverySteps.CENTRAL_NODES;
+import static com.caravel.adrollup.server.backup.RecoverySteps.MARCH;
+import static com.caravel.adrollup.server.backup.RecoverySteps.assertTotals;
+import static com.caravel.adrollup.server.backup.RecoverySteps.createBackup;
+import static com.caravel.adrollup.server.backup.RecoverySteps.destroyCentralNodes;
+import static com.caravel.adrollup.server.backup.RecoverySteps.removeDataDirectory;
+import static com.caravel.adrollup.server.backup.RecoverySteps.sendEvents;
+import static com.caravel.adrollup.server.backup.RecoverySteps.startCentralNodes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,7 +16,6 @@ import com.caravel.adrollup.backup.BackupManifest;
 import com.caravel.adrollup.backup.BackupRepository;
 import com.caravel.adrollup.backup.BackupStatus;
 import com.caravel.adrollup.log.SiteLog;
-import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.server.Features;
 import com.caravel.adrollup.server.TestCluster;
@@ -21,18 +28,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Loses every central disk, while sites delete whatever they are allowed to. */
 class DisasterRecoveryTest {
-  private static final List<String> CENTRAL_NODES = List.of("central-1", "central-2", "central-3");
   private static final List<String> SITE_NODES = List.of("east-1", "east-2", "east-3");
-  private static final Map<String, String> MARCH = Map.of("from", "2026-03-01", "to", "2026-04-01");
 
   @Test
   void restoreAndReplayLoseNoSavedEvent(@TempDir Path root, @TempDir Path storage)
@@ -212,57 +215,5 @@ class DisasterRecoveryTest {
     assertThat(uploadedBytes)
         .isEqualTo(newFiles.stream().mapToLong(BackupManifest.StoredFile::sizeBytes).sum())
         .isStrictlyBetween(0L, newest.computeSizeBytes());
-  }
-
-  private static void sendEvents(BillingCluster cluster, int startIndex, int endIndex)
-      throws Exception {
-    cluster.sendEvents(
-        IntStream.range(startIndex, endIndex)
-            .mapToObj(
-                index -> BillingCluster.createEvent(index, BillingCluster.MARCH_MS + index, index))
-            .toList());
-  }
-
-  private static void assertTotals(BillingCluster cluster, String nodeName, long eventCount)
-      throws Exception {
-    Map<String, Object> query = new HashMap<>(MARCH);
-    query.put("metrics", List.of("clicks", "cost_micros"));
-    query.put("min_watermark", System.currentTimeMillis());
-    JsonNode row = cluster.fetchJson(nodeName, "/v1/query", query).at("/rows/0");
-    assertThat(row.path("clicks").asLong()).isEqualTo(eventCount);
-    assertThat(row.path("cost_micros").asLong()).isEqualTo(eventCount * (eventCount - 1) / 2);
-  }
-
-  private static BackupStatus createBackup(BillingCluster cluster, String nodeName)
-      throws Exception {
-    long request =
-        cluster.fetchJson(nodeName, BackupFeature.PATH, Map.of()).get("request").asLong();
-    TestCluster.waitUntil(
-        () ->
-            cluster.fetchJson(nodeName, BackupFeature.PATH, null).get("completed_request").asLong()
-                >= request);
-    return Json.MAPPER.treeToValue(
-        cluster.fetchJson(nodeName, BackupFeature.PATH, null), BackupStatus.class);
-  }
-
-  private static void destroyCentralNodes(BillingCluster cluster) throws IOException {
-    CENTRAL_NODES.forEach(cluster.nodes::stopNode);
-    for (String nodeName : CENTRAL_NODES) {
-      removeDataDirectory(cluster.nodes.readConfig(nodeName));
-    }
-  }
-
-  private static void removeDataDirectory(NodeConfig config) throws IOException {
-    Files.move(Path.of(config.dataDir()), Path.of(config.dataDir() + "-" + System.nanoTime()));
-  }
-
-  private static void startCentralNodes(BillingCluster cluster) throws Exception {
-    for (String nodeName : CENTRAL_NODES) {
-      cluster.nodes.startNode(nodeName, Features.ALL);
-    }
-    for (String nodeName : CENTRAL_NODES) {
-      TestCluster.waitUntil(
-          () -> cluster.nodes.getContext(nodeName).collectNotReadyReasons().isEmpty());
-    }
   }
 }

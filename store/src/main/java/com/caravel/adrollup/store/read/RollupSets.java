@@ -34,6 +34,8 @@ final class RollupSets {
         }
       }
     }
+    // A purge removes an archived partition's raw rows before their rollups.
+    sets.removeIf(set -> view.progress().retention().isPurged(set.advertiser()));
     return sets;
   }
 

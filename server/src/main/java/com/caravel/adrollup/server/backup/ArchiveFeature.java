@@ -1,0 +1,47 @@
+package com.caravel.adrollup.server.backup;
+
+import com.caravel.adrollup.backup.ArchiveCleaner;
+import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.replica.Replica;
+import com.caravel.adrollup.server.metrics.MetricSink;
+import com.caravel.adrollup.server.node.Feature;
+import com.caravel.adrollup.server.node.NodeContext;
+import com.caravel.adrollup.store.archive.ArchiveStatus;
+
+/** Cleans the archive up, and publishes each central node's use of it. */
+public final class ArchiveFeature implements Feature {
+  /** The name of the status section that holds an {@link ArchiveStatus}. */
+  public static final String STATUS_SECTION = "archive";
+
+  @Override
+  public void install(NodeContext node) {
+    if (node.getRole() != NodeRole.CENTRAL) {
+      return;
+    }
+    Replica replica = node.getComponent(Replica.class);
+    ArchiveCleaner cleaner = new ArchiveCleaner(node.getEnvironment(), replica);
+    cleaner.start();
+    node.addResource(cleaner);
+    node.addStatusSection(STATUS_SECTION, () -> getStatus(replica));
+    node.getMetrics().addSource(sink -> collectMetrics(sink, getStatus(replica)));
+  }
+
+  private static ArchiveStatus getStatus(Replica replica) {
+    return replica.getStatus().store() == null
+        ? new ArchiveStatus(0, 0, 0, null)
+        : replica.getStore().getArchiveStatus();
+  }
+
+  private static void collectMetrics(MetricSink sink, ArchiveStatus status) {
+    sink.addGauge(
+        "adrollup_archive_bytes",
+        "Raw rows that this replica keeps only in the archive.",
+        status.archivedBytes());
+    sink.addCounter(
+        "adrollup_archive_read_bytes_total", "Bytes fetched from the archive.", status.readBytes());
+    sink.addCounter(
+        "adrollup_archive_failures_total",
+        "Requests to the archive that failed, or found a missing or corrupt object.",
+        status.failureCount());
+  }
+}

@@ -1,0 +1,119 @@
+package com.caravel.adrollup.server.backup;
+
+import static com.caravel.adrollup.server.backup.RecoverySteps.CENTRAL_NODES;
+import static com.caravel.adrollup.server.backup.RecoverySteps.createBackup;
+import static com.caravel.adrollup.server.backup.RecoverySteps.destroyCentralNodes;
+import static com.caravel.adrollup.server.backup.RecoverySteps.sendEvents;
+import static com.caravel.adrollup.server.backup.RecoverySteps.startCentralNodes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.caravel.adrollup.backup.BackupId;
+import com.caravel.adrollup.backup.BackupRepository;
+import com.caravel.adrollup.backup.storage.ObjectStorages;
+import com.caravel.adrollup.replica.Replica;
+import com.caravel.adrollup.server.TestCluster;
+import com.caravel.adrollup.server.auth.Scope;
+import com.caravel.adrollup.server.billing.BillingCluster;
+import com.caravel.adrollup.store.ShardStore;
+import com.caravel.adrollup.store.archive.ArchiveId;
+import com.caravel.adrollup.store.archive.ArchiveRepository;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ArchiveRecoveryTest {
+  private static final int EVENT_COUNT = 3_000;
+  private static final long CORRECTED_COST_MICROS = 1_000_000_000;
+
+  @Test
+  void archivedRowsSurviveOutageRestoreAndCleanup(@TempDir Path root, @TempDir Path storage)
+      throws Exception {
+    Path archive = Files.createDirectory(storage.resolve("archive"));
+    Map<String, String> settings =
+        Map.of(
+            "backup_url",
+            storage.toString(),
+            "archive_url",
+            archive.toString(),
+            "archive_after",
+            "3d",
+            "archive_deletion_delay",
+            "0s",
+            "log_retention",
+            "0s",
+            "log_segment_size",
+            "1B",
+            "store_flush_interval",
+            "200ms");
+    try (BillingCluster cluster = new BillingCluster(root, settings)) {
+      sendEvents(cluster, 0, EVENT_COUNT);
+      TestCluster.waitUntil(
+          () ->
+              CENTRAL_NODES.stream()
+                  .allMatch(
+                      name -> getStore(cluster, name).getArchiveStatus().archivedBytes() > 0));
+      BackupId backup = createBackup(cluster, "central-1").newestBackup();
+      BackupRepository backups = BackupRepository.open(storage.toString());
+      List<ArchiveId> backedUpIds = backups.readManifest(backup).archiveIds();
+
+      // Restoring and rebuilding need no archived row.
+      destroyCentralNodes(cluster);
+      Files.move(archive, storage.resolve("unmounted"));
+      assertThat(backups.verifyBackups(List.of(backup))).isNotEmpty();
+      NodeRestore.restoreNode(cluster.nodes.readConfig("central-2"), backups, null);
+      startCentralNodes(cluster);
+      cluster.sendEvents(
+          List.of(
+              BillingCluster.createEvent(0, BillingCluster.MARCH_MS, CORRECTED_COST_MICROS)
+                  .toBuilder()
+                  .setRevision(1)
+                  .build()));
+      sendEvents(cluster, 0, EVENT_COUNT);
+      cluster.sendEvents(List.of(BillingCluster.createEvent(0, System.currentTimeMillis(), 0)));
+      TestCluster.waitUntil(
+          () ->
+              CENTRAL_NODES.stream()
+                  .allMatch(
+                      name -> getStore(cluster, name).getStatus().eventCount() == EVENT_COUNT + 1));
+      // No rollup cell ends at this time, so the report needs raw rows.
+      Map<String, Object> query =
+          new HashMap<>(
+              Map.of(
+                  "from",
+                  BillingCluster.MARCH_MS,
+                  "to",
+                  BillingCluster.MARCH_MS + EVENT_COUNT,
+                  "metrics",
+                  List.of("clicks", "cost_micros")));
+      HttpResponse<String> refusal =
+          cluster.sendRequest("central-1", Scope.ADMIN, "/v1/query", query);
+      assertThat(refusal.statusCode()).isEqualTo(503);
+      assertThat(refusal.body()).contains("archive").doesNotContain(storage.toString());
+
+      Files.move(storage.resolve("unmounted"), archive);
+      query.put("min_watermark", System.currentTimeMillis());
+      JsonNode row = cluster.fetchJson("central-1", "/v1/query", query).at("/rows/0");
+      assertThat(row.path("clicks").asLong()).isEqualTo(EVENT_COUNT);
+      assertThat(row.path("cost_micros").asLong())
+          .isEqualTo(EVENT_COUNT * (EVENT_COUNT - 1L) / 2 + CORRECTED_COST_MICROS);
+
+      // The two destroyed replicas that had no backup leave their objects unreferenced.
+      var repository =
+          new ArchiveRepository(
+              ObjectStorages.openStorage(archive.toString()),
+              backups.readManifest(backup).clusterId());
+      TestCluster.waitUntil(() -> backedUpIds.containsAll(repository.listSegments()));
+      assertThat(backups.verifyBackups(List.of(backup))).isEmpty();
+    }
+  }
+
+  private static ShardStore getStore(BillingCluster cluster, String nodeName) {
+    return cluster.nodes.getContext(nodeName).getComponent(Replica.class).getStore();
+  }
+}

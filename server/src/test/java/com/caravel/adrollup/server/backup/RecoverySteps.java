@@ -1,0 +1,76 @@
+package com.caravel.adrollup.server.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.caravel.adrollup.backup.BackupStatus;
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.server.Features;
+import com.caravel.adrollup.server.TestCluster;
+import com.caravel.adrollup.server.billing.BillingCluster;
+import com.caravel.adrollup.server.config.NodeConfig;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** The steps that the backup and archive tests share. */
+final class RecoverySteps {
+  static final List<String> CENTRAL_NODES = List.of("central-1", "central-2", "central-3");
+  static final Map<String, String> MARCH = Map.of("from", "2026-03-01", "to", "2026-04-01");
+
+  private RecoverySteps() {}
+
+  static void sendEvents(BillingCluster cluster, int startIndex, int endIndex) throws Exception {
+    cluster.sendEvents(
+        IntStream.range(startIndex, endIndex)
+            .mapToObj(
+                index -> BillingCluster.createEvent(index, BillingCluster.MARCH_MS + index, index))
+            .toList());
+  }
+
+  static void assertTotals(BillingCluster cluster, String nodeName, long eventCount)
+      throws Exception {
+    Map<String, Object> query = new HashMap<>(MARCH);
+    query.put("metrics", List.of("clicks", "cost_micros"));
+    query.put("min_watermark", System.currentTimeMillis());
+    JsonNode row = cluster.fetchJson(nodeName, "/v1/query", query).at("/rows/0");
+    assertThat(row.path("clicks").asLong()).isEqualTo(eventCount);
+    assertThat(row.path("cost_micros").asLong()).isEqualTo(eventCount * (eventCount - 1) / 2);
+  }
+
+  static BackupStatus createBackup(BillingCluster cluster, String nodeName) throws Exception {
+    long request =
+        cluster.fetchJson(nodeName, BackupFeature.PATH, Map.of()).get("request").asLong();
+    TestCluster.waitUntil(
+        () ->
+            cluster.fetchJson(nodeName, BackupFeature.PATH, null).get("completed_request").asLong()
+                >= request);
+    return Json.MAPPER.treeToValue(
+        cluster.fetchJson(nodeName, BackupFeature.PATH, null), BackupStatus.class);
+  }
+
+  static void destroyCentralNodes(BillingCluster cluster) throws IOException {
+    CENTRAL_NODES.forEach(cluster.nodes::stopNode);
+    for (String nodeName : CENTRAL_NODES) {
+      removeDataDirectory(cluster.nodes.readConfig(nodeName));
+    }
+  }
+
+  static void removeDataDirectory(NodeConfig config) throws IOException {
+    Files.move(Path.of(config.dataDir()), Path.of(config.dataDir() + "-" + System.nanoTime()));
+  }
+
+  static void startCentralNodes(BillingCluster cluster) throws Exception {
+    for (String nodeName : CENTRAL_NODES) {
+      cluster.nodes.startNode(nodeName, Features.ALL);
+    }
+    for (String nodeName : CENTRAL_NODES) {
+      TestCluster.waitUntil(
+          () -> cluster.nodes.getContext(nodeName).collectNotReadyReasons().isEmpty());
+    }
+  }
+}
