@@ -3,6 +3,7 @@ package com.caravel.adrollup.benchmarks;
 import com.caravel.adrollup.benchmarks.compare.CompareCommand;
 import com.caravel.adrollup.benchmarks.kafka.CompareKafkaCommand;
 import com.caravel.adrollup.benchmarks.run.RunCommand;
+import com.caravel.adrollup.benchmarks.scale.PlacementCommand;
 import com.caravel.adrollup.benchmarks.scale.ScaleCommand;
 import com.caravel.adrollup.benchmarks.scenario.ScenarioCommand;
 import com.caravel.adrollup.benchmarks.store.ReplayCommand;
@@ -20,6 +21,7 @@ import picocli.CommandLine.Command;
       RunCommand.class,
       ReplayCommand.class,
       ScaleCommand.class,
+      PlacementCommand.class,
       ScenarioCommand.class,
       CompareCommand.class,
       CompareKafkaCommand.class,

@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -33,13 +32,13 @@ final class HomeCopy {
   private static final long TIMEOUT_MS = 30_000;
 
   private final ReplicaContext context;
-  private final Supplier<List<Long>> exclusions;
+  private final HomeStore target;
   private final List<Shard> remainingShards;
   private final Map<Integer, Coverage> coverageByShard = new TreeMap<>();
 
-  HomeCopy(ReplicaContext context, Supplier<List<Long>> exclusions) {
+  HomeCopy(ReplicaContext context, HomeStore target) {
     this.context = context;
-    this.exclusions = exclusions;
+    this.target = target;
     remainingShards = new ArrayList<>(context.environment().topology().getActiveShards());
     Collections.shuffle(remainingShards, context.environment().random());
   }
@@ -79,7 +78,12 @@ final class HomeCopy {
     String source = shard.replicas().get(random.nextInt(shard.replicas().size()));
     long sessionId = random.nextLong();
     var request =
-        new OpenHomeRowsRequest(sessionId, shard.range(), context.range(), exclusions.get());
+        new OpenHomeRowsRequest(
+            sessionId,
+            shard.range(),
+            context.range(),
+            target.getHomeExclusions(),
+            target.getRequiredRetention().rawFloorMs());
     return callNode(source, ReplicaProtocol.GET_STATE, new StateRequest(0), STATE_TIMEOUT_MS)
         .thenCompose(
             state ->

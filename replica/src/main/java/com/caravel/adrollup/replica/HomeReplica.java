@@ -82,7 +82,7 @@ public final class HomeReplica {
       return null;
     }
     Retention retention = snapshot.getRetention();
-    if (retention.union(HomeStore.getRequiredRetention(environment.settings())).equals(retention)) {
+    if (retention.union(store.getRequiredRetention()).equals(retention)) {
       return snapshot;
     }
     snapshot.close();

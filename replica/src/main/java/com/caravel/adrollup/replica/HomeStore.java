@@ -5,7 +5,9 @@ import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.HomePlacement;
 import com.caravel.adrollup.store.Retention;
+import com.caravel.adrollup.store.archive.ArchiveSettings;
 import com.caravel.adrollup.transport.WorkerPool;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,10 @@ import org.slf4j.LoggerFactory;
 final class HomeStore implements Subscriber {
   private static final Logger LOGGER = LoggerFactory.getLogger(HomeStore.class);
   private static final long COPY_RETRY_DELAY_MS = 1_000;
+  private static final long DAY_MS = Duration.ofDays(1).toMillis();
+
+  /** Enough to compare a month with the one before it. */
+  private static final long MAX_AGE_MS = 63 * DAY_MS;
 
   private final ReplicaContext context;
   private final HomeDirectory.Marker marker;
@@ -38,7 +44,7 @@ final class HomeStore implements Subscriber {
     this.marker = marker;
     watermarks = new WatermarkTracker(context);
     foldQueue = new FoldQueue(context, watermarks);
-    copy = new HomeCopy(context, this::getHomeExclusions);
+    copy = new HomeCopy(context, this);
     retention = context.isCorrupt() ? Retention.KEEP_ALL : context.getRetention();
     startAudit(marker);
   }
@@ -61,13 +67,16 @@ final class HomeStore implements Subscriber {
     if (audit != null && !audit.getPermanentDifference().isEmpty()) {
       return "it differs from a shard in the batches " + audit.getPermanentDifference();
     }
+    if (retention.rawFloorMs() > getRequiredRetention().rawFloorMs() + DAY_MS) {
+      return "it has dropped days that it should keep";
+    }
     return audit == null && !copy.isPossible()
         ? "a shard was split during the copy"
         : context.store().getCorruption();
   }
 
   void runMaintenance() {
-    extendRetention(getRequiredRetention(context.environment().settings()));
+    extendRetention(getRequiredRetention());
     GroupSubscription.updateSubscriptions(
         context,
         subscriptionsByGroup,
@@ -110,9 +119,18 @@ final class HomeStore implements Subscriber {
     }
   }
 
-  /** A copy has raw rows only, so a home store refuses every query before the raw floor. */
-  static Retention getRequiredRetention(Settings settings) {
-    long rawFloorMs = settings.get(RetentionSettings.RAW_FLOOR);
+  /**
+   * A home store keeps, and answers for, only recent days whose raw rows are on the shards' disks.
+   */
+  Retention getRequiredRetention() {
+    Settings settings = context.environment().settings();
+    long maxAgeMs =
+        settings.get(ArchiveSettings.URL).isEmpty()
+            ? MAX_AGE_MS
+            : Math.min(MAX_AGE_MS, settings.getMillis(ArchiveSettings.AFTER) - DAY_MS);
+    long oldestDayMs =
+        Math.floorDiv(context.environment().clock().getWallTimeMs() - maxAgeMs, DAY_MS) * DAY_MS;
+    long rawFloorMs = Math.max(oldestDayMs, settings.get(RetentionSettings.RAW_FLOOR));
     return new Retention(
         rawFloorMs, rawFloorMs, settings.get(RetentionSettings.PURGED_ADVERTISERS));
   }

@@ -76,7 +76,11 @@ public final class ReplicaProtocol {
 
   /** Selects a shard's rows of the advertisers with a hash in homeRange, apart from exclusions. */
   record OpenHomeRowsRequest(
-      long sessionId, HashRange shardRange, HashRange homeRange, List<Long> exclusions) {}
+      long sessionId,
+      HashRange shardRange,
+      HashRange homeRange,
+      List<Long> exclusions,
+      long fromMs) {}
 
   record OpenRowsResponse(Coverage coverage, long estimatedRowCount, Retention retention) {}
 

@@ -52,7 +52,7 @@ final class RowPager implements SnapshotServer.Source {
     RowPager pager = new RowPager(context.store().pinSnapshot());
     pager.remainingRequests.add(
         new ExportRequest(
-            Long.MIN_VALUE,
+            request.fromMs(),
             Long.MAX_VALUE,
             null,
             HashRange.FULL,

@@ -86,9 +86,7 @@ final class PinnedCluster implements AutoCloseable {
     stopNodes();
     try {
       pinProcess(ProcessHandle.current().pid(), cpus);
-      runProcess(
-          new ProcessBuilder(
-              "rm", "-rf", cluster.getDirectory().root().resolve("data").toString()));
+      DataDirectories.deleteRecursively(cluster.getDirectory().root().resolve("data"));
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }

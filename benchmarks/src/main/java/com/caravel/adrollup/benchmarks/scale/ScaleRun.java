@@ -1,9 +1,9 @@
 package com.caravel.adrollup.benchmarks.scale;
 
 import com.caravel.adrollup.benchmarks.compare.ScanShape;
-import com.caravel.adrollup.benchmarks.load.AnswerChecker;
 import com.caravel.adrollup.benchmarks.load.ClusterClient;
 import com.caravel.adrollup.benchmarks.load.ClusterMetrics;
+import com.caravel.adrollup.client.ApiException;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.workload.Catalog;
@@ -15,9 +15,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 
 /** The measurements of one cluster size. */
@@ -25,8 +25,12 @@ final class ScaleRun {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
   private static final Duration HISTORY_DURATION = Duration.ofDays(2);
   private static final Duration IDLE_DURATION = Duration.ofSeconds(5);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+  private static final int MAX_ATTEMPTS = 500;
   private static final int BATCH_SIZE = 5_000;
   private static final int SCAN_CLIENT_COUNT = 18;
+  private static final int DASHBOARD_CLIENTS_PER_NODE = 4;
+  private static final int CHECKED_DASHBOARD_COUNT = 10;
   private static final String CPU_METRIC = "process_cpu_seconds_total";
   private static final List<ScanShape> SHAPES =
       List.of(ScanShape.FEW_GROUPS, ScanShape.MANY_GROUPS, ScanShape.UNSELECTIVE, ScanShape.TOP_N);
@@ -36,6 +40,8 @@ final class ScaleRun {
   private final ResultTable.Column column;
   private final EventGenerator history;
   private final DeliveryPlan plan;
+  private final DistinctAnswers answers = new DistinctAnswers();
+  private final LongAdder refusalCount = new LongAdder();
 
   ScaleRun(
       PinnedCluster cluster,
@@ -58,6 +64,10 @@ final class ScaleRun {
     client.waitUntilCompacted(TIMEOUT);
     measureIngest(warmupBatchCount);
     measureScans(queryDuration);
+    measureDashboards(DashboardLoad.ALL, queryDuration);
+    measureDashboards(DashboardLoad.SMALL, queryDuration);
+    column.addValue("Refused and repeated queries", refusalCount.doubleValue());
+    column.addValue("Distinct answers checked", answers.checkAnswers(history));
     measureIdleTraffic();
   }
 
@@ -89,23 +99,19 @@ final class ScaleRun {
 
   /** Times raw scans of all of the large advertiser's events, and checks every answer. */
   private void measureScans(Duration duration) throws IOException, InterruptedException {
-    AnswerChecker checker = new AnswerChecker();
+
     ObjectNode totals = ScanShape.createTotalsRequest(history);
     long rowCount =
         Json.MAPPER.readTree(client.executeQuery(totals)).at("/stats/raw_rows_scanned").asLong();
     totals.remove(List.of("advertiser", "source")).putArray("group_by").add("advertiser");
-    checker.addAnswer(totals, client.executeQuery(totals));
-    Set<List<JsonNode>> distinctAnswers = ConcurrentHashMap.newKeySet();
+    answers.addAnswer(totals, client.executeQuery(totals));
+
     TimedLoop loop =
         new TimedLoop(
             SCAN_CLIENT_COUNT,
             index -> {
               JsonNode request = SHAPES.get((int) (index % SHAPES.size())).createRequest(history);
-              String answer = client.executeQuery(request);
-              if (distinctAnswers.add(
-                  List.of(request, Json.MAPPER.readTree(answer).path("rows")))) {
-                checker.addAnswer(request, answer);
-              }
+              answers.addAnswer(request, executeWithRetries(request));
             });
     loop.runFor(duration.multipliedBy(2));
     ClusterMetrics before = client.readMetrics(NodeRole.CENTRAL);
@@ -115,9 +121,41 @@ final class ScaleRun {
     column.addValue(
         "Central CPU nanoseconds per row",
         cpuSeconds.getSum() * 1e9 / result.operationCount() / rowCount);
-    List<String> differences = checker.checkAnswers(history, List.of()).differences();
-    if (!differences.isEmpty()) {
-      throw new IOException("An answer is wrong: " + differences.getFirst());
+  }
+
+  private void measureDashboards(DashboardLoad load, Duration duration)
+      throws IOException, InterruptedException {
+    LongFunction<JsonNode> requests = load.createRequests(history);
+    int nodeCount = client.readMetrics(NodeRole.CENTRAL).pages().size();
+    TimedLoop loop =
+        new TimedLoop(
+            DASHBOARD_CLIENTS_PER_NODE * nodeCount,
+            index -> {
+              JsonNode request = requests.apply(index);
+              String answer = executeWithRetries(request);
+              if (index < CHECKED_DASHBOARD_COUNT) {
+                answers.addAnswer(request, answer);
+              }
+            });
+    loop.runFor(duration);
+    column.addThroughput(
+        load.getLabel() + " per second", loop.runFor(duration.dividedBy(2)).getRate());
+  }
+
+  /**
+   * A closed loop saturates the cluster, so refusals are expected. They do not count as answers.
+   */
+  private String executeWithRetries(JsonNode request) throws IOException, InterruptedException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return client.executeQuery(request);
+      } catch (ApiException e) {
+        if (!e.isRetryable() || attempt == MAX_ATTEMPTS) {
+          throw e;
+        }
+        refusalCount.increment();
+        Thread.sleep(RETRY_DELAY);
+      }
     }
   }
 

@@ -1,26 +1,17 @@
 package com.caravel.adrollup.benchmarks.scan;
 
+import com.caravel.adrollup.benchmarks.scale.InMemoryNetwork;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.settings.Settings;
-import com.caravel.adrollup.model.topology.NodeSpec;
-import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.store.StoreSnapshot;
-import com.caravel.adrollup.transport.Clock;
-import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.Futures;
-import com.caravel.adrollup.transport.Lane;
-import com.caravel.adrollup.transport.Network;
 import com.caravel.adrollup.transport.NodeEnvironment;
-import com.caravel.adrollup.transport.Rpc;
-import com.caravel.adrollup.transport.TopologyStore;
-import com.caravel.adrollup.transport.system.LocalDisk;
 import com.caravel.adrollup.transport.system.ThreadEventLoop;
 import com.caravel.adrollup.workload.Catalog;
 import com.caravel.adrollup.workload.EventGenerator;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,7 +19,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -41,7 +31,7 @@ final class GeneratedStore implements AutoCloseable {
   private static final int BATCH_EVENT_COUNT = 8192;
 
   final Catalog catalog = new Catalog(1);
-  final ThreadEventLoop loop = new ThreadEventLoop(GeneratedStore::exitWithFailure);
+  final ThreadEventLoop loop = new ThreadEventLoop(InMemoryNetwork::exitWithFailure);
   final List<StoreSnapshot> snapshots = new ArrayList<>();
 
   /** Opens the store in {@code directory}, and loads {@code eventCount} events if it is new. */
@@ -58,37 +48,8 @@ final class GeneratedStore implements AutoCloseable {
   private ShardStore openShard(Path directory, EventGenerator generator)
       throws IOException, InterruptedException {
     boolean isNew = !Files.exists(directory);
-    Disk disk = new LocalDisk(Files.createDirectories(directory));
-    TopologyStore topology =
-        TopologyStore.open(
-            loop,
-            disk,
-            Topology.create(
-                "benchmark",
-                List.of("us-east"),
-                1,
-                Settings.DEFAULTS,
-                (name, role) -> new NodeSpec(name, role, 1, name + ":1", "http://" + name)));
-    Rpc unusedRpc =
-        new Rpc(
-            "central-1",
-            1,
-            loop,
-            new Network() {
-              @Override
-              public CompletableFuture<ByteBuffer> send(
-                  String nodeName, Lane lane, List<ByteBuffer> request, long timeoutMs) {
-                return CompletableFuture.failedFuture(
-                    new IOException("No route to nodeName=" + nodeName));
-              }
-
-              @Override
-              public void setReceiver(Receiver receiver) {}
-            },
-            topology);
     NodeEnvironment environment =
-        new NodeEnvironment(
-            "central-1", loop, Clock.SYSTEM, disk, unusedRpc, topology, new Random(1));
+        new InMemoryNetwork(1, Settings.DEFAULTS).createEnvironment(0, loop, directory);
     ShardStore store = Futures.await(callOnLoop(() -> ShardStore.open(environment)));
     if (isNew) {
       loadEvents(store, generator);
@@ -127,10 +88,5 @@ final class GeneratedStore implements AutoCloseable {
 
   private <T> CompletableFuture<T> callOnLoop(Supplier<CompletableFuture<T>> action) {
     return Futures.composeOn(loop, action);
-  }
-
-  private static void exitWithFailure(Throwable failure) {
-    failure.printStackTrace();
-    Runtime.getRuntime().halt(1);
   }
 }

@@ -1,0 +1,84 @@
+package com.caravel.adrollup.benchmarks.scale;
+
+import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.model.topology.NodeSpec;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.transport.Clock;
+import com.caravel.adrollup.transport.Disk;
+import com.caravel.adrollup.transport.EventLoop;
+import com.caravel.adrollup.transport.Lane;
+import com.caravel.adrollup.transport.Network;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.Rpc;
+import com.caravel.adrollup.transport.TopologyStore;
+import com.caravel.adrollup.transport.system.LocalDisk;
+import com.caravel.adrollup.workload.DeliveryPlan;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Connects nodes within this process. Messages are encoded and copied, without sockets or TLS. */
+public final class InMemoryNetwork {
+  private final Topology topology;
+  private final Map<String, Network.Receiver> receiversByNode = new ConcurrentHashMap<>();
+
+  public InMemoryNetwork(int shardCount, Settings settings) {
+    topology =
+        Topology.create(
+            "benchmark",
+            DeliveryPlan.SITES,
+            shardCount,
+            settings,
+            (name, role) -> new NodeSpec(name, role, 1, name + ":1", "http://" + name));
+  }
+
+  /** Returns the environment of the central node with nodeIndex, counted shard by shard. */
+  public NodeEnvironment createEnvironment(int nodeIndex, EventLoop loop, Path directory)
+      throws IOException {
+    String name =
+        topology
+            .shards()
+            .get(nodeIndex / Topology.REPLICATION_FACTOR)
+            .replicas()
+            .get(nodeIndex % Topology.REPLICATION_FACTOR);
+    Disk disk = new LocalDisk(Files.createDirectories(directory));
+    TopologyStore topologyStore = TopologyStore.open(loop, disk, topology);
+    Rpc rpc = new Rpc(name, 1, loop, new Port(name, receiversByNode), topologyStore);
+    return new NodeEnvironment(name, loop, Clock.SYSTEM, disk, rpc, topologyStore, new Random());
+  }
+
+  /** The halt action of an event loop whose node shares this process. */
+  public static void exitWithFailure(Throwable failure) {
+    failure.printStackTrace();
+    Runtime.getRuntime().halt(1);
+  }
+
+  private record Port(String name, Map<String, Receiver> receiversByNode) implements Network {
+    @Override
+    public CompletableFuture<ByteBuffer> send(
+        String nodeName, Lane lane, List<ByteBuffer> request, long timeoutMs) {
+      return Objects.requireNonNull(receiversByNode.get(nodeName))
+          .receive(name, concatenateBuffers(request))
+          .thenApply(Port::concatenateBuffers);
+    }
+
+    @Override
+    public void setReceiver(Receiver receiver) {
+      receiversByNode.put(name, receiver);
+    }
+
+    private static ByteBuffer concatenateBuffers(List<ByteBuffer> buffers) {
+      ByteBuffer message =
+          ByteBuffer.allocate(buffers.stream().mapToInt(ByteBuffer::remaining).sum());
+      buffers.forEach(buffer -> message.put(buffer.duplicate()));
+      return message.flip();
+    }
+  }
+}
