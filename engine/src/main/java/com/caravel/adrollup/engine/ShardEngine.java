@@ -82,7 +82,8 @@ public final class ShardEngine {
         part ->
             plan.scanSet.getRowCount() == 0
                 ? CompletableFuture.completedFuture(PartialResult.createEmpty(part))
-                : new Aggregation(part, selection, plan.scanSet, job, resources, parallelism).run();
+                : plan.prefetcher.runAggregation(
+                    new Aggregation(part, selection, plan.scanSet, job, resources, parallelism));
     CompletableFuture<PartialResult> groups =
         query.groupBy().isEmpty()
             ? aggregator

@@ -1,22 +1,28 @@
 package com.caravel.adrollup.engine;
 
+import com.caravel.adrollup.engine.aggregate.GroupPrefetcher;
 import com.caravel.adrollup.engine.result.ScanStats;
 import com.caravel.adrollup.engine.scan.ScanSet;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.query.ReportQuery;
 
-/** The rows that a query reads from one snapshot. Immutable; valid while the snapshot is open. */
-public final class ShardPlan {
+/** The rows that a query reads from one snapshot. Thread-safe; valid while the snapshot is open. */
+public final class ShardPlan implements AutoCloseable {
   private static final long FIXED_CPU_NANOS = 50_000;
   private static final long BASE_NANOS_PER_UNIT = 2;
   private static final long NANOS_PER_UNIT_AND_GROUP = 2;
 
   final ReportQuery query;
   final ScanSet scanSet;
+  final GroupPrefetcher prefetcher = new GroupPrefetcher();
 
   ShardPlan(ReportQuery query, ScanSet scanSet) {
     this.query = query;
     this.scanSet = scanSet;
+  }
+
+  public ReportQuery getQuery() {
+    return query;
   }
 
   /** Returns the number of rows that one execution reads. */
@@ -30,5 +36,11 @@ public final class ShardPlan {
         query.getGroupDimensions().stream().map(Dimension::getGroup).distinct().count();
     return FIXED_CPU_NANOS
         + scanSet.getWorkUnits() * (BASE_NANOS_PER_UNIT + NANOS_PER_UNIT_AND_GROUP * groupCount);
+  }
+
+  /** Frees the groups that executions have kept for later ones. */
+  @Override
+  public void close() {
+    prefetcher.releaseMemory();
   }
 }

@@ -73,8 +73,11 @@ class EnginePropertyTest {
           "Asia/Kathmandu",
           "UTC");
 
-  /** Sizes at which a few thousand rows are pruned, spilled and split into several passes. */
-  private static final Tuning TINY_TUNING = new Tuning(1024, 64, 32, 64, 64);
+  /**
+   * Sizes at which a few thousand rows are pruned, spilled, given wide keys and split into several
+   * passes.
+   */
+  private static final Tuning TINY_TUNING = new Tuning(1024, 64, 32, 64, 64, 1L << 26);
 
   /** The property {@code engine.seedCount} runs more seeds. */
   static IntStream listSeeds() {
@@ -229,15 +232,19 @@ class EnginePropertyTest {
   private static CompletableFuture<PartialResult> gatherReport(
       ShardEngine engine, TestShards shards, ReportQuery query, int maxRowCount) {
     Cancellation cancellation = new Cancellation();
+    List<CompletableFuture<ShardPlan>> plans =
+        shards.snapshots.stream().map(snapshot -> engine.planQuery(query, snapshot)).toList();
     ShardFetcher fetcher =
         (shardIndex, selection) ->
-            engine
-                .planQuery(query, shards.snapshots.get(shardIndex))
+            plans
+                .get(shardIndex)
                 .thenCompose(plan -> engine.execute(plan, selection, cancellation))
                 .thenApply(
                     result ->
                         PartialResultCodec.decodeResult(PartialResultCodec.encodeResult(result)));
-    return engine.gatherReport(query, maxRowCount, shards.snapshots.size(), fetcher, cancellation);
+    return engine
+        .gatherReport(query, maxRowCount, shards.snapshots.size(), fetcher, cancellation)
+        .whenComplete((_, _) -> plans.forEach(plan -> plan.resultNow().close()));
   }
 
   private static ArrayNode formatRows(ReportQuery query, PartialResult report) {

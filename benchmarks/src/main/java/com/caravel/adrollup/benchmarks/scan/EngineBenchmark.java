@@ -70,6 +70,9 @@ public final class EngineBenchmark {
               "top_by_ratio",
               "'group_by':['creative','placement'],'order_by':[{'field':'ctr','direction':'desc'}],'limit':100"),
           new Shape(
+              "bottom_by_ratio",
+              "'group_by':['placement','creative'],'order_by':[{'field':'ctr'}],'limit':100"),
+          new Shape(
               "bottom_by_sum",
               "'group_by':['placement','creative'],'order_by':[{'field':'clicks'}],'limit':100"),
           new Shape(
@@ -213,15 +216,17 @@ public final class EngineBenchmark {
     Cancellation cancellation = new Cancellation();
     List<CompletableFuture<ShardPlan>> plans =
         snapshots.stream().map(snapshot -> engine.planQuery(query, snapshot)).toList();
-    return engine.gatherReport(
-        query,
-        MAX_ROW_COUNT,
-        plans.size(),
-        (shardIndex, selection) ->
-            plans
-                .get(shardIndex)
-                .thenCompose(plan -> engine.execute(plan, selection, cancellation)),
-        cancellation);
+    return engine
+        .gatherReport(
+            query,
+            MAX_ROW_COUNT,
+            plans.size(),
+            (shardIndex, selection) ->
+                plans
+                    .get(shardIndex)
+                    .thenCompose(plan -> engine.execute(plan, selection, cancellation)),
+            cancellation)
+        .whenComplete((_, _) -> plans.forEach(plan -> plan.resultNow().close()));
   }
 
   private Timing timeQuery(String request) throws InterruptedException {

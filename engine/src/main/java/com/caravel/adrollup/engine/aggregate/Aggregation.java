@@ -9,6 +9,7 @@ import com.caravel.adrollup.model.query.MetricCondition;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.transport.Futures;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Computes a query's groups over the rows of one shard.
@@ -23,22 +24,31 @@ public record Aggregation(
     Job job,
     Resources resources,
     int maxParallelism) {
-  /** Sums in 64 bits first, and starts again with wide sums if the values could overflow that. */
+  Aggregation withSelection(GroupSelection newSelection) {
+    return new Aggregation(query, newSelection, scans, job, resources, maxParallelism);
+  }
+
   public CompletableFuture<PartialResult> run() {
+    return run(context -> job.runTask(context.collector::buildResult));
+  }
+
+  /**
+   * Collects the groups and applies {@code finisher}. Sums in 64 bits first, and starts again with
+   * wide sums if the values could overflow that.
+   */
+  <T> CompletableFuture<T> run(Function<QueryContext, CompletableFuture<T>> finisher) {
     return runWithLayout(false)
         .exceptionallyCompose(
             failure ->
                 Futures.unwrap(failure) instanceof ScanPass.SumOverflowException
                     ? runWithLayout(true)
-                    : CompletableFuture.failedFuture(failure));
+                    : CompletableFuture.failedFuture(failure))
+        .thenCompose(finisher);
   }
 
-  private CompletableFuture<PartialResult> runWithLayout(boolean wide) {
+  private CompletableFuture<QueryContext> runWithLayout(boolean wide) {
     return job.runTask(() -> new QueryContext(this, wide))
-        .thenCompose(
-            context ->
-                collectGroups(context)
-                    .thenCompose(_ -> job.runTask(context.collector::buildResult)));
+        .thenCompose(context -> collectGroups(context).thenApply(_ -> context));
   }
 
   private CompletableFuture<?> collectGroups(QueryContext context) {

@@ -1,9 +1,11 @@
 package com.caravel.adrollup.engine.aggregate;
 
+import com.caravel.adrollup.engine.result.GroupHash;
 import com.caravel.adrollup.engine.result.KeyColumn;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.scan.KeyEncoder;
 import com.caravel.adrollup.engine.scan.KeyField;
+import com.caravel.adrollup.engine.scan.KeyHasher;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -22,11 +24,15 @@ final class GroupBuffer {
     this.encoder = encoder;
   }
 
-  void addGroup(long key, long[] sourceSums, int offset) {
-    if (size == keys.length) {
-      keys = Arrays.copyOf(keys, Math.max(64, 2 * size));
+  void ensureCapacity(int groupCount) {
+    if (groupCount > keys.length) {
+      keys = Arrays.copyOf(keys, Math.max(groupCount, 2 * size));
       sums = Arrays.copyOf(sums, keys.length * layout.stride);
     }
+  }
+
+  void addGroup(long key, long[] sourceSums, int offset) {
+    ensureCapacity(size + 1);
     System.arraycopy(sourceSums, offset, sums, size * layout.stride, layout.stride);
     keys[size++] = key;
   }
@@ -41,6 +47,13 @@ final class GroupBuffer {
     return selected;
   }
 
+  /** Returns each group's {@link GroupHash}. */
+  int[] hashGroups(KeyHasher hasher) {
+    int[] hashes = new int[size];
+    hasher.hashGroups(this::decodeCodes, size, hashes);
+    return hashes;
+  }
+
   /** Returns the sums without the keys. */
   PartialResult materializeSums() {
     return new PartialResult(size, List.of(), layout.materializeSums(sums, size));
@@ -49,11 +62,16 @@ final class GroupBuffer {
   PartialResult materializeGroups() {
     List<KeyColumn> columns = new ArrayList<>();
     for (KeyField field : encoder.getFields()) {
-      int keyIndex = columns.size();
-      int[] codes = new int[size];
-      Arrays.setAll(codes, row -> encoder.decodeField(keys[row], keyIndex));
-      columns.add(field.materializeCodes(codes));
+      columns.add(field.materializeCodes(decodeCodes(columns.size())));
     }
     return new PartialResult(size, columns, layout.materializeSums(sums, size));
+  }
+
+  private int[] decodeCodes(int keyIndex) {
+    int[] codes = new int[size];
+    for (int row = 0; row < size; row++) {
+      codes[row] = encoder.decodeField(keys[row], keyIndex);
+    }
+    return codes;
   }
 }

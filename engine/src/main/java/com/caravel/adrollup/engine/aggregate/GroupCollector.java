@@ -9,6 +9,7 @@ import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.MetricCondition;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.SortKey;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -89,7 +90,7 @@ final class GroupCollector {
   void offerGroups(int workerIndex, IntToLongFunction keys, long[] sums, int start, int end) {
     Worker worker = workers[workerIndex];
     int stride = layout.stride;
-    if (acceptedGroupCount.get() > selection.maxRowCount()) {
+    if (hasOverflowed()) {
       acceptedGroupCount.addAndGet(
           IntStream.range(start, end).filter(group -> isPresent(sums, group * stride)).count());
       return;
@@ -108,21 +109,45 @@ final class GroupCollector {
   /** Returns the groups kept so far; those of a top-N are in order. No worker may be running. */
   GroupBuffer combineWorkers() {
     Worker first = workers[0];
+    if (!isTopN()) {
+      GroupBuffer groups = new GroupBuffer(layout, encoder);
+      List<GroupBuffer> chunks = takeChunks();
+      groups.ensureCapacity(chunks.stream().mapToInt(chunk -> chunk.size).sum());
+      chunks.forEach(chunk -> groups.addGroups(chunk, IntStream.range(0, chunk.size)));
+      first.chunks.add(groups);
+      return groups;
+    }
     for (int index = 1; index < workers.length; index++) {
       for (GroupBuffer groups : List.of(workers[index].kept, workers[index].pending)) {
-        if (isTopN() || groups == workers[index].pending) {
-          offerGroups(0, row -> groups.keys[row], groups.sums, 0, groups.size);
-        } else {
-          first.kept.addGroups(groups, IntStream.range(0, groups.size));
-        }
+        offerGroups(0, row -> groups.keys[row], groups.sums, 0, groups.size);
       }
       workers[index] = new Worker();
     }
     first.compactGroups();
-    if (isTopN()) {
-      first.sortGroups();
-    }
+    first.sortGroups();
     return first.kept;
+  }
+
+  /** Removes and returns the groups of a result that is not a top-N. No worker may be running. */
+  List<GroupBuffer> takeChunks() {
+    List<GroupBuffer> chunks = new ArrayList<>();
+    for (Worker worker : workers) {
+      worker.compactGroups();
+      chunks.addAll(worker.chunks);
+      worker.chunks.clear();
+    }
+    return chunks;
+  }
+
+  /** Returns whether there are more groups than the selection allows, so that some were dropped. */
+  boolean hasOverflowed() {
+    return acceptedGroupCount.get() > selection.maxRowCount();
+  }
+
+  /** Frees the encoder's memory for all groups that were not kept. No worker may be running. */
+  void releaseUnusedKeys() {
+    GroupBuffer groups = combineWorkers();
+    encoder.retainKeys(groups.keys, groups.size);
   }
 
   PartialResult buildResult() {
@@ -132,7 +157,7 @@ final class GroupCollector {
       groups.size -= omittedCount;
       return groups.materializeGroups().withOmittedGroupCount(omittedCount);
     }
-    if (acceptedGroupCount.get() > selection.maxRowCount()) {
+    if (hasOverflowed()) {
       return new GroupBuffer(layout, encoder)
           .materializeGroups()
           .withOmittedGroupCount(acceptedGroupCount.get());
@@ -162,6 +187,10 @@ final class GroupCollector {
     final GroupBuffer pending = new GroupBuffer(layout, encoder);
     final int compactionInterval =
         isTopN() ? Math.max(MIN_COMPACTION_INTERVAL, query.limit()) : 16 * MIN_COMPACTION_INTERVAL;
+
+    /** The accepted groups of a result that is not a top-N. */
+    final List<GroupBuffer> chunks = new ArrayList<>();
+
     GroupBuffer kept = new GroupBuffer(layout, encoder);
     long maxRank = Long.MAX_VALUE;
     @Nullable Cutoff cutoff;
@@ -177,7 +206,7 @@ final class GroupCollector {
 
     /** Moves the pending groups to the kept ones, and drops those that the result cannot need. */
     void compactGroups() {
-      int previousSize = kept.size;
+      kept.ensureCapacity(kept.size + pending.size);
       IntStream rows = IntStream.range(0, pending.size);
       kept.addGroups(
           pending,
@@ -186,7 +215,7 @@ final class GroupCollector {
               : rows);
       pending.size = 0;
       if (!isTopN()) {
-        countGroups(kept.size - previousSize);
+        finishChunk();
       } else if (kept.size > query.limit() + compactionInterval / 2) {
         if (rankReader != null) {
           dropByRank(rankReader);
@@ -220,13 +249,13 @@ final class GroupCollector {
       kept = kept.selectRows(IntStream.range(0, ranks.length).filter(row -> ranks[row] <= maxRank));
     }
 
-    private void countGroups(int addedCount) {
-      if (acceptedGroupCount.addAndGet(addedCount) > selection.maxRowCount()) {
-        if (selection.kind() != GroupSelection.Kind.UNORDERED) {
-          throw ResultFinisher.createTooLargeError(selection.maxRowCount());
-        }
-        kept.size = 0;
+    private void finishChunk() {
+      if (acceptedGroupCount.addAndGet(kept.size) <= selection.maxRowCount()) {
+        chunks.add(kept);
+      } else if (selection.kind() != GroupSelection.Kind.UNORDERED) {
+        throw ResultFinisher.createTooLargeError(selection.maxRowCount());
       }
+      kept = new GroupBuffer(layout, encoder);
     }
   }
 }

@@ -3,6 +3,7 @@ package com.caravel.adrollup.engine.aggregate;
 import com.caravel.adrollup.engine.result.LongIndex;
 import com.caravel.adrollup.engine.scan.RowBatch;
 import com.caravel.adrollup.engine.schedule.Job;
+import com.caravel.adrollup.engine.schedule.MemoryLimitException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,15 +20,6 @@ final class HashAggregator implements Aggregator {
   private static final int MAX_PARTITION_COUNT = 1 << SpillRun.MAX_PARTITION_BITS;
   private static final int MIN_ROWS_PER_GROUP = 3;
   private static final int BYPASSED_TABLE_FILLS = 32;
-
-  /** Thrown when the runs would exceed their reservation. The pass is then repeated in parts. */
-  static final class SpillLimitException extends RuntimeException {
-    private static final long serialVersionUID = 1L;
-
-    SpillLimitException() {
-      super("The spilled records exceed the reservation", null, false, false);
-    }
-  }
 
   private final SumLayout layout;
   private final Resources resources;
@@ -141,7 +133,7 @@ final class HashAggregator implements Aggregator {
 
   private void checkRunCount() {
     if (exceedsLimit) {
-      throw new SpillLimitException();
+      throw new MemoryLimitException();
     }
   }
 

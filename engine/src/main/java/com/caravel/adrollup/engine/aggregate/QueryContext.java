@@ -6,6 +6,7 @@ import com.caravel.adrollup.engine.scan.KeyPredicates;
 import com.caravel.adrollup.engine.scan.RowPredicate;
 import com.caravel.adrollup.engine.scan.ScanSet;
 import com.caravel.adrollup.engine.schedule.Job;
+import com.caravel.adrollup.engine.schedule.MemoryLimitException;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.Metric;
@@ -42,7 +43,8 @@ final class QueryContext {
     job = aggregation.job();
     resources = aggregation.resources();
     layout = new SumLayout(query, wide);
-    encoder = new KeyEncoder(query, scans, resources.maxPassBytes);
+    encoder =
+        new KeyEncoder(query, scans, resources.tuning.maxKeySpace(), resources.maxPassBytes / 3);
     predicates = new ArrayList<>(FilterCompiler.compileConjuncts(query.filter(), scans));
     Metric nonZeroSum = aggregation.selection().nonZeroSum();
     if (nonZeroSum != null) {
@@ -99,11 +101,14 @@ final class QueryContext {
 
   /** Runs {@code pass}. Completes with false, having collected nothing, if it ran out of memory. */
   CompletableFuture<Boolean> runWithinMemory(ScanPass pass) {
+    if (encoder.isWide()) {
+      collector.releaseUnusedKeys();
+    }
     return pass.run()
         .thenApply(_ -> true)
         .exceptionallyCompose(
             failure ->
-                Futures.unwrap(failure) instanceof HashAggregator.SpillLimitException
+                Futures.unwrap(failure) instanceof MemoryLimitException
                     ? CompletableFuture.completedFuture(false)
                     : CompletableFuture.failedFuture(failure));
   }

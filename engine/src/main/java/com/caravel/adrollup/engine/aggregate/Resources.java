@@ -1,6 +1,7 @@
 package com.caravel.adrollup.engine.aggregate;
 
 import com.caravel.adrollup.engine.schedule.MemoryPool;
+import java.util.concurrent.CompletableFuture;
 
 /** The memory and sizes that all queries of a node share. Thread-safe. */
 public final class Resources {
@@ -12,6 +13,15 @@ public final class Resources {
   /** The most that one pass reserves: two such passes can run beside the small queries. */
   final long maxPassBytes;
 
+  private long leasedBytes;
+
+  /** Memory that a query keeps between its passes. Closing it twice has no effect. */
+  record Lease(long byteCount, CompletableFuture<Boolean> closed) {
+    void close() {
+      closed.complete(true);
+    }
+  }
+
   public Resources(long memoryBudgetBytes, Tuning tuning) {
     this.tuning = tuning;
     memory = new MemoryPool(memoryBudgetBytes);
@@ -22,5 +32,24 @@ public final class Resources {
 
   public long getReservedBytes() {
     return memory.getReservedBytes();
+  }
+
+  /**
+   * Leases up to {@code maxBytes}. All leases together get what one pass may have, so passes can
+   * always run.
+   */
+  Lease leaseMemory(long maxBytes) {
+    Lease lease = new Lease(addLeasedBytes(maxBytes), new CompletableFuture<>());
+    var _ =
+        memory
+            .runWithReservation(lease.byteCount(), lease::closed)
+            .thenRun(() -> addLeasedBytes(-lease.byteCount()));
+    return lease;
+  }
+
+  private synchronized long addLeasedBytes(long maxBytes) {
+    long addedBytes = Math.min(maxBytes, maxPassBytes - leasedBytes);
+    leasedBytes += addedBytes;
+    return addedBytes;
   }
 }

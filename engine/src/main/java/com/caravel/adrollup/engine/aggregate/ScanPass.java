@@ -68,9 +68,12 @@ final class ScanPass {
   CompletableFuture<?> run() {
     long requiredBytes =
         (bounds == null ? 0 : bounds.getRequiredBytes())
-            + (aggregator == null ? 0 : aggregator.getRequiredBytes());
+            + (aggregator == null
+                ? 0
+                : aggregator.getRequiredBytes() + context.encoder.getMaxTableBytes());
     return context.resources.memory.runWithReservation(
-        requiredBytes, () -> runStages().thenApply(_ -> this));
+        Math.min(requiredBytes, context.resources.maxPassBytes * 4 / 3),
+        () -> runStages().thenApply(_ -> this));
   }
 
   /** Returns the share of the rows that the pass has read. */
@@ -140,7 +143,13 @@ final class ScanPass {
           return;
         }
       }
-      context.encoder.encodeKeys(batch, scratch, keys);
+      // Cells need only a hash, so a wide key is encoded only if its row is aggregated.
+      boolean defersKeys = cellCount > 0 && context.encoder.isWide();
+      if (defersKeys) {
+        context.encoder.hashKeys(batch, scratch, keys);
+      } else {
+        context.encoder.encodeKeys(batch, scratch, keys);
+      }
       if (cellCount > 0) {
         Cells.computeCells(keys, batch.getSelectedCount(), cellCount, scratch);
       }
@@ -150,7 +159,11 @@ final class ScanPass {
       if (cells != null) {
         cells.findMembers(scratch, batch.getSelectedCount(), matches);
         batch.retainRows(matches);
-        Kernels.gatherLongs(keys, matches, batch.getSelectedCount(), keys);
+        if (defersKeys) {
+          context.encoder.encodeKeys(batch, scratch, keys);
+        } else {
+          Kernels.gatherLongs(keys, matches, batch.getSelectedCount(), keys);
+        }
       }
       if (aggregator != null && batch.getSelectedCount() > 0) {
         aggregator.addBatch(workerIndex, batch, keys, scratch);

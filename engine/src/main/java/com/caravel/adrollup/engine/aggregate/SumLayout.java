@@ -53,6 +53,13 @@ final class SumLayout {
             + Arrays.binarySearch(amountSumIndexes, sumIndex) * (wide ? LIMB_COUNT : 1);
   }
 
+  /** Returns false only if {@code sum} is 0 in the group at {@code offset}. */
+  boolean mayBeNonZero(Metric sum, long[] sums, int offset) {
+    int column = getColumn(sum);
+    int limbCount = wide && column >= FIRST_AMOUNT_COLUMN ? LIMB_COUNT : 1;
+    return !Arrays.equals(sums, offset + column, offset + column + limbCount, ZEROS, 0, limbCount);
+  }
+
   int getAmountCount() {
     return amountSumIndexes.length;
   }

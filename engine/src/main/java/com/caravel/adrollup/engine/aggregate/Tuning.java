@@ -10,12 +10,15 @@ package com.caravel.adrollup.engine.aggregate;
  * @param runRecordCount the number of records that a thread sorts into partitions at a time; a
  *     power of two
  * @param minPruningRowCount the smallest scan, and key space, for which a top-N is pruned
+ * @param maxKeySpace the largest key space that is packed without a prefix table
  */
 public record Tuning(
     int morselUnits,
     int maxDenseKeySpace,
     int localGroupCount,
     int runRecordCount,
-    int minPruningRowCount) {
-  public static final Tuning DEFAULT = new Tuning(1 << 17, 1 << 20, 31 << 10, 1 << 16, 1 << 17);
+    int minPruningRowCount,
+    long maxKeySpace) {
+  public static final Tuning DEFAULT =
+      new Tuning(1 << 17, 1 << 20, 31 << 10, 1 << 16, 1 << 17, Long.MAX_VALUE);
 }

@@ -2,6 +2,7 @@ package com.caravel.adrollup.engine.gather;
 
 import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.PartialResult;
+import com.caravel.adrollup.engine.result.ResultFinisher;
 import com.caravel.adrollup.model.query.GroupKey;
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.ReportQuery;
@@ -15,6 +16,12 @@ import java.util.List;
  * groups that the shards omitted: on each shard, an omitted group is absent or follows that row.
  */
 final class OmittedGroupBounds {
+  /**
+   * Counts are never negative, so such a ratio of a group is at least the lowest ratio of its
+   * parts. No upper bound exists, because a part may have a denominator of 0.
+   */
+  private static final List<Metric> COUNT_RATIOS = List.of(Metric.CTR, Metric.CONVERSION_RATE);
+
   private final ReportQuery query;
   private final List<SortKey> order;
   private final List<PartialResult> truncatedResults;
@@ -27,8 +34,10 @@ final class OmittedGroupBounds {
 
   /** Returns true if the first sort key is one whose merged value the shards' rows bound. */
   static boolean supportsOrder(ReportQuery query) {
-    return !query.groupBy().isEmpty()
-        && !(query.getTotalOrder().getFirst().field() instanceof Metric metric && metric.isRatio());
+    SortKey first = query.groupBy().isEmpty() ? null : query.getTotalOrder().getFirst();
+    return first != null
+        && (!(first.field() instanceof Metric metric && metric.isRatio())
+            || (!first.descending() && COUNT_RATIOS.contains(metric)));
   }
 
   /** Returns true if the exact {@code row} precedes every group that no shard returned. */
@@ -36,6 +45,15 @@ final class OmittedGroupBounds {
     SortKey first = order.getFirst();
     if (!(first.field() instanceof Metric metric)) {
       return precedesLastRowsByKeys(groups, row, 0);
+    }
+    if (metric.isRatio()) {
+      long minRank =
+          truncatedResults.stream()
+              .mapToLong(result -> getRank(result, result.getRowCount() - 1, metric))
+              .min()
+              .orElseThrow();
+      long rank = getRank(groups, row, metric);
+      return rank < minRank || (rank == minRank && precedesLastRowsByKeys(groups, row, 1));
     }
     List<BigInteger> lastScores =
         truncatedResults.stream()
@@ -51,6 +69,10 @@ final class OmittedGroupBounds {
     int comparison = getScore(groups, row, metric).compareTo(maxScore);
     // A group that reaches maxScore ties with the last row wherever it is present.
     return comparison > 0 || (comparison == 0 && precedesLastRowsByKeys(groups, row, 1));
+  }
+
+  private static long getRank(PartialResult groups, int row, Metric ratio) {
+    return ResultFinisher.encodeRatio(groups.getRatio(ratio, row), false);
   }
 
   /** Returns a sum, negated for an ascending order, so that a higher score sorts first. */

@@ -133,8 +133,7 @@ final class PartitionedMerge {
                               .map(row -> GroupHash.hashRow(result, row)))
                   .boxed()
                   .toList();
-          return fetchRange(
-              range, GroupSelection.ofHashes(hashes, hashes.size() + maxFetchRowCount));
+          return fetchRange(range, range.selectHashes(hashes, hashes.size() + maxFetchRowCount));
         });
   }
 

@@ -115,6 +115,9 @@ final class ThresholdTopN {
       // The report's keys precede every shard's last row, and an inexact candidate's do not.
       return true;
     }
+    if (metric.isRatio()) {
+      return false;
+    }
     OmittedGroupBounds bounds = new OmittedGroupBounds(query, results);
     BigInteger requiredScore = bounds.getScore(report, report.getRowCount() - 1, metric);
     return inexactRows.stream()

@@ -57,6 +57,11 @@ public record GroupSelection(
     return new GroupSelection(Kind.UNORDERED, maxRowCount, 0, GroupHash.LIMIT, hashes, null);
   }
 
+  /** Selects the complete groups that have one of {@code newHashes}, which are in this range. */
+  public GroupSelection selectHashes(List<Integer> newHashes, int newMaxRowCount) {
+    return new GroupSelection(kind, newMaxRowCount, hashStart, hashEnd, newHashes, null);
+  }
+
   public GroupSelection withNonZeroSum(Metric sum) {
     return new GroupSelection(kind, maxRowCount, hashStart, hashEnd, hashes, sum);
   }

@@ -1,8 +1,7 @@
 package com.caravel.adrollup.engine.scan;
 
 import com.caravel.adrollup.engine.result.LongIndex;
-import com.caravel.adrollup.model.error.ErrorCategory;
-import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.engine.schedule.MemoryLimitException;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.query.DimensionKey;
@@ -12,6 +11,7 @@ import com.caravel.adrollup.store.StoreDictionary;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +23,13 @@ public final class KeyEncoder {
   /** Compact codes are built when a query reads this many rows per tuple of the group. */
   private static final int MIN_ROWS_PER_COMPACTED_TUPLE = 2;
 
+  private static final int MIN_PREFIX_COUNT = 1 << 8;
+  private static final int MAX_PREFIX_COUNT = 1 << 28;
+  private static final long HASH_RADIX = 0xD6E8FEB86659FD93L;
+
+  /** A table that has just grown is half empty. */
+  private static final int BYTES_PER_PREFIX = 2 * LongIndex.BYTES_PER_KEY;
+
   private final List<GroupKey> groupBy;
   private final List<KeyField> fields;
   private final List<KeyComponent> components = new ArrayList<>();
@@ -33,11 +40,13 @@ public final class KeyEncoder {
   /** For each component, the table that shortens the digits before it, if they need one. */
   private final @Nullable LongIndex[] prefixTables;
 
-  private final int maxPrefixCount;
+  private final int prefixTableCount;
+  private final int maxPrefixCountPerPass;
+  private int retainedKeyCount;
   private long keySpace = 1;
 
-  /** Creates an encoder whose prefix tables each take at most {@code maxTableBytes}. */
-  public KeyEncoder(ReportQuery query, ScanSet scans, long maxTableBytes) {
+  /** Creates an encoder whose prefix tables grow by at most {@code maxTableBytes} in one pass. */
+  public KeyEncoder(ReportQuery query, ScanSet scans, long maxKeySpace, long maxTableBytes) {
     groupBy = query.groupBy();
     fields = groupBy.stream().map(key -> KeyField.of(key, scans)).toList();
     componentIndexes = new int[groupBy.size()];
@@ -48,20 +57,24 @@ public final class KeyEncoder {
     for (DimensionGroup group : DimensionGroup.ALL) {
       addComponents(query, scans, group);
     }
-    maxPrefixCount =
-        (int)
-            Math.min(
-                scans.getRowCount(),
-                Math.clamp(maxTableBytes / (2 * LongIndex.BYTES_PER_KEY), 1 << 16, 1 << 27));
+
     prefixTables = new LongIndex[components.size()];
     for (int index = 0; index < components.size(); index++) {
       int codeCount = components.get(index).codeCount();
-      if (keySpace > Long.MAX_VALUE / codeCount) {
+      if (keySpace > maxKeySpace / codeCount) {
         prefixTables[index] = new LongIndex();
-        keySpace = maxPrefixCount;
+        keySpace = Math.min(scans.getRowCount(), MAX_PREFIX_COUNT);
       }
       keySpace *= codeCount;
     }
+    prefixTableCount = (int) Arrays.stream(prefixTables).filter(Objects::nonNull).count();
+    maxPrefixCountPerPass =
+        Math.clamp(
+            Math.min(
+                scans.getRowCount(),
+                maxTableBytes / BYTES_PER_PREFIX / Math.max(1, prefixTableCount)),
+            MIN_PREFIX_COUNT,
+            MAX_PREFIX_COUNT / 2);
   }
 
   private void addComponents(ReportQuery query, ScanSet scans, DimensionGroup group) {
@@ -115,6 +128,55 @@ public final class KeyEncoder {
     return fields;
   }
 
+  /** Returns whether keys need a prefix table, which makes encoding them slow. */
+  public boolean isWide() {
+    return prefixTableCount > 0;
+  }
+
+  /** Returns the most memory that one pass adds to the prefix tables. */
+  public long getMaxTableBytes() {
+    return (long) prefixTableCount * maxPrefixCountPerPass * BYTES_PER_PREFIX;
+  }
+
+  /** Writes a hash of each selected row's key, without using the prefix tables. */
+  public void hashKeys(RowBatch batch, int[] scratch, long[] hashes) {
+    int count = batch.getSelectedCount();
+    Arrays.fill(hashes, 0, count, 0);
+    for (KeyComponent component : components) {
+      appendDigits(hashes, HASH_RADIX, component.readCodes(batch, scratch), count);
+    }
+  }
+
+  /**
+   * Shrinks the prefix tables to the first {@code count} of {@code keys}, which it renumbers. All
+   * other keys become invalid. No pass may be running.
+   */
+  public void retainKeys(long[] keys, int count) {
+    retainedKeyCount = count;
+    renumberKeys(keys, count, components.size() - 1);
+  }
+
+  /** Renumbers {@code keys} whose last digit is that of the component at {@code index}. */
+  private void renumberKeys(long[] keys, int count, int index) {
+    if (index < 0) {
+      return;
+    }
+    int radix = components.get(index).codeCount();
+    LongIndex oldTable = prefixTables[index];
+    long[] prefixes =
+        Arrays.stream(keys, 0, count)
+            .map(key -> oldTable == null ? key / radix : oldTable.getKey((int) (key / radix)))
+            .toArray();
+    renumberKeys(prefixes, count, index - 1);
+    LongIndex newTable = oldTable == null ? null : new LongIndex();
+    prefixTables[index] = newTable;
+    for (int row = 0; row < count; row++) {
+      keys[row] =
+          (newTable == null ? prefixes[row] : newTable.internKey(prefixes[row])) * radix
+              + keys[row] % radix;
+    }
+  }
+
   /** Writes the keys of the selected rows of {@code batch}. */
   public void encodeKeys(RowBatch batch, int[] scratch, long[] keys) {
     int count = batch.getSelectedCount();
@@ -122,7 +184,7 @@ public final class KeyEncoder {
     for (int index = 0; index < components.size(); index++) {
       LongIndex prefixTable = prefixTables[index];
       if (prefixTable != null) {
-        shortenPrefixes(prefixTable, keys, count);
+        shortenPrefixes(prefixTable, keys, count, scratch);
       }
       KeyComponent component = components.get(index);
       appendDigits(keys, component.codeCount(), component.readCodes(batch, scratch), count);
@@ -154,17 +216,14 @@ public final class KeyEncoder {
     }
   }
 
-  private synchronized void shortenPrefixes(LongIndex prefixTable, long[] keys, int count) {
-    for (int row = 0; row < count; row++) {
-      keys[row] = prefixTable.internKey(keys[row]);
+  private synchronized void shortenPrefixes(
+      LongIndex prefixTable, long[] keys, int count, int[] scratch) {
+    prefixTable.internKeys(keys, count, scratch);
+    if (prefixTable.size() > retainedKeyCount + maxPrefixCountPerPass) {
+      throw new MemoryLimitException();
     }
-    if (prefixTable.size() > maxPrefixCount) {
-      throw new ServiceException(
-          ErrorCategory.TOO_LARGE,
-          "query_memory_exceeded",
-          "group_by has more than "
-              + maxPrefixCount
-              + " groups with keys wider than 63 bits. Remove group_by keys, add filters or shorten the range.");
+    for (int row = 0; row < count; row++) {
+      keys[row] = scratch[row];
     }
   }
 }

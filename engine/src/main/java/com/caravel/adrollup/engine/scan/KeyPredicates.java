@@ -4,7 +4,6 @@ import com.caravel.adrollup.engine.result.GroupHash;
 import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.HashPredicate;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 
@@ -34,38 +33,14 @@ public final class KeyPredicates {
   /** Matches the rows whose {@link GroupHash} over {@code fields} is in {@code selection}. */
   public static RowPredicate matchHashes(List<KeyField> fields, GroupSelection selection) {
     HashPredicate predicate = new HashPredicate(selection);
-    // 0 means not yet computed. Racing threads write the same value.
-    int[][] hashesByCode =
-        fields.stream().map(field -> new int[field.getCodeCount()]).toArray(int[][]::new);
+    KeyHasher hasher = new KeyHasher(fields);
     return (batch, matches) -> {
       int count = batch.getSelectedCount();
-      Arrays.fill(matches, 0, count, 0);
-      for (int keyIndex = 0; keyIndex < fields.size(); keyIndex++) {
-        addHashTerms(
-            batch,
-            fields.get(keyIndex),
-            hashesByCode[keyIndex],
-            GroupHash.getMultiplier(keyIndex),
-            matches);
-      }
+      hasher.hashGroups(keyIndex -> fields.get(keyIndex).readCodes(batch), count, matches);
       for (int row = 0; row < count; row++) {
-        matches[row] = predicate.acceptsHash(GroupHash.finishHash(matches[row])) ? 1 : 0;
+        matches[row] = predicate.acceptsHash(matches[row]) ? 1 : 0;
       }
     };
-  }
-
-  private static void addHashTerms(
-      RowBatch batch, KeyField field, int[] hashesByCode, int multiplier, int[] sums) {
-    int[] codes = field.readCodes(batch);
-    int count = batch.getSelectedCount();
-    for (int row = 0; row < count; row++) {
-      int hash = hashesByCode[codes[row]];
-      if (hash == 0) {
-        hash = field.hashValue(codes[row]);
-        hashesByCode[codes[row]] = hash;
-      }
-      sums[row] += hash * multiplier;
-    }
   }
 
   private static RowPredicate compareWithBound(Bound bound, boolean inclusive) {

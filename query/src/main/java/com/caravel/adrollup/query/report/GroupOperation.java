@@ -1,11 +1,13 @@
 package com.caravel.adrollup.query.report;
 
 import com.caravel.adrollup.engine.ShardEngine;
+import com.caravel.adrollup.engine.ShardPlan;
 import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.PartialResultCodec;
 import com.caravel.adrollup.engine.result.ResultMerger;
 import com.caravel.adrollup.engine.result.ScanStats;
+import com.caravel.adrollup.engine.schedule.Cancellation;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.query.QuerySettings;
 import com.caravel.adrollup.query.session.ClusterSession;
@@ -15,7 +17,9 @@ import com.caravel.adrollup.query.session.ShardRequest;
 import com.caravel.adrollup.query.session.ShardTask;
 import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Aggregates a query's events into groups, on one shard or across a session. */
@@ -24,6 +28,11 @@ public final class GroupOperation extends ShardOperation<GroupSelection, Partial
 
   private final NodeEnvironment environment;
   private final ShardEngine engine;
+
+  /** The plans of open sessions, which their later rounds reuse. Never iterated. */
+  private final Map<PlanKey, ShardPlan> plans = new HashMap<>();
+
+  private record PlanKey(StoreSnapshot snapshot, ReportQuery query) {}
 
   public GroupOperation(NodeEnvironment environment, ShardEngine engine) {
     super(
@@ -73,13 +82,33 @@ public final class GroupOperation extends ShardOperation<GroupSelection, Partial
   @Override
   public CompletableFuture<ShardTask<PartialResult>> planTask(
       ShardRequest<GroupSelection> request, StoreSnapshot snapshot) {
-    return engine
-        .planQuery(request.query(), snapshot)
+    PlanKey key = new PlanKey(snapshot, request.query());
+    ShardPlan knownPlan = plans.get(key);
+    return (knownPlan == null
+            ? engine.planQuery(request.query(), snapshot)
+            : CompletableFuture.completedFuture(knownPlan))
         .thenApply(
             plan ->
                 new ShardTask<>(
                     plan.estimateCpuNanos() / 1_000,
-                    cancellation -> engine.execute(plan, request.parameters(), cancellation)));
+                    cancellation ->
+                        engine.execute(
+                            retainPlan(key, plan, cancellation),
+                            request.parameters(),
+                            cancellation)));
+  }
+
+  private ShardPlan retainPlan(PlanKey key, ShardPlan plan, Cancellation sessionEnd) {
+    ShardPlan knownPlan = plans.putIfAbsent(key, plan);
+    if (knownPlan != null) {
+      return knownPlan;
+    }
+    sessionEnd.addListener(
+        () -> {
+          plans.remove(key);
+          plan.close();
+        });
+    return plan;
   }
 
   @Override
