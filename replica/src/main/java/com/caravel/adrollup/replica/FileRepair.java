@@ -2,6 +2,7 @@ package com.caravel.adrollup.replica;
 
 import com.caravel.adrollup.replica.ReplicaProtocol.ReadFileRequest;
 import com.caravel.adrollup.replica.ReplicaProtocol.SessionRequest;
+import com.caravel.adrollup.store.RepairPlan;
 import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.store.SnapshotDescriptor;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
@@ -40,26 +41,33 @@ final class FileRepair extends Repair {
 
   @Override
   CompletableFuture<Boolean> copySnapshot() {
-    CompletableFuture<Message<SnapshotDescriptor>> opened =
-        fromParent
-            ? callSource(
-                ReplicaProtocol.OPEN_INHERITANCE,
-                new ReplicaProtocol.InheritanceRequest(sessionId, context.range()))
-            : callSource(ReplicaProtocol.OPEN_FILES, new SessionRequest(sessionId));
-    return opened.thenCompose(response -> importFiles(response.body()));
+    // Planning can outlast a session's timeout, so it comes first.
+    return context
+        .store()
+        .planRepair()
+        .thenCompose(
+            plan -> openSnapshot().thenCompose(response -> importFiles(plan, response.body())));
   }
 
-  private CompletableFuture<Boolean> importFiles(SnapshotDescriptor descriptor) {
+  private CompletableFuture<Message<SnapshotDescriptor>> openSnapshot() {
+    return fromParent
+        ? callSource(
+            ReplicaProtocol.OPEN_INHERITANCE,
+            new ReplicaProtocol.InheritanceRequest(sessionId, context.range()))
+        : callSource(ReplicaProtocol.OPEN_FILES, new SessionRequest(sessionId));
+  }
+
+  private CompletableFuture<Boolean> importFiles(RepairPlan plan, SnapshotDescriptor descriptor) {
     ShardStore store = context.store();
     if (!discardLocal && !descriptor.coverage().containsAll(store.getCoverage())) {
       return CompletableFuture.completedFuture(false);
     }
-    recordSnapshot(
-        descriptor.coverage(), descriptor.files().stream().mapToLong(FileEntry::sizeBytes).sum());
-    descriptor.files().stream()
+    SnapshotImport target = plan.beginImport(descriptor);
+    List<FileEntry> files = target.getRequiredFiles();
+    recordSnapshot(descriptor.coverage(), files.stream().mapToLong(FileEntry::sizeBytes).sum());
+    files.stream()
         .sorted(Comparator.comparingLong(FileEntry::sizeBytes))
         .forEach(remainingFiles::addFirst);
-    SnapshotImport target = store.beginImport(descriptor);
     List<CompletableFuture<Void>> workers =
         IntStream.range(0, CONCURRENT_FILE_COUNT)
             .mapToObj(_ -> Futures.repeatWhile(context.getLoop(), () -> copyNextFile(target)))

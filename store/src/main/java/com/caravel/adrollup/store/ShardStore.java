@@ -101,6 +101,13 @@ public interface ShardStore extends AutoCloseable {
   SnapshotImport beginImport(SnapshotDescriptor descriptor);
 
   /**
+   * Verifies all files if the store is corrupt, so that an import need replace only the UTC days
+   * with a damaged one. Installing such an import returns the store to its durable coverage, as a
+   * restart does.
+   */
+  CompletableFuture<RepairPlan> planRepair();
+
+  /**
    * Verifies a completely received import and durably replaces the store's contents with it, which
    * clears any corruption. Folds wait meanwhile. Closes snapshotImport in every case.
    *

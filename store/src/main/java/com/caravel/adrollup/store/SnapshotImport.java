@@ -2,9 +2,13 @@ package com.caravel.adrollup.store;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /** Receives the files of a {@link SnapshotDescriptor}, for {@link ShardStore#installImport}. */
 public interface SnapshotImport extends AutoCloseable {
+  /** Returns the files of the descriptor that must be written. */
+  List<SnapshotDescriptor.FileEntry> getRequiredFiles();
+
   /**
    * Appends the remaining bytes of contents to the file called name in the descriptor. Blocks.
    * Different files may be written concurrently.

@@ -3,6 +3,7 @@ package com.caravel.adrollup.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.transport.CorruptFileException;
@@ -11,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,7 +41,40 @@ class CorruptionAndTransferTest {
     allEvents.addAll(generator.createEvents(300));
     target.foldEvents(1, allEvents);
     target.await(target.getStore().flush());
-    assertThat(target.listPaths(".dictionary")).hasSize(1);
+    boolean keepsIntactDays = suffix.equals(".segment") || suffix.equals(".rollup");
+    assertThat(target.listPaths(".dictionary")).hasSize(keepsIntactDays ? 2 : 1);
+    target.restartAfterPowerCut();
+    target.assertContents(allEvents);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacesOnlyTheDamagedDayFromPeerThatIsAhead(boolean restart) throws IOException {
+    StoreFixture target = createCompactedStore(2);
+    List<Event> laterEvents = generator.createEvents(300);
+    source.foldEvents(1, laterEvents);
+    source.await(source.getStore().flush());
+    target.getSimulation().runFor(1000);
+    Coverage durable = target.getStore().getCoverage();
+    target.foldEvents(1, laterEvents);
+    List<String> intactPaths = new ArrayList<>(target.listPaths(".segment"));
+    String damagedPath = intactPaths.removeFirst();
+    target.getMachine().getDisk().flipBit(damagedPath, 300);
+    assertThat(target.await(target.getStore().scrub())).isFalse();
+    if (restart) {
+      target.restartAfterPowerCut();
+    }
+
+    assertThat(installSource(target, false)).isTrue();
+    target.getSimulation().runFor(100);
+    assertThat(intactPaths).isNotEmpty();
+    assertThat(target.listPaths(".segment")).containsAll(intactPaths).doesNotContain(damagedPath);
+    assertThat(target.getStore().getCoverage()).isEqualTo(durable);
+
+    target.foldEvents(1, laterEvents);
+    List<Event> allEvents = Stream.concat(events.stream(), laterEvents.stream()).toList();
+    target.assertContents(allEvents);
+    target.await(target.getStore().compact());
     target.restartAfterPowerCut();
     target.assertContents(allEvents);
   }

@@ -103,8 +103,8 @@ final class StoreFixture {
     SnapshotDescriptor descriptor =
         Json.fromBytes(
             ByteBuffer.wrap(Json.toBytes(source.getDescriptor())), SnapshotDescriptor.class);
-    SnapshotImport snapshotImport = store.beginImport(descriptor);
-    for (SnapshotDescriptor.FileEntry file : descriptor.files()) {
+    SnapshotImport snapshotImport = await(store.planRepair()).beginImport(descriptor);
+    for (SnapshotDescriptor.FileEntry file : snapshotImport.getRequiredFiles()) {
       for (long offset = 0; offset < file.sizeBytes(); offset += 5000) {
         snapshotImport.writeFile(file.name(), offset, source.readFile(file.name(), offset, 5000));
       }

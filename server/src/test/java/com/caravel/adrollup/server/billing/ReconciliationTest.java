@@ -93,7 +93,11 @@ class ReconciliationTest {
         partition ->
             List.of(
                 new Manifest.PartitionEntry(
-                    partition.dictionaryIndex(), partition.segments(), staleRollups, 0)));
+                    partition.dayStartMs(),
+                    partition.dictionaryIndex(),
+                    partition.segments(),
+                    staleRollups,
+                    0)));
     assertRepaired("rollup");
   }
 
@@ -112,7 +116,8 @@ class ReconciliationTest {
         partition ->
             List.of(
                 partition,
-                new Manifest.PartitionEntry(partition.dictionaryIndex(), List.of(copy), null, 0)));
+                new Manifest.PartitionEntry(
+                    partition.dayStartMs(), partition.dictionaryIndex(), List.of(copy), null, 0)));
     assertRepaired("raw_rows");
   }
 

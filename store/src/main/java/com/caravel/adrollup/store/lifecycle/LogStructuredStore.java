@@ -5,6 +5,7 @@ import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.store.Conflict;
 import com.caravel.adrollup.store.FileSnapshot;
 import com.caravel.adrollup.store.FoldResult;
+import com.caravel.adrollup.store.RepairPlan;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.store.SnapshotDescriptor;
@@ -16,13 +17,16 @@ import com.caravel.adrollup.store.archive.ArchiveStatus;
 import com.caravel.adrollup.store.archive.ArchivedRange;
 import com.caravel.adrollup.store.compaction.CompactionJob;
 import com.caravel.adrollup.store.file.DataFile;
+import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.memtable.MemtableView;
 import com.caravel.adrollup.store.read.PinnedSnapshot;
 import com.caravel.adrollup.store.row.Grain;
+import com.caravel.adrollup.store.transfer.Damage;
 import com.caravel.adrollup.store.transfer.PinnedFiles;
 import com.caravel.adrollup.store.transfer.StagedImport;
 import com.caravel.adrollup.store.version.ConflictLog;
 import com.caravel.adrollup.store.version.Contents;
+import com.caravel.adrollup.store.version.Manifest;
 import com.caravel.adrollup.store.version.Partition;
 import com.caravel.adrollup.store.version.Progress;
 import com.caravel.adrollup.store.version.Recovery;
@@ -34,6 +38,8 @@ import com.caravel.adrollup.transport.WorkerPool;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +49,7 @@ public final class LogStructuredStore implements ShardStore {
   private static final int STATUS_CONFLICT_COUNT = 10;
 
   private final StoreState state;
-  private final List<String> unusableFileNames;
+  private final Set<String> unusableFileNames;
   private final FoldExecutor foldExecutor;
   private final Compactor compactor;
   private final Flusher flusher;
@@ -51,7 +57,7 @@ public final class LogStructuredStore implements ShardStore {
   private CompletableFuture<?> lastExclusiveTask = CompletableFuture.completedFuture(true);
 
   private LogStructuredStore(StoreState state, List<String> unusableFileNames) {
-    this.unusableFileNames = unusableFileNames;
+    this.unusableFileNames = new TreeSet<>(unusableFileNames);
     this.state = state;
     foldExecutor = new FoldExecutor(state);
     compactor = new Compactor(state);
@@ -206,6 +212,24 @@ public final class LogStructuredStore implements ShardStore {
   }
 
   @Override
+  public CompletableFuture<RepairPlan> planRepair() {
+    String corruption = getCorruption();
+    if (corruption == null) {
+      return CompletableFuture.completedFuture(this::beginImport);
+    }
+    StoreDirectory directory = state.getDirectory();
+    return state
+        .getLoop()
+        .offload(WorkerPool.BACKGROUND, () -> Damage.findDamage(directory.getDisk(), corruption))
+        .thenApply(
+            damage ->
+                damage.isEmpty()
+                    ? this::beginImport
+                    : descriptor ->
+                        StagedImport.createForDamage(directory, descriptor, damage.get()));
+  }
+
+  @Override
   public CompletableFuture<Boolean> installImport(
       SnapshotImport snapshotImport, boolean discardLocal) {
     if (!(snapshotImport instanceof StagedImport staged) || !staged.claimFiles()) {
@@ -227,7 +251,7 @@ public final class LogStructuredStore implements ShardStore {
                     () ->
                         scheduler
                             .pause()
-                            .thenCompose(_ -> replaceContents(contents, discardLocal))
+                            .thenCompose(_ -> replaceIfCurrent(staged, contents, discardLocal))
                             .thenApply(
                                 installed -> {
                                   scheduler.resume();
@@ -299,6 +323,20 @@ public final class LogStructuredStore implements ShardStore {
     return result;
   }
 
+  private CompletableFuture<Boolean> replaceIfCurrent(
+      StagedImport staged, Contents contents, boolean discardLocal) {
+    return state
+        .getLoop()
+        .offload(WorkerPool.DISK, staged::isCurrent)
+        .thenCompose(
+            current -> {
+              boolean sourceContainsLocal = staged.getSourceCoverage().containsAll(getCoverage());
+              return current
+                  ? replaceContents(contents, discardLocal || sourceContainsLocal)
+                  : CompletableFuture.completedFuture(false);
+            });
+  }
+
   /**
    * Replaces everything by contents, if they cover it. No fold, flush or compaction may be running.
    */
@@ -320,7 +358,11 @@ public final class LogStructuredStore implements ShardStore {
         .thenCompose(_ -> state.clearCorruption())
         .thenApply(
             _ -> {
-              state.getDirectory().deleteLater(unusableFileNames);
+              Manifest.describeContents(contents)
+                  .listFiles()
+                  .forEach(file -> unusableFileNames.remove(file.name()));
+              state.getDirectory().deleteLater(List.copyOf(unusableFileNames));
+              unusableFileNames.clear();
               compactor.addPartitions(contents.partitions());
               return true;
             });

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.transfer;
 
+import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.store.SnapshotDescriptor;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.SnapshotImport;
@@ -11,6 +12,7 @@ import com.caravel.adrollup.store.version.Contents;
 import com.caravel.adrollup.store.version.Manifest;
 import com.caravel.adrollup.transport.DiskFile;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes another store's files under new random names. They cannot collide with local files, both
@@ -29,17 +32,63 @@ public final class StagedImport implements SnapshotImport {
 
   private final StoreDirectory directory;
   private final SnapshotDescriptor descriptor;
+  private final List<FileEntry> requiredFiles;
+  private final @Nullable Damage damage;
   private final Map<String, FileEntry> localEntriesByName = new TreeMap<>();
   private final Set<String> verifiedNames = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean closed = new AtomicBoolean();
 
+  /** Receives all files of descriptor. */
   public StagedImport(StoreDirectory directory, SnapshotDescriptor descriptor) {
+    this(directory, descriptor, descriptor.files(), null);
+  }
+
+  private StagedImport(
+      StoreDirectory directory,
+      SnapshotDescriptor descriptor,
+      List<FileEntry> requiredFiles,
+      @Nullable Damage damage) {
     this.directory = directory;
     this.descriptor = descriptor;
-    for (FileEntry entry : descriptor.files()) {
+    this.requiredFiles = requiredFiles;
+    this.damage = damage;
+    for (FileEntry entry : requiredFiles) {
       String extension = EXTENSIONS.stream().filter(entry.name()::endsWith).findFirst().orElse("");
       localEntriesByName.put(
           entry.name(), new FileEntry(directory.createFileName(extension), entry.sizeBytes()));
+    }
+  }
+
+  /** Receives only the files that replace damage, if descriptor has suitable ones. */
+  public static StagedImport createForDamage(
+      StoreDirectory directory, SnapshotDescriptor descriptor, Damage damage) {
+    try {
+      Manifest peer = PinnedFiles.decodeManifest(descriptor);
+      return damage.isRepairableFrom(peer)
+          ? new StagedImport(
+              directory, descriptor, damage.selectReplacement(peer).listFiles(), damage)
+          : new StagedImport(directory, descriptor);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public List<FileEntry> getRequiredFiles() {
+    return requiredFiles;
+  }
+
+  /** Returns the coverage of the other store, which can exceed that of {@link #openFiles}. */
+  public Coverage getSourceCoverage() {
+    return descriptor.coverage();
+  }
+
+  /** Returns false if a commit has superseded the local files that the import keeps. Blocks. */
+  public boolean isCurrent() {
+    try {
+      return damage == null || damage.manifest().equals(Manifest.FILE.read(directory.getDisk()));
+    } catch (IOException e) {
+      return false;
     }
   }
 
@@ -77,7 +126,8 @@ public final class StagedImport implements SnapshotImport {
 
   /** Opens the received files, each with one reference for the caller. Blocks. */
   public Contents openFiles() throws IOException {
-    Manifest manifest = PinnedFiles.decodeManifest(descriptor);
+    Manifest peer = PinnedFiles.decodeManifest(descriptor);
+    Manifest manifest = damage == null ? peer : damage.selectReplacement(peer);
     for (FileEntry entry : manifest.listFiles()) {
       if (!verifiedNames.contains(entry.name())
           || getLocalEntry(entry.name()).sizeBytes() != entry.sizeBytes()) {
@@ -85,7 +135,8 @@ public final class StagedImport implements SnapshotImport {
       }
     }
     directory.getDisk().syncDirectory(StoreDirectory.PATH);
-    return manifest.renameFiles(entry -> getLocalEntry(entry.name())).openFiles(directory);
+    Manifest received = manifest.renameFiles(entry -> getLocalEntry(entry.name()));
+    return (damage == null ? received : damage.applyReplacement(received)).openFiles(directory);
   }
 
   public void deleteFiles() {

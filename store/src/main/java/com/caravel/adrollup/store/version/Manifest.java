@@ -12,7 +12,9 @@ import com.caravel.adrollup.transport.StateFile;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The stored form of {@link Contents}. Replacing its file commits a flush or compaction. */
@@ -24,10 +26,15 @@ public record Manifest(
 
   /** The files of a {@link Partition}; dictionaryIndex is a position in the manifest's list. */
   public record PartitionEntry(
+      long dayStartMs,
       int dictionaryIndex,
       List<FileEntry> segments,
       @Nullable FileEntry rollups,
-      int purgedCount) {}
+      int purgedCount) {
+    PartitionEntry withDictionaryIndex(int newIndex) {
+      return new PartitionEntry(dayStartMs, newIndex, segments, rollups, purgedCount);
+    }
+  }
 
   public static Manifest describeContents(Contents contents) {
     List<Dictionary> generations =
@@ -37,6 +44,7 @@ public record Manifest(
       RollupFile rollups = partition.rollups();
       entries.add(
           new PartitionEntry(
+              partition.getDayStartMs(),
               generations.indexOf(partition.getDictionary()),
               partition.segments().stream().map(segment -> segment.getFile().getEntry()).toList(),
               rollups == null ? null : rollups.getFile().getEntry(),
@@ -74,12 +82,45 @@ public record Manifest(
     for (PartitionEntry partition : partitions) {
       renamed.add(
           new PartitionEntry(
+              partition.dayStartMs,
               partition.dictionaryIndex,
               partition.segments.stream().map(renaming).toList(),
               partition.rollups == null ? null : renaming.apply(partition.rollups),
               partition.purgedCount));
     }
     return new Manifest(progress, dictionaries.stream().map(renaming).toList(), renamed);
+  }
+
+  /**
+   * Returns the partitions whose UTC day's start meets condition, and the dictionaries they use.
+   */
+  public Manifest selectDays(LongPredicate condition) {
+    List<PartitionEntry> selected =
+        partitions.stream().filter(partition -> condition.test(partition.dayStartMs)).toList();
+    List<Integer> usedIndexes =
+        selected.stream().map(PartitionEntry::dictionaryIndex).distinct().sorted().toList();
+    return new Manifest(
+        progress,
+        usedIndexes.stream().map(dictionaries::get).toList(),
+        selected.stream()
+            .map(
+                partition ->
+                    partition.withDictionaryIndex(usedIndexes.indexOf(partition.dictionaryIndex)))
+            .toList());
+  }
+
+  /** Returns this manifest with the dictionaries and partitions of other before its own. */
+  public Manifest prependFiles(Manifest other) {
+    Stream<PartitionEntry> renumbered =
+        partitions.stream()
+            .map(
+                partition ->
+                    partition.withDictionaryIndex(
+                        other.dictionaries.size() + partition.dictionaryIndex));
+    return new Manifest(
+        progress,
+        Stream.concat(other.dictionaries.stream(), dictionaries.stream()).toList(),
+        Stream.concat(other.partitions.stream(), renumbered).toList());
   }
 
   /** Loads the dictionaries and maps the other files, each with one reference for the caller. */
