@@ -6,6 +6,7 @@ import com.caravel.adrollup.benchmarks.run.RunCommand;
 import com.caravel.adrollup.benchmarks.scale.PlacementCommand;
 import com.caravel.adrollup.benchmarks.scale.ScaleCommand;
 import com.caravel.adrollup.benchmarks.scenario.ScenarioCommand;
+import com.caravel.adrollup.benchmarks.store.ProjectionCommand;
 import com.caravel.adrollup.benchmarks.store.ReplayCommand;
 import com.caravel.adrollup.cli.Main;
 import picocli.CommandLine;
@@ -19,6 +20,7 @@ import picocli.CommandLine.Command;
     scope = CommandLine.ScopeType.INHERIT,
     subcommands = {
       RunCommand.class,
+      ProjectionCommand.class,
       ReplayCommand.class,
       ScaleCommand.class,
       PlacementCommand.class,

@@ -56,7 +56,8 @@ final class ShardPlanner {
                           query.getTimeGrains().isEmpty()
                               ? ScanRequest.SINGLE_BUCKET
                               : timeMs -> buckets.findBucket(timeMs).endMs(),
-                          query.rawOnly())));
+                          query.rawOnly(),
+                          query.filter())));
             })
         .thenCompose(
             _ ->

@@ -67,19 +67,20 @@ class ShardStoreTest {
 
   @Test
   void keepsHourCellsOfLargeAdvertisersBreakdowns() {
+    StoreFixture defaultFixture = new StoreFixture(1, Settings.DEFAULTS);
     long fromMs = RandomEvents.FIRST_TIME_MS;
     long toMs = fromMs + 3_600_000;
     EventGenerator generator = new EventGenerator(1, 350_000, fromMs, toMs);
     long advertiser = generator.getCatalog().getAdvertiserId(0);
-    fixture.foldEvents(
+    defaultFixture.foldEvents(
         0,
         LongStream.range(0, generator.getEventCount())
             .mapToObj(generator::getEvent)
             .filter(event -> event.advertiser() == advertiser)
             .toList());
-    fixture.await(fixture.getStore().compact());
+    defaultFixture.await(defaultFixture.getStore().compact());
 
-    try (StoreSnapshot snapshot = fixture.getStore().pinSnapshot()) {
+    try (StoreSnapshot snapshot = defaultFixture.getStore().pinSnapshot()) {
       for (Set<Dimension> dimensions :
           List.of(
               Set.of(Dimension.PUBLISHER),

@@ -6,6 +6,7 @@ import com.caravel.adrollup.workload.GeneratedEvent.IdFormat;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.LongStream;
 
 /**
@@ -68,6 +69,11 @@ public final class EventGenerator {
     return generateEvent(index).toEvent();
   }
 
+  /** Works like {@link #getEvent} as if all events belonged to the advertiser with rank. */
+  public Event getAdvertiserEvent(long index, int rank) {
+    return generateEvent(index, _ -> rank).toEvent();
+  }
+
   /** Returns the events with indexes in [startIndex, endIndex). */
   public List<Event> getEvents(long startIndex, long endIndex) {
     return LongStream.range(startIndex, endIndex).mapToObj(this::getEvent).toList();
@@ -83,13 +89,18 @@ public final class EventGenerator {
   }
 
   private GeneratedEvent generateEvent(long index) {
+    return generateEvent(index, IntUnaryOperator.identity());
+  }
+
+  private GeneratedEvent generateEvent(long index, IntUnaryOperator rankMapping) {
     IndexedRandom random = new IndexedRandom(sequenceSeed, Objects.checkIndex(index, eventCount));
     // The first value is a bijection of the index, which keeps ids distinct.
     long idLowBits = random.nextLong();
     long idHighBits = random.nextLong();
     IdFormat idFormat = ID_FORMATS[ID_FORMAT_SAMPLER.sampleIndex(random.nextLong())];
     EventType type = EventType.fromCode(TYPE_SAMPLER.sampleIndex(random.nextLong()));
-    Catalog.Ad ad = catalog.sampleAd(catalog.sampleAdvertiserRank(random), random);
+    Catalog.Ad ad =
+        catalog.sampleAd(rankMapping.applyAsInt(catalog.sampleAdvertiserRank(random)), random);
     Catalog.Placement placement = catalog.samplePlacement(random);
     long priceMicros = (long) ad.baseCostMicros() + random.nextInt(ad.baseCostMicros());
     long costMicros =

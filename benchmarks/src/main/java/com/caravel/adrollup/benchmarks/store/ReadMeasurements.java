@@ -117,19 +117,23 @@ final class ReadMeasurements {
   }
 
   private static List<Scan> planScans(StoreSnapshot snapshot, ReportQuery query, boolean rawOnly) {
+    return snapshot.planScans(createRequest(query, rawOnly));
+  }
+
+  static ScanRequest createRequest(ReportQuery query, boolean rawOnly) {
     TimeBuckets buckets = TimeBuckets.of(query);
     LongUnaryOperator bucketEnd =
         query.getTimeGrains().isEmpty()
             ? ScanRequest.SINGLE_BUCKET
             : timeMs -> buckets.findBucket(timeMs).endMs();
-    return snapshot.planScans(
-        new ScanRequest(
-            query.advertiser(),
-            query.fromMs(),
-            query.toMs(),
-            query.getRequiredDimensions(),
-            bucketEnd,
-            rawOnly));
+    return new ScanRequest(
+        query.advertiser(),
+        query.fromMs(),
+        query.toMs(),
+        query.getRequiredDimensions(),
+        bucketEnd,
+        rawOnly,
+        query.filter());
   }
 
   private static double measureColumn(List<Scan> scans, ColumnReader reader) {

@@ -37,16 +37,19 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Loads one store on the local disk, and prints its CPU time per event, its sizes, its decoding
  * speed and the rows that the query mix reads. Generating the events is not counted.
  *
  * <p>Arguments: a new directory, the event count, the time span (such as {@code 24h}), and any
- * number of {@code KEY=VALUE} settings.
+ * number of {@code KEY=VALUE} settings. {@code -DlargeAdvertiserOnly=true} reaches the density of
+ * production with fewer events.
  */
 public final class StoreBenchmark {
   private static final long START_MS = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
+  private static final boolean LARGE_ADVERTISER_ONLY = Boolean.getBoolean("largeAdvertiserOnly");
   private static final int BATCH_ROWS = 2000;
   private static final int MAX_OUTSTANDING_BATCHES = 128;
 
@@ -127,9 +130,7 @@ public final class StoreBenchmark {
               for (long index = nextIndex.getAndAdd(BATCH_ROWS);
                   index < endIndex;
                   index = nextIndex.getAndAdd(BATCH_ROWS)) {
-                EventBatch batch =
-                    EventBatch.of(
-                        generator.getEvents(index, Math.min(endIndex, index + BATCH_ROWS)));
+                EventBatch batch = createBatch(index, Math.min(endIndex, index + BATCH_ROWS));
                 permits.acquireUninterruptibly();
                 loop.haltOnFailure(
                     callOnLoop(() -> store.fold(List.of(batch), Coverage.EMPTY, Map.of()))
@@ -137,6 +138,17 @@ public final class StoreBenchmark {
               }
             });
     permits.acquireUninterruptibly(MAX_OUTSTANDING_BATCHES);
+  }
+
+  private EventBatch createBatch(long startIndex, long endIndex) {
+    return EventBatch.of(
+        LongStream.range(startIndex, endIndex)
+            .mapToObj(
+                index ->
+                    LARGE_ADVERTISER_ONLY
+                        ? generator.getAdvertiserEvent(index, 0)
+                        : generator.getEvent(index))
+            .toList());
   }
 
   private <T> CompletableFuture<T> callOnLoop(Supplier<CompletableFuture<T>> call) {

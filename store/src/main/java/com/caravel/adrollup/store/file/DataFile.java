@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DataFile {
   static final int MAGIC = 0x46524441;
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
 
   private static final int TRAILER_BYTES = 5 * Integer.BYTES;
   private static final int MAX_METADATA_BYTES = 1 << 20;

@@ -8,6 +8,7 @@ import com.caravel.adrollup.store.memtable.Memtable;
 import com.caravel.adrollup.store.row.RowBuffer;
 import com.caravel.adrollup.store.row.RowCodec;
 import com.caravel.adrollup.store.row.Sections;
+import com.caravel.adrollup.store.row.StableOrder;
 import java.util.Arrays;
 import java.util.List;
 

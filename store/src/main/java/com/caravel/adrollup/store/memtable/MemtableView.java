@@ -4,6 +4,7 @@ import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.ScanRequest;
 import com.caravel.adrollup.store.dictionary.Dictionary;
+import com.caravel.adrollup.store.row.KeySorter;
 import com.caravel.adrollup.store.row.RowBuffer;
 import com.caravel.adrollup.store.row.RowRun;
 import com.caravel.adrollup.store.row.Sections;

@@ -12,14 +12,14 @@ import org.jspecify.annotations.Nullable;
  * Covers the part of a query's time range in one UTC day with the coarsest cells that fit inside
  * its time buckets, finer cells at their edges, and raw rows for the rest. Not thread-safe.
  */
-final class CellCover {
+public final class CellCover {
   /** The times [fromMs, toMs), to be read from cells of grain, or from raw rows if it is null. */
-  record CellRange(@Nullable Grain grain, long fromMs, long toMs) {}
+  public record CellRange(@Nullable Grain grain, long fromMs, long toMs) {}
 
   private final List<Long> bucketBoundsMs = new ArrayList<>();
   private final Map<Integer, List<CellRange>> rangesByGrainMask = new HashMap<>();
 
-  CellCover(ScanRequest request, long dayStartMs) {
+  public CellCover(ScanRequest request, long dayStartMs) {
     long endMs = Math.min(request.toMs(), Grain.DAY.getCellEnd(dayStartMs));
     long timeMs = Math.max(request.fromMs(), dayStartMs);
     while (timeMs < endMs) {
@@ -35,7 +35,7 @@ final class CellCover {
   }
 
   /** Returns adjacent ranges that use only the grains whose index is a set bit of grainMask. */
-  List<CellRange> getRanges(int grainMask) {
+  public List<CellRange> getRanges(int grainMask) {
     return rangesByGrainMask.computeIfAbsent(grainMask, this::computeRanges);
   }
 

@@ -13,7 +13,6 @@ import com.caravel.adrollup.store.rollup.Rollup;
 import com.caravel.adrollup.store.row.Grain;
 import com.caravel.adrollup.store.row.Sections;
 import com.caravel.adrollup.store.segment.Segment;
-import com.caravel.adrollup.store.segment.TableScan;
 import com.caravel.adrollup.store.version.Partition;
 import com.caravel.adrollup.store.version.StoreView;
 import java.time.Instant;
@@ -26,12 +25,14 @@ final class ScanPlanner {
   private final ScanRequest request;
   private final int dimensionMask;
   private final Retention retention;
+  private final ValueSkipping skipping;
   private final ReadBuffers buffers = new ReadBuffers();
   private final List<Scan> scans = new ArrayList<>();
 
   private ScanPlanner(ScanRequest request, Retention retention) {
     this.retention = retention;
     this.request = request;
+    skipping = new ValueSkipping(request.filter(), buffers);
     dimensionMask = DimensionMask.createMask(request.dimensions());
   }
 
@@ -131,10 +132,7 @@ final class ScanPlanner {
       } else {
         Rollup rollup =
             Objects.requireNonNull(Rollup.findSmallest(rollups, dimensionMask, grain, grain));
-        TableScan scan = rollup.rows().sliceRows(buffers, range.fromMs(), range.toMs());
-        if (scan.getRowCount() > 0) {
-          scans.add(scan);
-        }
+        skipping.addScans(rollup.rows().sliceRows(buffers, range.fromMs(), range.toMs()), scans);
       }
     }
   }

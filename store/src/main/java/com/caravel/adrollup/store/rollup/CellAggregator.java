@@ -6,6 +6,7 @@ import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.column.Table;
 import com.caravel.adrollup.store.column.TableWriter;
+import com.caravel.adrollup.store.row.KeySorter;
 import com.caravel.adrollup.store.segment.Columns;
 import java.io.IOException;
 import java.util.Arrays;
@@ -29,6 +30,15 @@ final class CellAggregator {
   private static final int MEASURE_COUNT = Columns.ROLLUP_COLUMN_COUNT - Columns.COST;
   private static final int AMOUNT_COUNT = Columns.FIRST_COUNT - Columns.COST;
 
+  /** A group is its key, its sums, and the tuple codes of its first row in pairs: 64 bytes. */
+  private static final int GROUP_WORDS = 1 + MEASURE_COUNT + DimensionGroup.COUNT / 2;
+
+  private static final int FIRST_SUM_WORD = 1;
+  private static final int FIRST_CODE_WORD = FIRST_SUM_WORD + MEASURE_COUNT;
+
+  /** From this many groups, the table exceeds a core's cache. */
+  private static final int MIN_PREFETCHED_GROUPS = 1 << 14;
+
   private final int[][] batchCodes = new int[DimensionGroup.COUNT][BATCH_ROWS];
   private final int[] batchInts = new int[BATCH_ROWS];
   private final long[] batchLongs = new long[BATCH_ROWS];
@@ -38,19 +48,14 @@ final class CellAggregator {
   private int[] slots = new int[0];
 
   private int slotBits;
-  private long[] keys = new long[0];
-  private long[] sums = new long[0];
-
-  /** The tuple codes of each group's first row. */
-  private int[] tupleCodes = new int[0];
-
+  private long[] groups = new long[0];
   private int groupCount;
   private long maxGroupCount;
   private @Nullable GroupingKey groupingKey;
 
   void startCell(GroupingKey key, long maxCellGroupCount) {
     int expectedGroupCount = key == groupingKey ? groupCount : 0;
-    Arrays.fill(sums, 0, groupCount * MEASURE_COUNT, 0);
+    Arrays.fill(groups, 0, groupCount * GROUP_WORDS, 0);
     groupingKey = key;
     maxGroupCount = maxCellGroupCount;
     groupCount = 0;
@@ -106,13 +111,16 @@ final class CellAggregator {
         }
         for (int index = 0; index < count; index++) {
           column[start + index] =
-              tupleCodes[(firstGroup + index) * DimensionGroup.COUNT + groupIndex];
+              (int)
+                  (groups[(firstGroup + index) * GROUP_WORDS + FIRST_CODE_WORD + groupIndex / 2]
+                      >>> (groupIndex % 2 * Integer.SIZE));
         }
       }
       for (int measure = 0; measure < MEASURE_COUNT; measure++) {
         long[] column = table.getColumn(Columns.COST + measure);
         for (int index = 0; index < count; index++) {
-          column[start + index] = sums[(firstGroup + index) * MEASURE_COUNT + measure];
+          column[start + index] =
+              groups[(firstGroup + index) * GROUP_WORDS + FIRST_SUM_WORD + measure];
         }
       }
       table.commitRows(count);
@@ -120,26 +128,96 @@ final class CellAggregator {
     }
   }
 
+  int getGroupCount() {
+    return groupCount;
+  }
+
+  /** Returns a group's key. Groups are numbered in the order of their first rows. */
+  long getKey(int group) {
+    return groups[group * GROUP_WORDS];
+  }
+
+  /** Renumbers the groups by ascending key. No rows may be added to the cell afterwards. */
+  void sortGroups() {
+    long[] keys = new long[groupCount];
+    int[] order = new int[groupCount];
+    for (int group = 0; group < groupCount; group++) {
+      keys[group] = getKey(group);
+      order[group] = group;
+    }
+    KeySorter.sortRows(keys, order, 0, groupCount);
+    long[] unsorted = Arrays.copyOf(groups, groupCount * GROUP_WORDS);
+    for (int group = 0; group < groupCount; group++) {
+      System.arraycopy(
+          unsorted, order[group] * GROUP_WORDS, groups, group * GROUP_WORDS, GROUP_WORDS);
+    }
+  }
+
+  /**
+   * Adds a group of source to the last group if their keys are equal, and else appends it. A cell
+   * takes either groups or rows.
+   *
+   * @return false, with nothing changed, if the cell would exceed its group limit
+   */
+  boolean appendGroup(CellAggregator source, int sourceGroup) {
+    int end = groupCount * GROUP_WORDS;
+    int sourceStart = sourceGroup * GROUP_WORDS;
+    if (groupCount > 0 && getKey(groupCount - 1) == source.getKey(sourceGroup)) {
+      for (int word = FIRST_SUM_WORD; word < FIRST_CODE_WORD; word++) {
+        addToSum(end - GROUP_WORDS + word, source.groups[sourceStart + word]);
+      }
+      return true;
+    }
+    if (groupCount == maxGroupCount) {
+      return false;
+    }
+    if (end == groups.length) {
+      groups = Arrays.copyOf(groups, 2 * end + GROUP_WORDS);
+    }
+    System.arraycopy(source.groups, sourceStart, groups, end, GROUP_WORDS);
+    groupCount++;
+    return true;
+  }
+
   private void assignGroups(int count) {
     if (3L * (groupCount + count) > 1L << slotBits) {
       resizeTable(groupCount + count);
     }
+    if (groupCount >= MIN_PREFETCHED_GROUPS) {
+      prefetchGroups(count);
+    }
     for (int row = 0; row < count; row++) {
       int slot = findSlot(batchLongs[row]);
       if (slots[slot] == 0) {
-        keys[groupCount] = batchLongs[row];
-        for (int groupIndex = 0; groupIndex < DimensionGroup.COUNT; groupIndex++) {
-          tupleCodes[groupCount * DimensionGroup.COUNT + groupIndex] = batchCodes[groupIndex][row];
-        }
+        int start = groupCount * GROUP_WORDS;
+        groups[start] = batchLongs[row];
+        groups[start + FIRST_CODE_WORD] =
+            ((long) batchCodes[1][row] << Integer.SIZE) | batchCodes[0][row];
+        groups[start + FIRST_CODE_WORD + 1] =
+            ((long) batchCodes[3][row] << Integer.SIZE) | batchCodes[2][row];
         slots[slot] = ++groupCount;
       }
       batchGroups[row] = slots[slot] - 1;
     }
   }
 
+  /** Loads each row's first slot and its group, with overlapping cache misses. */
+  private void prefetchGroups(int count) {
+    for (int row = 0; row < count; row++) {
+      batchGroups[row] = slots[getFirstSlot(batchLongs[row])];
+    }
+    for (int row = 0; row < count; row++) {
+      batchGroups[row] = (int) getKey(Math.max(0, batchGroups[row] - 1));
+    }
+  }
+
+  private int getFirstSlot(long key) {
+    return (int) ((key * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - slotBits));
+  }
+
   private int findSlot(long key) {
-    int slot = (int) ((key * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - slotBits));
-    while (slots[slot] != 0 && keys[slots[slot] - 1] != key) {
+    int slot = getFirstSlot(key);
+    while (slots[slot] != 0 && getKey(slots[slot] - 1) != key) {
       slot = (slot + 1) & ((1 << slotBits) - 1);
     }
     return slot;
@@ -147,19 +225,20 @@ final class CellAggregator {
 
   private void addValues(int measure, int count) {
     for (int row = 0; row < count; row++) {
-      if (batchLongs[row] != 0) {
-        int position = batchGroups[row] * MEASURE_COUNT + measure;
-        sums[position] = Math.addExact(sums[position], batchLongs[row]);
-      }
+      addToSum(batchGroups[row] * GROUP_WORDS + FIRST_SUM_WORD + measure, batchLongs[row]);
     }
   }
 
   private void addCostsAndCounts(int count) {
     for (int row = 0; row < count; row++) {
-      int position = batchGroups[row] * MEASURE_COUNT;
-      sums[position] = Math.addExact(sums[position], batchLongs[row]);
-      sums[position + AMOUNT_COUNT + batchInts[row]]++;
+      int position = batchGroups[row] * GROUP_WORDS + FIRST_SUM_WORD;
+      addToSum(position, batchLongs[row]);
+      groups[position + AMOUNT_COUNT + batchInts[row]]++;
     }
+  }
+
+  private void addToSum(int position, long value) {
+    groups[position] = Math.addExact(groups[position], value);
   }
 
   /** Rebuilds the slots so that requiredGroupCount groups fill at most a third of them. */
@@ -168,14 +247,12 @@ final class CellAggregator {
     int slotCount = 1 << slotBits;
     if (slots.length < slotCount) {
       slots = new int[slotCount];
-      keys = Arrays.copyOf(keys, slotCount / 3);
-      sums = Arrays.copyOf(sums, keys.length * MEASURE_COUNT);
-      tupleCodes = Arrays.copyOf(tupleCodes, keys.length * DimensionGroup.COUNT);
+      groups = Arrays.copyOf(groups, Math.max(groups.length, slotCount / 3 * GROUP_WORDS));
     } else {
       Arrays.fill(slots, 0, slotCount, 0);
     }
     for (int group = 0; group < groupCount; group++) {
-      slots[findSlot(keys[group])] = group + 1;
+      slots[findSlot(getKey(group))] = group + 1;
     }
   }
 }

@@ -21,7 +21,7 @@ public final class DimensionMask {
     return mask;
   }
 
-  static boolean containsAll(int mask, int subset) {
+  public static boolean containsAll(int mask, int subset) {
     return (subset & ~mask) == 0;
   }
 

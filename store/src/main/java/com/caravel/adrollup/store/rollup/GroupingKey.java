@@ -16,10 +16,17 @@ final class GroupingKey {
   private final Dictionary dictionary;
   private final List<Digit> digits = new ArrayList<>();
   private final List<DimensionGroup> groups;
+  private final int dimensionMask;
+
+  /**
+   * If keys ascend in {@link ValueOrder}, the number that replaces each code of the first digit.
+   */
+  private final int @Nullable [] firstDigitRanks;
 
   /** Throws ArithmeticException if the keys do not fit in 63 bits. */
-  GroupingKey(Dictionary dictionary, int dimensionMask) {
+  GroupingKey(Dictionary dictionary, int dimensionMask, boolean sorted) {
     this.dictionary = dictionary;
+    this.dimensionMask = dimensionMask;
     for (DimensionGroup group : DimensionGroup.ALL) {
       if (DimensionMask.containsAll(
           dimensionMask, DimensionMask.createMask(group.getDimensions()))) {
@@ -32,6 +39,15 @@ final class GroupingKey {
     }
     var _ = digits.stream().mapToLong(Digit::radix).reduce(1, Math::multiplyExact);
     groups = digits.stream().map(Digit::group).distinct().toList();
+    firstDigitRanks = sorted ? rankCodes(digits.getFirst()) : null;
+  }
+
+  int getDimensionMask() {
+    return dimensionMask;
+  }
+
+  boolean isSorted() {
+    return firstDigitRanks != null;
   }
 
   /** Returns the groups whose tuple codes the key needs. */
@@ -48,10 +64,23 @@ final class GroupingKey {
         dictionary.projectCodes(digit.dimension(), codes, count, scratch);
         codes = scratch;
       }
+      if (firstDigitRanks != null && digit.equals(digits.getFirst())) {
+        for (int row = 0; row < count; row++) {
+          scratch[row] = firstDigitRanks[codes[row]];
+        }
+        codes = scratch;
+      }
       long radix = digit.radix();
       for (int row = 0; row < count; row++) {
         keys[row] = keys[row] * radix + codes[row];
       }
     }
+  }
+
+  private int[] rankCodes(Digit digit) {
+    Dimension dimension = ValueOrder.getSortDimension(dimensionMask);
+    return digit.dimension() == null
+        ? ValueOrder.rankTuples(dictionary, dimension, (int) digit.radix())
+        : ValueOrder.rankValues(dictionary, dimension, (int) digit.radix());
   }
 }

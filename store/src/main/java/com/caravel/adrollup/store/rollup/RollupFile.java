@@ -25,8 +25,8 @@ import java.util.stream.IntStream;
  * The rollups of one partition. Thread-safe.
  *
  * <p>The body is one {@link Table} per rollup, sorted by time, then a directory table with one row
- * per rollup: {@code (section id << 18) | (dimension mask << 2) | grain index}, and the table's
- * offset, length and row count.
+ * per rollup: {@code (section id << 19) | (cells are sorted ? 1 << 18 : 0) | (dimension mask << 2)
+ * | grain index}, and the table's offset, length and row count.
  */
 public final class RollupFile {
   public static final String EXTENSION = ".rollup";
@@ -37,7 +37,8 @@ public final class RollupFile {
   private static final int LENGTH_COLUMN = 2;
   private static final int ROW_COUNT_COLUMN = 3;
   private static final int GRAIN_BITS = 2;
-  private static final int SECTION_SHIFT = DimensionMask.BIT_COUNT + GRAIN_BITS;
+  private static final long SORTED_BIT = 1L << (DimensionMask.BIT_COUNT + GRAIN_BITS);
+  private static final int SECTION_SHIFT = DimensionMask.BIT_COUNT + GRAIN_BITS + 1;
 
   /** The footer. The times are the inclusive bounds of the raw rows. */
   record Metadata(TableLocation directory, long minTimeMs, long maxTimeMs) {}
@@ -64,10 +65,11 @@ public final class RollupFile {
   }
 
   static long[] createDirectoryEntry(
-      int sectionId, int dimensionMask, Grain grain, long offset, TableLocation location) {
+      int sectionId, GroupingKey groupingKey, Grain grain, long offset, TableLocation location) {
     long key =
         ((long) sectionId << SECTION_SHIFT)
-            | ((long) dimensionMask << GRAIN_BITS)
+            | (groupingKey.isSorted() ? SORTED_BIT : 0)
+            | ((long) groupingKey.getDimensionMask() << GRAIN_BITS)
             | grain.getIndex();
     return new long[] {key, offset, location.length(), location.rowCount()};
   }
@@ -79,11 +81,17 @@ public final class RollupFile {
       int sectionId,
       long advertiser,
       Grain grain,
+      int sortedMask,
       long minTimeMs,
       long maxTimeMs) {
     return new TableScan(
         new EventTable(
-            table, dictionary, true, grain.getCellStart(minTimeMs), grain.getCellStart(maxTimeMs)),
+            table,
+            dictionary,
+            true,
+            grain.getCellStart(minTimeMs),
+            grain.getCellStart(maxTimeMs),
+            sortedMask),
         advertiser,
         Sections.isRetraction(sectionId),
         0,
@@ -139,6 +147,7 @@ public final class RollupFile {
                     sectionId,
                     advertiser,
                     grain,
+                    (key & SORTED_BIT) == 0 ? 0 : dimensionMask,
                     metadata.minTimeMs(),
                     metadata.maxTimeMs())));
       }

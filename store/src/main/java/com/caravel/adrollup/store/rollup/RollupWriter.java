@@ -22,7 +22,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,10 +30,14 @@ import org.jspecify.annotations.Nullable;
  * sum overflows 64 bits is dropped, so queries use its parent. Not thread-safe.
  */
 public final class RollupWriter implements Closeable {
-  private static final int MIN_REDUCTION_FACTOR = 3;
+  /** The minParentRows for which {@link Cuboid}'s event counts hold. They scale with it. */
+  private static final int STANDARD_PARENT_ROWS = 256;
 
-  /** Raw rows are cheaper to scan than rollup rows, and costlier to roll up. */
-  private static final int MIN_RAW_REDUCTION_FACTOR = 5;
+  /** A sorted run has up to this many groups per minParentRows; more would miss the CPU cache. */
+  private static final long RUN_SIZE_FACTOR = 2600;
+
+  /** The estimated heap use of one run in a merge. */
+  private static final int BYTES_PER_RUN = 200_000;
 
   /** Rollups other than billing's need a parent of this many times minParentRows. */
   private static final int BREAKDOWN_SIZE_FACTOR = 32;
@@ -58,8 +61,16 @@ public final class RollupWriter implements Closeable {
   private final ReadBuffers buffers = new ReadBuffers();
   private final TableWriter table = new TableWriter(Columns.ROLLUP_COLUMN_COUNT, Integer.MAX_VALUE);
   private final CellAggregator aggregator = new CellAggregator();
-  private final Map<Integer, GroupingKey> groupingKeys = new HashMap<>();
+  private final List<ScratchFile> scratchFiles = new ArrayList<>();
+  private final Map<Cuboid, GroupingKey> groupingKeys = new HashMap<>();
   private final List<long[]> directoryEntries = new ArrayList<>();
+
+  /**
+   * The current section's rollups that can still be read, and those of them that are on the heap.
+   */
+  private final List<Rollup> parents = new ArrayList<>();
+
+  private final List<Rollup> heapParents = new ArrayList<>();
 
   /**
    * Starts a file for rows with times in [minTimeMs, maxTimeMs].
@@ -79,7 +90,7 @@ public final class RollupWriter implements Closeable {
     this.dictionary = dictionary;
     this.minTimeMs = minTimeMs;
     this.maxTimeMs = maxTimeMs;
-    this.minParentRows = Math.max(minParentRows, MIN_REDUCTION_FACTOR);
+    this.minParentRows = Math.max(minParentRows, 1);
     this.memoryBytes = memoryBytes;
     file = new DataFileWriter(directory, RollupFile.EXTENSION);
   }
@@ -91,28 +102,35 @@ public final class RollupWriter implements Closeable {
       return;
     }
     long spanMs = estimateBusySpanMs(inputs, eventCount);
-    List<Rollup> parents = new ArrayList<>();
+    long scaledEventCount = eventCount * STANDARD_PARENT_ROWS / minParentRows;
     for (Cuboid cuboid : Cuboid.LATTICE) {
+      long finerCellCount = Long.MAX_VALUE;
       for (Grain grain : Grain.ALL) {
-        if (eventCount < cuboid.minEventsPerCell() * Math.ceilDiv(spanMs, grain.getWidthMs())) {
-          continue;
-        }
-        Rollup parent =
-            Rollup.findSmallest(parents, cuboid.dimensionMask(), Grain.QUARTER_HOUR, grain);
-        long parentRowCount = parent == null ? eventCount : parent.rows().getRowCount();
-        if (parentRowCount
-            >= (long) minParentRows * (cuboid.servesBilling() ? 1 : BREAKDOWN_SIZE_FACTOR)) {
-          List<TableScan> sources = selectSources(inputs, parent, cuboid.dimensionMask(), grain);
-          writeRollup(
-                  sectionId,
-                  cuboid,
-                  grain,
-                  sources,
-                  parentRowCount
-                      / (parent == null ? MIN_RAW_REDUCTION_FACTOR : MIN_REDUCTION_FACTOR))
-              .ifPresent(rollup -> cacheParent(parents, rollup));
+        // With about as many cells as the last attempt, this one would give about the same rows.
+        long cellCount = Math.ceilDiv(spanMs, grain.getWidthMs());
+        if (2 * cellCount <= finerCellCount
+            && cuboid.isPromising(grain, scaledEventCount, spanMs)) {
+          finerCellCount = cellCount;
+          tryRollup(sectionId, cuboid, grain, inputs, eventCount);
         }
       }
+    }
+    releaseParents();
+  }
+
+  private void tryRollup(
+      int sectionId, Cuboid cuboid, Grain grain, List<RollupInput> inputs, long eventCount)
+      throws IOException {
+    Rollup parent = Rollup.findSmallest(parents, cuboid.dimensionMask(), Grain.QUARTER_HOUR, grain);
+    long parentRowCount = parent == null ? eventCount : parent.rows().getRowCount();
+    if (parentRowCount
+        >= (long) minParentRows * (cuboid.servesBilling() ? 1 : BREAKDOWN_SIZE_FACTOR)) {
+      writeRollup(
+          sectionId,
+          cuboid,
+          grain,
+          selectSources(inputs, parent, cuboid.dimensionMask(), grain),
+          parentRowCount / cuboid.getMinReduction(parent == null));
     }
   }
 
@@ -123,18 +141,23 @@ public final class RollupWriter implements Closeable {
       if (sources.isEmpty()) {
         return;
       }
+      GroupingKey key = new GroupingKey(dictionary, rollup.dimensionMask(), false);
       TableLocation location;
       try {
         location =
             writeUnboundedTable(
-                sources, rollup, Table.BLOCK_ROW_COUNT, memoryBytes / BYTES_PER_CELL_GROUP);
+                sources,
+                key,
+                rollup.grain(),
+                Table.BLOCK_ROW_COUNT,
+                memoryBytes / BYTES_PER_CELL_GROUP);
       } catch (ArithmeticException e) {
         // One row per source row cannot overflow.
-        location = writeUnboundedTable(sources, rollup, 1, 0);
+        location = writeUnboundedTable(sources, key, rollup.grain(), 1, 0);
       }
       directoryEntries.add(
           RollupFile.createDirectoryEntry(
-              sectionId, rollup.dimensionMask(), rollup.grain(), location.offset(), location));
+              sectionId, key, rollup.grain(), location.offset(), location));
     }
   }
 
@@ -151,7 +174,17 @@ public final class RollupWriter implements Closeable {
 
   @Override
   public void close() throws IOException {
-    file.close();
+    try (file) {
+      releaseParents();
+    }
+  }
+
+  private void releaseParents() throws IOException {
+    parents.clear();
+    heapParents.clear();
+    while (!scratchFiles.isEmpty()) {
+      scratchFiles.removeLast().close();
+    }
   }
 
   /** Estimates the length of time that holds the rows, ignoring a sparse tail of late ones. */
@@ -169,51 +202,72 @@ public final class RollupWriter implements Closeable {
     return lastMs - firstMs + 1;
   }
 
-  /** Adds rollup to parents, and evicts the largest parents while they exceed the memory limit. */
-  private void cacheParent(List<Rollup> parents, Rollup rollup) {
-    parents.add(rollup);
-    while (parents.stream().mapToLong(parent -> parent.rows().getRowCount()).sum()
+  /** Evicts the largest parents on the heap while they exceed the memory limit. */
+  private void evictParents() {
+    while (heapParents.stream().mapToLong(parent -> parent.rows().getRowCount()).sum()
         > memoryBytes / BYTES_PER_ENCODED_ROW) {
-      parents.remove(
-          Collections.max(parents, Comparator.comparingInt(parent -> parent.rows().getRowCount())));
+      Rollup largest =
+          Collections.max(
+              heapParents, Comparator.comparingInt(parent -> parent.rows().getRowCount()));
+      heapParents.remove(largest);
+      parents.remove(largest);
     }
   }
 
-  /** Writes a rollup unless it is too large or overflows, and returns a heap copy of it. */
-  private Optional<Rollup> writeRollup(
+  /** Writes a rollup unless it is too large or overflows, and adds a copy of it to the parents. */
+  private void writeRollup(
       int sectionId, Cuboid cuboid, Grain grain, List<TableScan> sources, long maxRowCount)
       throws IOException {
+    boolean fitsHeap =
+        Math.min(maxRowCount, countRows(sources)) <= memoryBytes / BYTES_PER_ENCODED_ROW;
     ByteOutput output = new ByteOutput();
-    table.startTable(output);
-    try {
-      GroupingKey key = getGroupingKey(cuboid.dimensionMask());
-      if (!aggregateCells(
-          sources, key, grain, Math.min(maxRowCount, memoryBytes / BYTES_PER_ENCODED_ROW))) {
-        return Optional.empty();
-      }
-    } catch (ArithmeticException e) {
-      return Optional.empty();
+    ScratchFile scratch = new ScratchFile(directory);
+    scratchFiles.add(scratch);
+    table.startTable(fitsHeap ? output : scratch.openSink());
+    if (!aggregateUnlessOverflowing(sources, cuboid, grain, maxRowCount)) {
+      scratchFiles.removeLast().close();
+      return;
     }
     TableLocation location = table.finishTable();
+    ByteSource copy =
+        fitsHeap
+            ? new ByteSource(
+                "in memory",
+                MemorySegment.ofArray(output.getBytes()),
+                directory.corruptionListener())
+            : scratch.mapTable(location);
     directoryEntries.add(
         RollupFile.createDirectoryEntry(
-            sectionId, cuboid.dimensionMask(), grain, file.getPosition(), location));
-    file.writeBytes(output.getBytes(), output.getLength());
-    ByteSource copy =
-        new ByteSource(
-            "in memory", MemorySegment.ofArray(output.getBytes()), directory.corruptionListener());
-    return Optional.of(
-        new Rollup(
-            cuboid.dimensionMask(),
+            sectionId, getGroupingKey(cuboid), grain, file.getPosition(), location));
+    if (fitsHeap) {
+      file.writeBytes(output.getBytes(), output.getLength());
+    } else {
+      file.writeBytes(copy.getBytes().asSlice(0, location.length()));
+    }
+    TableScan rows =
+        RollupFile.createScan(
+            Table.open(copy, location),
+            dictionary,
+            sectionId,
+            sources.getFirst().getAdvertiser(),
             grain,
-            RollupFile.createScan(
-                Table.open(copy, location),
-                dictionary,
-                sectionId,
-                sources.getFirst().getAdvertiser(),
-                grain,
-                minTimeMs,
-                maxTimeMs)));
+            cuboid.isSorted() ? cuboid.dimensionMask() : 0,
+            minTimeMs,
+            maxTimeMs);
+    parents.add(new Rollup(cuboid.dimensionMask(), grain, rows));
+    if (fitsHeap) {
+      heapParents.add(parents.getLast());
+      evictParents();
+    }
+  }
+
+  private boolean aggregateUnlessOverflowing(
+      List<TableScan> sources, Cuboid cuboid, Grain grain, long maxRowCount) throws IOException {
+    try {
+      return aggregateCells(sources, getGroupingKey(cuboid), grain, maxRowCount);
+    } catch (ArithmeticException e) {
+      return false;
+    }
   }
 
   /** Appends each time cell's groups to the table; returns false if it would exceed maxRowCount. */
@@ -222,14 +276,9 @@ public final class RollupWriter implements Closeable {
     long totalRowCount = countRows(sources);
     int adTupleCode = readAdTupleCode(sources);
     for (CellCursor cells = new CellCursor(buffers, sources, grain); cells.advanceCell(); ) {
-      aggregator.startCell(
-          key, Math.min(maxRowCount - table.getRowCount(), memoryBytes / BYTES_PER_CELL_GROUP));
-      for (TableScan rows : cells.getCellRows()) {
-        if (!aggregator.addRows(buffers, rows, 0, rows.getRowCount())) {
-          return false;
-        }
+      if (!writeCell(cells, key, adTupleCode, maxRowCount)) {
+        return false;
       }
-      aggregator.writeGroups(cells.getCellStartMs(), adTupleCode, table);
       double progress = 1 - (double) countRows(cells.getRemainingRows()) / totalRowCount;
       if (table.getRowCount() > maxRowCount * (progress + ABANDON_MARGIN)) {
         return false;
@@ -238,18 +287,38 @@ public final class RollupWriter implements Closeable {
     return true;
   }
 
+  private boolean writeCell(CellCursor cell, GroupingKey key, int adTupleCode, long maxRowCount)
+      throws IOException {
+    long maxGroupCount = memoryBytes / BYTES_PER_CELL_GROUP;
+    if (key.isSorted()) {
+      var limits =
+          new SortedCellWriter.Limits(
+              Math.min(maxGroupCount, RUN_SIZE_FACTOR * minParentRows),
+              memoryBytes / BYTES_PER_RUN);
+      return new SortedCellWriter(directory, limits, key, cell.getCellStartMs(), adTupleCode)
+          .writeCell(cell.getCellRows(), aggregator, table, maxRowCount);
+    }
+    aggregator.startCell(key, Math.min(maxRowCount - table.getRowCount(), maxGroupCount));
+    for (TableScan rows : cell.getCellRows()) {
+      if (!aggregator.addRows(buffers, rows, 0, rows.getRowCount())) {
+        return false;
+      }
+    }
+    aggregator.writeGroups(cell.getCellStartMs(), adTupleCode, table);
+    return true;
+  }
+
   /**
    * Writes a table of any size straight to the file. A key gets another row whenever a step of
    * stepRowCount source rows leaves more than maxGroupCount groups in memory.
    */
   private TableLocation writeUnboundedTable(
-      List<TableScan> sources, LongTermRollup rollup, int stepRowCount, long maxGroupCount)
+      List<TableScan> sources, GroupingKey key, Grain grain, int stepRowCount, long maxGroupCount)
       throws IOException {
-    GroupingKey key = getGroupingKey(rollup.dimensionMask());
+
     int adTupleCode = readAdTupleCode(sources);
     table.startTable(file);
-    for (CellCursor cells = new CellCursor(buffers, sources, rollup.grain());
-        cells.advanceCell(); ) {
+    for (CellCursor cells = new CellCursor(buffers, sources, grain); cells.advanceCell(); ) {
       aggregator.startCell(key, maxGroupCount);
       for (TableScan rows : cells.getCellRows()) {
         for (int start = 0; start < rows.getRowCount(); start += stepRowCount) {
@@ -265,9 +334,9 @@ public final class RollupWriter implements Closeable {
     return table.finishTable();
   }
 
-  private GroupingKey getGroupingKey(int dimensionMask) {
+  private GroupingKey getGroupingKey(Cuboid cuboid) {
     return groupingKeys.computeIfAbsent(
-        dimensionMask, _ -> new GroupingKey(dictionary, dimensionMask));
+        cuboid, _ -> new GroupingKey(dictionary, cuboid.dimensionMask(), cuboid.isSorted()));
   }
 
   /** Returns the code of some AD tuple that has the sources' advertiser. */

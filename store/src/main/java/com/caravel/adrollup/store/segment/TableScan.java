@@ -4,9 +4,11 @@ import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.Measure;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Scan;
-import com.caravel.adrollup.store.StoreDictionary;
 import com.caravel.adrollup.store.column.Table;
+import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.row.Measures;
+import java.util.ArrayList;
+import java.util.List;
 
 /** A scan of consecutive rows of a raw or rollup table. */
 public final class TableScan implements Scan {
@@ -64,8 +66,37 @@ public final class TableScan implements Scan {
         maxTimeMs);
   }
 
+  /** Returns the rows [startRow, stopRow) of this scan. */
+  public TableScan selectRows(int startRow, int stopRow) {
+    return new TableScan(
+        source,
+        advertiser,
+        retraction,
+        firstRow + startRow,
+        firstRow + stopRow,
+        minTimeMs,
+        maxTimeMs);
+  }
+
+  /** Returns one scan per distinct time, which in a rollup is one per cell. */
+  public List<TableScan> splitByTime(ReadBuffers buffers) {
+    List<TableScan> parts = new ArrayList<>();
+    for (int start = firstRow; start < endRow; ) {
+      long timeMs = table.getValue(buffers, Columns.TIME, start);
+      int end = table.findRow(buffers, start, endRow, timeMs + 1);
+      parts.add(new TableScan(source, advertiser, retraction, start, end, timeMs, timeMs));
+      start = end;
+    }
+    return parts;
+  }
+
+  /** See {@link EventTable#sortedMask}. */
+  public int getSortedMask() {
+    return source.sortedMask();
+  }
+
   @Override
-  public StoreDictionary getDictionary() {
+  public Dictionary getDictionary() {
     return source.dictionary();
   }
 

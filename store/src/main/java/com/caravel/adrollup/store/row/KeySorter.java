@@ -1,16 +1,16 @@
-package com.caravel.adrollup.store.memtable;
+package com.caravel.adrollup.store.row;
 
 import java.util.Arrays;
 
 /** Sorts keys together with their row references. */
-final class KeySorter {
+public final class KeySorter {
   private KeySorter() {}
 
   /**
    * Sorts [start, end) of both arrays by key. Each key is packed with its position into one long,
    * so that the JDK's SIMD sort applies; a key range too wide for that is halved first.
    */
-  static void sortRows(long[] keys, int[] references, int start, int end) {
+  public static void sortRows(long[] keys, int[] references, int start, int end) {
     long minKey = Long.MAX_VALUE;
     long maxKey = Long.MIN_VALUE;
     for (int index = start; index < end; index++) {
@@ -45,13 +45,12 @@ final class KeySorter {
     int middle = start;
     for (int index = start; index < end; index++) {
       long key = keys[index];
-      if (key <= pivot) {
-        int reference = references[index];
-        keys[index] = keys[middle];
-        references[index] = references[middle];
-        keys[middle] = key;
-        references[middle++] = reference;
-      }
+      int reference = references[index];
+      keys[index] = keys[middle];
+      references[index] = references[middle];
+      keys[middle] = key;
+      references[middle] = reference;
+      middle += key <= pivot ? 1 : 0;
     }
     return middle;
   }

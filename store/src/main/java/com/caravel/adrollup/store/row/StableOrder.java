@@ -1,16 +1,16 @@
-package com.caravel.adrollup.store.fold;
+package com.caravel.adrollup.store.row;
 
 import java.util.Arrays;
 
 /** Computes the result of a stable sort, without moving the elements. */
-final class StableOrder {
+public final class StableOrder {
   /** Counting is faster than comparing for up to this many possible keys per element. */
-  private static final int MAX_KEYS_PER_ELEMENT = 16;
+  private static final long MAX_KEYS_PER_ELEMENT = 16;
 
   private StableOrder() {}
 
   /** Replaces each of keys, which are in [0, keyCount), by its index in ascending order. */
-  static void replaceKeysByRanks(int[] keys, int keyCount) {
+  public static void replaceKeysByRanks(int[] keys, int keyCount) {
     if (keyCount > MAX_KEYS_PER_ELEMENT * keys.length) {
       long[] entries = new long[keys.length];
       Arrays.setAll(entries, index -> ((long) keys[index] << Integer.SIZE) | index);
