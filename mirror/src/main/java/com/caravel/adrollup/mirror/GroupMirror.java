@@ -18,7 +18,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Mirrors one site group for one fixed list of shards. Event loop only. */
+/** Mirrors one stripe of a site group for one fixed list of shards. Event loop only. */
 final class GroupMirror {
   /**
    * Readers ask again at once. Those that do not have left, and fetching for them wastes the link.
@@ -35,7 +35,8 @@ final class GroupMirror {
       CompletableFuture<Message<FreshResponse>> response) {}
 
   private final NodeEnvironment environment;
-  private final String groupName;
+  private final SiteGroup group;
+  private final Stripe stripe;
 
   private final long sessionId;
   private final MirrorContext context;
@@ -56,9 +57,10 @@ final class GroupMirror {
   private long lastPollMs;
   private boolean groupIdle;
 
-  GroupMirror(NodeEnvironment environment, LogClient client, SiteGroup group) {
+  GroupMirror(NodeEnvironment environment, LogClient client, SiteGroup group, Stripe stripe) {
     this.environment = environment;
-    groupName = group.name();
+    this.group = group;
+    this.stripe = stripe;
 
     sessionId = environment.random().nextLong(1, Long.MAX_VALUE);
     poller = new InventoryPoller(environment, client, group.nodes(), this::processInventories);
@@ -102,6 +104,10 @@ final class GroupMirror {
             context.routing().registerReader(nodeName, request.part()), request.maxBytes()));
   }
 
+  String getGroupName() {
+    return group.name();
+  }
+
   Connectivity getConnectivity() {
     return poller.getConnectivity();
   }
@@ -116,7 +122,7 @@ final class GroupMirror {
   }
 
   boolean isCompatibleWith(Topology topology) {
-    return topology.findGroup(groupName) != null
+    return topology.findGroup(group.name()) != null
         && context.routing().hasSameParts(new Routing(topology));
   }
 
@@ -133,7 +139,7 @@ final class GroupMirror {
     poller.startRound();
     freshLane.runMaintenance(capacityBytes / 2);
     backlogLane.runMaintenance(capacityBytes / 2);
-    if (hasReaders()) {
+    if (hasReaders() && stripe.index() == 0) {
       releaser.runMaintenance();
     }
     if (groupIdle) {
@@ -159,7 +165,7 @@ final class GroupMirror {
   MirrorStatus.Group createStatus() {
     Checkpoint checkpoint = poller.getCheckpoint();
     return new MirrorStatus.Group(
-        groupName,
+        group.name(),
         hasReaders(),
         connectivity,
         problem,
@@ -199,7 +205,7 @@ final class GroupMirror {
       recordActivity();
     }
     if (hasReaders()) {
-      freshLane.updateKnown(known);
+      freshLane.updateKnown(stripe.selectStreams(known, group));
     }
     // Otherwise the checkpoint travels with the batches that it names, which halves the responses.
     if (freshLane.isIdle()

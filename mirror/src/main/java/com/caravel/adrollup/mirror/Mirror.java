@@ -22,7 +22,7 @@ import java.util.function.Predicate;
 public final class Mirror {
   private final NodeEnvironment environment;
   private final LogClient client;
-  private final Map<String, GroupMirror> mirrorsByGroup = new TreeMap<>();
+  private final Map<String, GroupMirror> mirrorsByStripe = new TreeMap<>();
   private final Map<String, MirrorStatus.Traffic> closedTrafficByGroup = new TreeMap<>();
   private volatile MirrorStatus status = new MirrorStatus(List.of(), Map.of());
   private boolean maintenanceScheduled;
@@ -41,17 +41,17 @@ public final class Mirror {
     rpc.register(
         MirrorProtocol.READ_FRESH,
         (caller, request) ->
-            openMirror(request.body().group()).readFresh(caller.nodeName(), request.body()));
+            openMirror(request.body().stripe()).readFresh(caller.nodeName(), request.body()));
     rpc.register(
         MirrorProtocol.READ_BACKLOG,
         (caller, request) ->
-            openMirror(request.body().group()).readBacklog(caller.nodeName(), request.body()));
+            openMirror(request.body().stripe()).readBacklog(caller.nodeName(), request.body()));
     rpc.register(
         MirrorProtocol.PROBE,
         (_, request) ->
             CompletableFuture.completedFuture(
                 Message.of(
-                    new ProbeResponse(openMirror(request.body().group()).getConnectivity()))));
+                    new ProbeResponse(openMirror(request.body().stripe()).getConnectivity()))));
   }
 
   /** Returns the state as of the last poll. Thread-safe. */
@@ -59,8 +59,9 @@ public final class Mirror {
     return status;
   }
 
-  private GroupMirror openMirror(String groupName) {
-    GroupMirror mirror = mirrorsByGroup.get(groupName);
+  private GroupMirror openMirror(Stripe stripe) {
+    String groupName = stripe.group();
+    GroupMirror mirror = mirrorsByStripe.get(stripe.getName());
     if (mirror == null) {
       SiteGroup group = environment.topology().findGroup(groupName);
       if (group == null) {
@@ -70,9 +71,9 @@ public final class Mirror {
             "group=%s is not in topology version=%d"
                 .formatted(groupName, environment.topology().version()));
       }
-      mirror = new GroupMirror(environment, client, group);
-      mirrorsByGroup.put(groupName, mirror);
-      mirror.runMaintenance(getCapacityBytesPerGroup());
+      mirror = new GroupMirror(environment, client, group, stripe);
+      mirrorsByStripe.put(stripe.getName(), mirror);
+      mirror.runMaintenance(getCapacityBytesPerStripe());
       scheduleMaintenance();
     }
     mirror.recordRequest();
@@ -80,7 +81,7 @@ public final class Mirror {
   }
 
   private void scheduleMaintenance() {
-    if (!maintenanceScheduled && !mirrorsByGroup.isEmpty()) {
+    if (!maintenanceScheduled && !mirrorsByStripe.isEmpty()) {
       maintenanceScheduled = true;
       environment
           .loop()
@@ -92,32 +93,35 @@ public final class Mirror {
     maintenanceScheduled = false;
     closeMirrors(GroupMirror::isUnused);
     Map<String, MirrorStatus.Traffic> trafficByGroup = new TreeMap<>(closedTrafficByGroup);
-    mirrorsByGroup.forEach(
-        (groupName, mirror) -> {
-          mirror.runMaintenance(getCapacityBytesPerGroup());
-          trafficByGroup.merge(groupName, mirror.getTraffic(), MirrorStatus.Traffic::plus);
+    mirrorsByStripe.forEach(
+        (_, mirror) -> {
+          mirror.runMaintenance(getCapacityBytesPerStripe());
+          trafficByGroup.merge(
+              mirror.getGroupName(), mirror.getTraffic(), MirrorStatus.Traffic::plus);
         });
     status =
         new MirrorStatus(
-            mirrorsByGroup.values().stream().map(GroupMirror::createStatus).toList(),
+            mirrorsByStripe.values().stream().map(GroupMirror::createStatus).toList(),
             Collections.unmodifiableMap(trafficByGroup));
     scheduleMaintenance();
   }
 
   private void closeMirrors(Predicate<GroupMirror> condition) {
-    for (var entries = mirrorsByGroup.entrySet().iterator(); entries.hasNext(); ) {
+    for (var entries = mirrorsByStripe.entrySet().iterator(); entries.hasNext(); ) {
       var entry = entries.next();
       if (condition.test(entry.getValue())) {
         closedTrafficByGroup.merge(
-            entry.getKey(), entry.getValue().getTraffic(), MirrorStatus.Traffic::plus);
+            entry.getValue().getGroupName(),
+            entry.getValue().getTraffic(),
+            MirrorStatus.Traffic::plus);
         entry.getValue().close();
         entries.remove();
       }
     }
   }
 
-  private long getCapacityBytesPerGroup() {
+  private long getCapacityBytesPerStripe() {
     return MirrorSettings.getCacheBytes(environment.settings())
-        / Math.max(1, mirrorsByGroup.size());
+        / Math.max(1, mirrorsByStripe.size());
   }
 }

@@ -58,7 +58,7 @@ public final class MirrorProtocol {
    *
    * @param maxBytes the payload limit, which the last chunk may exceed; 0 asks for no batches
    */
-  public record FreshRequest(String group, Part part, Cursor cursor, long baseId, int maxBytes) {}
+  public record FreshRequest(Stripe stripe, Part part, Cursor cursor, long baseId, int maxBytes) {}
 
   /**
    * New batches and the mirror's view of the group.
@@ -86,13 +86,13 @@ public final class MirrorProtocol {
   /**
    * Names everything that the caller lacks, so that the mirror keeps what it fetches for others.
    */
-  public record BacklogRequest(String group, Part part, Coverage missing, int maxBytes) {}
+  public record BacklogRequest(Stripe stripe, Part part, Coverage missing, int maxBytes) {}
 
   /** Lists the payload's batches: none after a timeout, and possibly some that were not missing. */
   public record BacklogResponse(List<BatchRun> runs, List<Long> omittedAdvertisers) {}
 
-  /** Names the group to probe. */
-  public record ProbeRequest(String group) {}
+  /** Names the stripe to probe. */
+  public record ProbeRequest(Stripe stripe) {}
 
   /** The candidate's current access to the group. */
   public record ProbeResponse(Connectivity connectivity) {}

@@ -25,7 +25,14 @@ public final class MirrorSettings {
           "600ms",
           "Round trip to a site, queueing included, above which a mirror slows the backlog down.");
 
-  public static final List<Setting<?>> ALL = List.of(POLL_INTERVAL, CACHE_SIZE, MAX_ROUND_TRIP);
+  public static final Setting<Integer> STRIPE_MIN_SHARDS =
+      Setting.ofInt(
+          "mirror_stripe_min_shards",
+          4,
+          "Number of shards from which each site node's batches have their own mirror.");
+
+  public static final List<Setting<?>> ALL =
+      List.of(STRIPE_MIN_SHARDS, POLL_INTERVAL, CACHE_SIZE, MAX_ROUND_TRIP);
 
   private static final long MIN_POLL_INTERVAL_MS = 10;
   private static final int MAX_IDLE_POLL_FACTOR = 5;

@@ -3,27 +3,34 @@ package com.caravel.adrollup.mirror;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.simulation.Simulation;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MirrorAssignmentTest {
-  @Test
-  void spreadsGroupsAndMovesThemOnlyToAddedNodes() {
-    Topology smaller = Simulation.createTopology(List.of("east"), 4, Settings.DEFAULTS);
-    Topology larger = Simulation.createTopology(List.of("east"), 5, Settings.DEFAULTS);
-    Map<String, Integer> groupCountsByNode = new TreeMap<>();
-    for (int index = 0; index < 1_200; index++) {
-      List<String> candidates =
-          MirrorAssignment.rankCandidates(smaller, "group-" + index, "central-7");
-      assertThat(candidates).contains("central-7").doesNotHaveDuplicates();
-      assertThat(MirrorAssignment.rankCandidates(larger, "group-" + index, "central-1").getFirst())
-          .isIn(candidates.getFirst(), "central-13", "central-14", "central-15");
-      groupCountsByNode.merge(candidates.getFirst(), 1, Integer::sum);
+  @ParameterizedTest
+  @CsvSource({"1, 3, 2", "2, 6, 1", "4, 12, 2", "8, 18, 1"})
+  void spreadsStripesEvenly(int shardCount, int expectedMirrorCount, int maxStripeCount) {
+    Topology topology =
+        Simulation.createTopology(
+            List.of("a", "b", "c", "d", "e", "f"), shardCount, Settings.DEFAULTS);
+    Map<String, Integer> stripeCountsByNode = new TreeMap<>();
+    for (SiteGroup group : topology.groups()) {
+      for (Stripe stripe : Stripe.listStripes(topology, group)) {
+        List<String> candidates = MirrorAssignment.rankCandidates(topology, stripe, "central-2");
+        assertThat(candidates).contains("central-2").doesNotHaveDuplicates();
+        assertThat(MirrorAssignment.rankCandidates(topology, stripe, "central-1").subList(0, 3))
+            .isEqualTo(candidates.subList(0, 3));
+        stripeCountsByNode.merge(candidates.getFirst(), 1, Integer::sum);
+      }
     }
-    assertThat(groupCountsByNode.values()).hasSize(12).allMatch(count -> count > 60 && count < 140);
+    assertThat(stripeCountsByNode.values())
+        .hasSize(expectedMirrorCount)
+        .allMatch(count -> count <= maxStripeCount);
   }
 }

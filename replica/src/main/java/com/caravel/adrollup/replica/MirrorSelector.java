@@ -4,6 +4,7 @@ import com.caravel.adrollup.mirror.Connectivity;
 import com.caravel.adrollup.mirror.MirrorAssignment;
 import com.caravel.adrollup.mirror.MirrorProtocol;
 import com.caravel.adrollup.mirror.MirrorProtocol.ProbeRequest;
+import com.caravel.adrollup.mirror.Stripe;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Lane;
@@ -14,7 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Chooses a replica's mirror for one group: the best-ranked candidate among those with the best
+ * Chooses a replica's mirror for one stripe: the best-ranked candidate among those with the best
  * access to the site. All replicas apply this rule, so they converge on one mirror. Event loop
  * only.
  */
@@ -29,7 +30,7 @@ final class MirrorSelector {
   private static final int CONFIRMATION_ROUNDS = 2;
 
   private final ReplicaContext context;
-  private final String group;
+  private final Stripe stripe;
   private List<String> candidates = List.of();
   private long topologyVersion;
   private String mirror = "";
@@ -38,9 +39,9 @@ final class MirrorSelector {
   private long nextProbeMs;
   private long failureExpiryMs;
 
-  MirrorSelector(ReplicaContext context, String group) {
+  MirrorSelector(ReplicaContext context, Stripe stripe) {
     this.context = context;
-    this.group = group;
+    this.stripe = stripe;
     updateCandidates();
   }
 
@@ -94,7 +95,7 @@ final class MirrorSelector {
             nodeName,
             Lane.CONTROL,
             MirrorProtocol.PROBE,
-            Message.of(new ProbeRequest(group)),
+            Message.of(new ProbeRequest(stripe)),
             PROBE_TIMEOUT_MS)
         .handle(
             (response, failure) ->
@@ -120,7 +121,7 @@ final class MirrorSelector {
     if (topology.version() != topologyVersion) {
       topologyVersion = topology.version();
       candidates =
-          MirrorAssignment.rankCandidates(topology, group, context.environment().nodeName());
+          MirrorAssignment.rankCandidates(topology, stripe, context.environment().nodeName());
       if (!candidates.contains(mirror)) {
         selectMirror(candidates.getFirst());
       }

@@ -8,6 +8,7 @@ import com.caravel.adrollup.log.SiteLog;
 import com.caravel.adrollup.mirror.Mirror;
 import com.caravel.adrollup.mirror.MirrorAssignment;
 import com.caravel.adrollup.mirror.MirrorStatus;
+import com.caravel.adrollup.mirror.Stripe;
 import com.caravel.adrollup.model.batch.BatchCodec;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.StreamId;
@@ -111,7 +112,8 @@ final class ReplicationFixture {
 
   /** Returns the site's mirror candidate of the given rank. */
   String getCandidate(int rank) {
-    return MirrorAssignment.rankCandidates(simulation.getTopology(), SITE, centralNodes.getFirst())
+    return MirrorAssignment.rankCandidates(
+            simulation.getTopology(), new Stripe(SITE, 0, 1), centralNodes.getFirst())
         .get(rank);
   }
 

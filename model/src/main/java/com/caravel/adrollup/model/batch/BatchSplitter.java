@@ -2,13 +2,16 @@ package com.caravel.adrollup.model.batch;
 
 import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.model.topology.HomePlacement;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Routes the rows of a batch to shards. Rows keep their order. Thread-safe. */
 public final class BatchSplitter {
+  private static final int MIN_BLOCK_SIZE = 4;
+
   private BatchSplitter() {}
 
   /**
@@ -51,27 +54,43 @@ public final class BatchSplitter {
   private static List<EventBatch> splitByPosition(
       EventBatch batch, long[] positions, List<HashRange> ranges) {
     RowSelector selector = new RowSelector(batch);
-    int[] rowIndexes = new int[batch.getRowCount()];
-    List<EventBatch> parts = new ArrayList<>(ranges.size());
-    for (HashRange range : ranges) {
-      int rowCount = findRows(positions, range, rowIndexes);
-      parts.add(
-          rowCount == batch.getRowCount() ? batch : selector.selectRows(rowIndexes, rowCount));
+    EventBatch[] parts = new EventBatch[ranges.size()];
+    List<Integer> rangeIndexes =
+        IntStream.range(0, parts.length)
+            .boxed()
+            .sorted(Comparator.comparingLong(index -> ranges.get(index).start()))
+            .toList();
+    int[] allRows = IntStream.range(0, positions.length).toArray();
+    int[] blockRows = new int[positions.length];
+    int[] rows = new int[positions.length];
+    // Selecting a block of ranges first takes about twice the square root of their number in
+    // passes.
+    int blockSize = Math.max(MIN_BLOCK_SIZE, (int) Math.sqrt(parts.length));
+    for (int start = 0; start < parts.length; start += blockSize) {
+      List<Integer> block = rangeIndexes.subList(start, Math.min(parts.length, start + blockSize));
+      HashRange bounds =
+          new HashRange(
+              ranges.get(block.getFirst()).start(),
+              block.stream().mapToLong(index -> ranges.get(index).end()).max().orElseThrow());
+      int blockRowCount = findRows(positions, allRows, allRows.length, bounds, blockRows);
+      for (int index : block) {
+        int rowCount = findRows(positions, blockRows, blockRowCount, ranges.get(index), rows);
+        parts[index] = rowCount == positions.length ? batch : selector.selectRows(rows, rowCount);
+      }
     }
-    return parts;
+    return List.of(parts);
   }
 
-  /**
-   * Stores the indexes of the positions that range contains in rowIndexes, and returns their count.
-   */
-  private static int findRows(long[] positions, HashRange range, int[] rowIndexes) {
-    int rowCount = 0;
-    for (int row = 0; row < positions.length; row++) {
+  /** Copies to target those of rows[0, rowCount) whose position is in range, and counts them. */
+  private static int findRows(
+      long[] positions, int[] rows, int rowCount, HashRange range, int[] target) {
+    int targetCount = 0;
+    for (int index = 0; index < rowCount; index++) {
       // HashRange.contains without its branches, which random hashes make unpredictable.
-      long position = positions[row];
-      rowIndexes[rowCount] = row;
-      rowCount += (int) ((~(position - range.start()) & (position - range.end())) >>> 63);
+      long position = positions[rows[index]];
+      target[targetCount] = rows[index];
+      targetCount += (int) ((~(position - range.start()) & (position - range.end())) >>> 63);
     }
-    return rowCount;
+    return targetCount;
   }
 }

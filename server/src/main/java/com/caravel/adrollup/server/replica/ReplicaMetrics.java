@@ -8,6 +8,7 @@ import com.caravel.adrollup.store.FoldResult;
 import com.caravel.adrollup.store.StoreStatus;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** The metrics of a central node's mirror, replica and store. */
 final class ReplicaMetrics {
@@ -91,13 +92,20 @@ final class ReplicaMetrics {
                                 group,
                                 "lane",
                                 lane)));
-    for (MirrorStatus.Group group : mirror.groups()) {
+    Map<String, Boolean> unavailableByGroup = new TreeMap<>();
+    mirror
+        .groups()
+        .forEach(
+            group ->
+                unavailableByGroup.merge(
+                    group.group(), !group.unavailable().isEmpty(), Boolean::logicalOr));
+    for (Map.Entry<String, Boolean> entry : unavailableByGroup.entrySet()) {
       sink.addFlag(
           "adrollup_mirror_range_unavailable",
           "Whether a replica lacks batches that no answering site node stores.",
-          !group.unavailable().isEmpty(),
+          entry.getValue(),
           "group",
-          group.group());
+          entry.getKey());
     }
   }
 

@@ -34,7 +34,9 @@ public record RunConfiguration(
         Simulation.createTopology(
             sites,
             random.nextInt(3) == 0 ? 2 : 1,
-            drawSettings(random).with(HomePlacement.MIN_SHARDS.key(), seed % 2 == 0 ? "2" : "100"));
+            drawSettings(random)
+                .with(HomePlacement.MIN_SHARDS.key(), seed % 2 == 0 ? "2" : "100")
+                .with(MirrorSettings.STRIPE_MIN_SHARDS.key(), seed % 3 == 0 ? "2" : "100"));
     List<Fault> faults = new ArrayList<>(availableFaults);
     Collections.shuffle(faults, random);
     int faultTypeCount =
