@@ -67,7 +67,7 @@ public final class TopologyCommand {
                 topology,
                 "central",
                 NodeRole.CENTRAL,
-                SplitShard.NODE_COUNT,
+                SplitShard.NEW_REPLICA_COUNT,
                 topology.getChildren(parent).stream()
                     .flatMap(child -> child.replicas().stream())
                     .toList(),

@@ -21,7 +21,7 @@ import java.util.List;
  *     split has begun
  */
 public record SplitShard(int shardId, List<NodeSpec> nodes) implements TopologyChange {
-  public static final int NODE_COUNT = 2 * Topology.REPLICATION_FACTOR;
+  public static final int NEW_REPLICA_COUNT = 2 * Topology.REPLICATION_FACTOR;
 
   /** Children take over within this fraction of max_lag of the parent, so answers stay current. */
   private static final int MAX_LAG_DIVISOR = 3;
@@ -58,7 +58,7 @@ public record SplitShard(int shardId, List<NodeSpec> nodes) implements TopologyC
     Settings settings = topology.settings();
     boolean hasLongTermRollups =
         settings.get(RetentionSettings.RAW_FLOOR) > settings.get(RetentionSettings.ROLLUP_FLOOR);
-    TopologyBuilder builder = ChangeChecks.addNodes(topology, nodes, NODE_COUNT);
+    TopologyBuilder builder = ChangeChecks.addNodes(topology, nodes, NEW_REPLICA_COUNT);
     int firstId = topology.shards().getLast().id() + 1;
     List<HashRange> ranges = parent.range().split(2);
     for (int index = 0; index < ranges.size(); index++) {

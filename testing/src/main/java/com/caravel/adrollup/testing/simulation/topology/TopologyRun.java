@@ -88,7 +88,7 @@ public final class TopologyRun {
       case 0 ->
           new SplitShard(
               cluster.pickRandom(topology.shards()).id(),
-              createNodes(name, NodeRole.CENTRAL, SplitShard.NODE_COUNT));
+              createNodes(name, NodeRole.CENTRAL, SplitShard.NEW_REPLICA_COUNT));
       case 1 -> new AddGroup(group.site(), name, siteNodes);
       case 2 -> new AddGroup(name, name, siteNodes);
       case 3 -> drawReplacement(topology);

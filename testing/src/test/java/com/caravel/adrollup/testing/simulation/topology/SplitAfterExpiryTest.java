@@ -74,7 +74,7 @@ class SplitAfterExpiryTest {
               new SplitShard(
                   shardId,
                   TopologyRun.createNodes(
-                      "child" + shardId, NodeRole.CENTRAL, SplitShard.NODE_COUNT))));
+                      "child" + shardId, NodeRole.CENTRAL, SplitShard.NEW_REPLICA_COUNT))));
       assertClickCount(cluster);
     }
 

@@ -166,7 +166,7 @@ class TopologyChangeTest {
 
   private static SplitShard createSplit(String prefix) {
     return new SplitShard(
-        0, TopologyRun.createNodes(prefix, NodeRole.CENTRAL, SplitShard.NODE_COUNT));
+        0, TopologyRun.createNodes(prefix, NodeRole.CENTRAL, SplitShard.NEW_REPLICA_COUNT));
   }
 
   private String executeChange(TopologyChange change) {
