@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -55,6 +56,11 @@ record Measurement(
 
   /** Adds the percentiles of all samples, of the large advertiser's and of the others'. */
   void addLatencies(String label, List<QueryDriver.Sample> samples) {
+    List<String> errors =
+        samples.stream().map(QueryDriver.Sample::error).filter(Objects::nonNull).toList();
+    if (!errors.isEmpty()) {
+      System.err.printf("%s: %d unanswered, first: %s%n", label, errors.size(), errors.getFirst());
+    }
     addPercentile(label + " p50", 50, samples, QuerySelection.MIX);
     addPercentile(label + " p99", 99, samples, QuerySelection.MIX);
     addPercentile(

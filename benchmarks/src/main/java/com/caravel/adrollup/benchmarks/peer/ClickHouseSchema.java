@@ -5,7 +5,6 @@ import static com.caravel.adrollup.benchmarks.peer.SqlTimeKeys.HOUR_MS;
 import com.caravel.adrollup.benchmarks.peer.SqlDialect.Rollup;
 import java.util.List;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** ClickHouse's tables. journal/peer-comparison.md has the measurements behind each choice. */
 final class ClickHouseSchema {
@@ -72,7 +71,7 @@ final class ClickHouseSchema {
 
   private static String createRawTable(String name, String columns, String defaultCodec) {
     String enumColumns =
-        Stream.of("device", "os", "browser", "ad_format")
+        SqlReport.ENUM_COLUMNS.stream()
             .map(column -> "%s Enum8(%s)".formatted(column, SqlReport.listValues(column)))
             .collect(Collectors.joining(", "));
     return """

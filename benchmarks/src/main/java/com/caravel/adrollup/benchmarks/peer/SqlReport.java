@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 
 /** Translates a generated report request to SQL that both ClickHouse and DuckDB accept. */
 final class SqlReport {
+  static final List<String> ENUM_COLUMNS = List.of("device", "os", "browser", "ad_format");
   static final String UTC_DAY = "event_time - event_time % " + SqlTimeKeys.DAY_MS;
   static final String SORT_KEY = "advertiser, " + UTC_DAY + ", campaign, creative, event_time";
   static final String RAW_SUMS =
@@ -230,19 +231,21 @@ final class SqlReport {
             .get("values")
             .valueStream()
             .map(value -> value.isTextual() ? quoteText(value.asText()) : value.asText());
+    // ClickHouse converts some patterns to the enum, and fails, unless the column is cast.
+    String text = ENUM_COLUMNS.contains(column) ? "CAST(%s AS VARCHAR)".formatted(column) : column;
     return switch (filter.get("op").asText()) {
       case "in" -> joinClause("(" + column + " IN (", ", ", values) + "))";
       case "not_in" -> joinClause("(" + column + " NOT IN (", ", ", values) + "))";
       // Generated values contain no wildcard of LIKE.
       case "starts_with" ->
           joinClause(
-                  "(", " OR ", values.map(value -> "%s LIKE (%s || '%%')".formatted(column, value)))
+                  "(", " OR ", values.map(value -> "%s LIKE (%s || '%%')".formatted(text, value)))
               + ")";
       case "contains" ->
           joinClause(
                   "(",
                   " OR ",
-                  values.map(value -> "%s LIKE ('%%' || %s || '%%')".formatted(column, value)))
+                  values.map(value -> "%s LIKE ('%%' || %s || '%%')".formatted(text, value)))
               + ")";
       default -> throw new IllegalArgumentException("Unknown op in filter=" + filter);
     };
