@@ -22,6 +22,16 @@
       <version>4.4.1</version>
     </dependency>
     <dependency>
+      <groupId>org.apache.fory</groupId>
+      <artifactId>fory-json</artifactId>
+      <version>1.7.8</version>
+    </dependency>
+    <dependency>
+      <groupId>commons-io</groupId>
+      <artifactId>commons-io</artifactId>
+      <version>2.22.0</version>
+    </dependency>
+    <dependency>
       <groupId>com.caravel.adrollup</groupId>
       <artifactId>adrollup-workload</artifactId>
       <version>${project.version}</version>

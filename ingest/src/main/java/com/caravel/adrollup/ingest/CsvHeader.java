@@ -61,7 +61,7 @@ record CsvHeader(String separator, int line, List<InputColumn> columns) {
         .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
         .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
         .allowUnclosedQuote(false)
-        .maxBufferSize(IngestLimits.MAX_RECORD_CHARS);
+        .maxBufferSize(IngestLimits.MAX_RECORD_LENGTH);
   }
 
   private static String findNonBlankLine(Iterator<String> lines) {

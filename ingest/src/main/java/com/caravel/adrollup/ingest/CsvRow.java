@@ -27,10 +27,10 @@ final class CsvRow extends AbstractBaseCsvCallbackHandler<CsvRow> {
   protected void handleField(
       int fieldIndex, char[] buffer, int offset, int length, boolean isQuoted) {
     int start = offsets[cellCount];
-    if (start + length > IngestLimits.MAX_RECORD_CHARS || cellCount == MAX_CELL_COUNT) {
+    if (start + length > IngestLimits.MAX_RECORD_LENGTH || cellCount == MAX_CELL_COUNT) {
       throw new CsvParseException(
           "The record exceeds %d characters or %d cells"
-              .formatted(IngestLimits.MAX_RECORD_CHARS, MAX_CELL_COUNT));
+              .formatted(IngestLimits.MAX_RECORD_LENGTH, MAX_CELL_COUNT));
     }
     if (start + length > chars.length) {
       chars = Arrays.copyOf(chars, 2 * (start + length));

@@ -24,7 +24,7 @@ public final class EventReader {
 
   private final EventRecord event = new EventRecord(ReadOptions.DEFAULTS, EventRules.UNRESTRICTED);
   private final JsonEventParser jsonParser = new JsonEventParser(event);
-  private final NdjsonReader ndjsonReader = new NdjsonReader(jsonParser, event);
+  private final Utf8Buffer jsonText = new Utf8Buffer();
 
   private EventReader() {}
 
@@ -41,15 +41,21 @@ public final class EventReader {
       EventRules rules,
       EventSink sink)
       throws IOException {
-    Reader text = decodeText(input, charset);
     EventReader reader = POOL.acquire();
     reader.event.configure(options, rules, format == InputFormat.CSV);
     reader.jsonParser.configure(options);
     switch (format) {
-      case NDJSON -> reader.ndjsonReader.readLines(text, sink);
-      case JSON -> reader.jsonParser.readDocument(text, sink);
-      case CSV -> CsvEventReader.readRecords(text, options, reader.event, sink);
+      case NDJSON ->
+          new NdjsonReader(reader.jsonParser, reader.event, reader.jsonText.open(input, charset))
+              .readLines(sink);
+      case JSON ->
+          new JsonDocumentReader(
+                  reader.jsonParser, reader.event, reader.jsonText.open(input, charset), sink)
+              .readElements();
+      case CSV ->
+          CsvEventReader.readRecords(decodeText(input, charset), options, reader.event, sink);
     }
+    reader.jsonText.releaseInput();
     POOL.release(reader);
   }
 

@@ -33,6 +33,7 @@ public final class EventRecord {
 
   private final int[] stringStarts = new int[FIELD_COUNT];
   private final byte[] tuple = new byte[Tuples.MAX_TUPLE_BYTES];
+  private final char[] asciiChars = new char[64];
   private int stringByteCount;
 
   /** One bit per field index: the fields that the record names, and those that are not null. */
@@ -79,6 +80,32 @@ public final class EventRecord {
       }
     } catch (InvalidValueException e) {
       reject(e.toRejection(field, ErrorText.quote(CharBuffer.wrap(text, start, end - start))));
+    }
+  }
+
+  /** Sets field from its text form, the valid UTF-8 utf8[start, end). */
+  void setUtf8(EventField field, byte[] utf8, int start, int end) {
+    int length = end - start;
+    if (field.kind == Kind.STRING && isValidLength(field, length)) {
+      if (markPresent(field)) {
+        System.arraycopy(utf8, start, stringBytes, stringByteCount, length);
+        finishString(field, length);
+      }
+    } else if (length <= asciiChars.length && widenAscii(utf8, start, length)) {
+      setText(field, asciiChars, 0, length);
+    } else {
+      setText(field, new String(utf8, start, length, UTF_8));
+    }
+  }
+
+  /** Sets a field that takes integers. */
+  void setInteger(EventField field, long value) {
+    try {
+      if (markPresent(field)) {
+        values[field.index] = FieldValues.checkRange(field.kind, value);
+      }
+    } catch (InvalidValueException e) {
+      reject(e.toRejection(field, ErrorText.quote(Long.toString(value))));
     }
   }
 
@@ -241,15 +268,33 @@ public final class EventRecord {
     if (isCsv) {
       CsvValues.checkString(field, text, start, end);
     }
-    stringStarts[field.index] = target;
+    finishString(field, length);
+  }
+
+  /** Copies utf8[start, start + length) to asciiChars, and returns whether it is ASCII. */
+  private boolean widenAscii(byte[] utf8, int start, int length) {
+    int byteBits = 0;
+    for (int offset = 0; offset < length; offset++) {
+      byteBits |= utf8[start + offset];
+      asciiChars[offset] = (char) utf8[start + offset];
+    }
+    return byteBits >= 0;
+  }
+
+  private void finishString(EventField field, int length) {
+    stringStarts[field.index] = stringByteCount;
     values[field.index] = length;
     stringByteCount += length;
   }
 
+  private static boolean isValidLength(EventField field, int length) {
+    return field == EventField.EVENT_ID
+        ? length > 0 && length <= EventIds.MAX_TEXT_BYTES
+        : length <= SLOT_BYTES;
+  }
+
   private static void checkLength(EventField field, int length) throws InvalidValueException {
-    if (field == EventField.EVENT_ID
-        ? length == 0 || length > EventIds.MAX_TEXT_BYTES
-        : length > SLOT_BYTES) {
+    if (!isValidLength(field, length)) {
       throw new InvalidValueException(
           "invalid_value",
           "expected "

@@ -41,9 +41,7 @@ final class FieldValues {
     try {
       return UTF_8.newEncoder().encode(CharBuffer.wrap(text, start, end - start));
     } catch (CharacterCodingException e) {
-      throw new InvalidValueException(
-          "invalid_text",
-          "it has bytes that are not valid UTF-8 (or the stated charset), or a lone surrogate");
+      throw InvalidValueException.createInvalidText();
     }
   }
 
@@ -64,7 +62,14 @@ final class FieldValues {
     }
     long value = isNegative ? -magnitude : magnitude;
     boolean hasOverflow = isNegative ? value > 0 : value < 0;
-    if (!isValid || signBits < 0 || hasOverflow || value < kind.minValue || value > kind.maxValue) {
+    if (!isValid || signBits < 0 || hasOverflow) {
+      throw InvalidValueException.expecting(kind);
+    }
+    return checkRange(kind, value);
+  }
+
+  static long checkRange(Kind kind, long value) throws InvalidValueException {
+    if (value < kind.minValue || value > kind.maxValue) {
       throw InvalidValueException.expecting(kind);
     }
     return value;

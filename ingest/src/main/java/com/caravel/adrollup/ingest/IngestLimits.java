@@ -2,8 +2,8 @@ package com.caravel.adrollup.ingest;
 
 /** The fixed limits of input. docs/ingest.md states them. */
 public final class IngestLimits {
-  /** The length limit of an NDJSON line, a JSON string or a CSV field. */
-  public static final int MAX_RECORD_CHARS = 1 << 20;
+  /** The limit of a JSON event in bytes of UTF-8, and of a CSV record in characters. */
+  public static final int MAX_RECORD_LENGTH = 1 << 20;
 
   /** The nesting limit of JSON. Only ignored fields can hold objects or arrays. */
   public static final int MAX_NESTING_DEPTH = 64;

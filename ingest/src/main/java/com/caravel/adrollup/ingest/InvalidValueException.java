@@ -17,6 +17,12 @@ final class InvalidValueException extends Exception {
         "expected " + kind.description);
   }
 
+  static InvalidValueException createInvalidText() {
+    return new InvalidValueException(
+        "invalid_text",
+        "it has bytes that are not valid UTF-8 (or the stated charset), or a lone surrogate");
+  }
+
   Rejection toRejection(EventField field, String valueDescription) {
     return new Rejection(
         code, field.getFieldName() + " is " + valueDescription + "; " + getMessage());

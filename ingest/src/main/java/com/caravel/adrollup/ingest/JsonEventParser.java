@@ -3,44 +3,65 @@ package com.caravel.adrollup.ingest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.caravel.adrollup.ingest.EventField.Kind;
-import com.caravel.adrollup.model.error.ServiceException;
-import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.ByteSlices;
 import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
-import com.fasterxml.jackson.core.StreamReadFeature;
-import com.fasterxml.jackson.core.io.SerializedString;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
 import java.io.IOException;
-import java.io.Reader;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.apache.fory.json.ForyJson;
+import org.apache.fory.json.ForyJsonException;
+import org.apache.fory.json.reader.Utf8JsonReader;
 import org.jspecify.annotations.Nullable;
 
-/** Copies JSON objects to an {@link EventRecord}, without a String per field. Not thread-safe. */
+/**
+ * Copies JSON objects to an {@link EventRecord}. Fory's reader validates the syntax and the UTF-8,
+ * and a string without escapes is then taken from the input as it is. Not thread-safe.
+ */
 final class JsonEventParser {
-  static final JsonFactory FACTORY =
+  static final JsonFactory JACKSON_FACTORY =
       JsonFactory.builder()
-          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
-          .disable(StreamReadFeature.AUTO_CLOSE_SOURCE)
+          // Fory validates strings; an element with a control character still has an end.
+          .enable(JsonReadFeature.ALLOW_UNESCAPED_CONTROL_CHARS)
           .streamReadConstraints(
               StreamReadConstraints.builder()
                   .maxNestingDepth(IngestLimits.MAX_NESTING_DEPTH)
-                  .maxStringLength(IngestLimits.MAX_RECORD_CHARS)
-                  .maxNameLength(Dimension.MAX_VALUE_BYTES)
                   .build())
           .build();
 
+  private static final Pattern ENCODING_ERROR = Pattern.compile("UTF-8|surrogate");
+  private static final Pattern INEXACT_INTEGER_ERROR =
+      Pattern.compile("Expected integer|Long overflow");
+
+  private final ForyJson fory =
+      ForyJson.builder()
+          .withCodegen(false)
+          .withAsyncCompilation(false)
+          .withConcurrencyLevel(1)
+          .withMaxCachedFieldNames(0)
+          .maxDepth(IngestLimits.MAX_NESTING_DEPTH - 1)
+          .build();
   private final EventRecord event;
-  private final Map<String, Key> keysByName = new HashMap<>();
+  private final Map<String, JsonKey> keysByName = new HashMap<>();
 
   /** The predecessor of each object's first key. */
-  private final Key objectStart = new Key("", null);
+  private final JsonKey objectStart = new JsonKey("", null);
 
   private @Nullable ReadOptions options;
+  private byte[] bytes = {};
+  private int rangeEnd;
+
+  /** The offset of the first backslash after the start of some earlier string, or rangeEnd. */
+  private int nextEscape;
+
+  /** The index of the field whose value is being read, or -1, and where that value starts. */
+  private int fieldIndex;
+
+  private int valueStart;
 
   JsonEventParser(EventRecord event) {
     this.event = event;
@@ -58,121 +79,161 @@ final class JsonEventParser {
     newOptions.ignoredFields().forEach(name -> addKey(name, null));
   }
 
-  /** Reads arrays of events, or bare events. A record's line number is its position among them. */
-  void readDocument(Reader text, EventSink sink) throws IOException {
-    long position = 0;
-    try (JsonParser parser = FACTORY.createParser(text)) {
-      boolean isInArray = false;
-      for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
-        if (token == (isInArray ? JsonToken.END_ARRAY : JsonToken.START_ARRAY)) {
-          isInArray = !isInArray;
-        } else {
-          readEvent(parser);
-          event.finishRecord(++position, sink, () -> "");
-        }
-      }
-    } catch (JsonProcessingException e) {
-      JsonLocation location = e.getLocation();
-      throw ServiceException.invalidRequest(
-          "malformed_json",
-          "Invalid JSON at event "
-              + (position + 1)
-              + (location == null ? "" : " (" + location.offsetDescription() + ")")
-              + ": "
-              + describeError(e));
-    }
+  /**
+   * Passes a reader of utf8[start, end) to action.
+   *
+   * @throws ForyJsonException if the JSON is invalid, or action leaves more than whitespace
+   */
+  void readRange(byte[] utf8, int start, int end, Consumer<Utf8JsonReader> action) {
+    bytes = utf8;
+    rangeEnd = end;
+    nextEscape = -1;
+    fory.readUtf8(
+        utf8,
+        start,
+        end - start,
+        reader -> {
+          action.accept(reader);
+          return true;
+        });
   }
 
-  /** Consumes the value that starts at parser's current token. */
-  void readEvent(JsonParser parser) throws IOException {
-    if (parser.currentToken() != JsonToken.START_OBJECT) {
+  /** Consumes one value, within {@link #readRange}. */
+  void readEvent(Utf8JsonReader reader) {
+    fieldIndex = -1;
+    if (!reader.consumeNextToken('{')) {
       event.reject(
           new Rejection(
-              "malformed_json", "The event is " + skipValue(parser) + "; expected a JSON object"));
-      return;
-    }
-    Key previous = objectStart;
-    while (true) {
-      // Producers repeat one key order, and comparing with the predicted key avoids hashing.
-      Key key = previous.successor;
-      if (key == null || !parser.nextFieldName(key.name)) {
-        if ((key == null ? parser.nextToken() : parser.currentToken()) != JsonToken.FIELD_NAME) {
-          return;
+              "malformed_json", "The event is " + skipValue(reader) + "; expected a JSON object"));
+    } else if (!reader.consumeNextToken('}')) {
+      JsonKey previous = objectStart;
+      do {
+        // Producers repeat one key order, and comparing with the predicted key avoids hashing.
+        JsonKey key = previous.successor;
+        if (key == null || reader.peekToken() != '"' || !key.tryReadName(reader)) {
+          key = readKey(reader);
+          previous.successor = key;
         }
-        key = keysByName.get(parser.currentName());
-        previous.successor = key;
+        reader.expectNextToken(':');
+        if (key == null || key.field == null) {
+          reader.skipValue();
+        } else {
+          readValue(reader, key.field);
+        }
+        previous = key == null ? previous : key;
+      } while (reader.consumeNextCommaOrEndObject());
+    }
+  }
+
+  /** Rejects the event that ends at eventEnd, for the error with which reading it failed. */
+  void rejectEvent(ForyJsonException error, int eventEnd) {
+    String reason = describeError(error);
+    event.clear();
+    if (fieldIndex >= 0) {
+      EventField field = EventField.ALL.get(fieldIndex);
+      String rest = new String(bytes, valueStart, eventEnd - valueStart, UTF_8);
+      if (INEXACT_INTEGER_ERROR.matcher(reason).find()) {
+        event.reject(
+            InvalidValueException.expecting(field.kind)
+                .toRejection(field, "the number " + ErrorText.quote(rest.split("[\\s,}]", 2)[0])));
+      } else if (rest.startsWith("\"")
+          && (ENCODING_ERROR.matcher(reason).find() || rest.indexOf(Utf8Buffer.SUBSTITUTE) >= 0)) {
+        event.reject(
+            InvalidValueException.createInvalidText()
+                .toRejection(field, ErrorText.quote(rest.split("\"", 3)[1])));
       }
-      if (key == null) {
-        event.rejectUnknownField(parser.currentName());
-        readValue(parser, null);
+    }
+    event.reject(new Rejection("malformed_json", "Invalid JSON: " + reason));
+  }
+
+  /** Returns Fory's message without its position, which is relative to a buffer. */
+  static String describeError(ForyJsonException error) {
+    return String.valueOf(error.getMessage())
+        .split(" at JSON position", 2)[0]
+        .replace("Trailing content", "text follows the object; expected one event per line");
+  }
+
+  private @Nullable JsonKey readKey(Utf8JsonReader reader) {
+    if (reader.peekToken() != '"') {
+      throw new ForyJsonException("Expected a field name in double quotes");
+    }
+    String name = readString(reader);
+    JsonKey key = keysByName.get(name);
+    if (key == null) {
+      event.rejectUnknownField(name);
+    }
+    return key;
+  }
+
+  private void readValue(Utf8JsonReader reader, EventField field) {
+    char first = reader.peekToken();
+    int start = reader.position();
+    fieldIndex = field.index;
+    valueStart = start;
+    if (first == '"' && field.kind != Kind.BOOLEAN) {
+      reader.skipValue();
+      int end = reader.position();
+      if (hasEscape(start, end)) {
+        event.setText(field, unescapeString(start, end));
       } else {
-        readValue(parser, key.field);
-        previous = key;
+        event.setUtf8(field, bytes, start + 1, end - 1);
       }
-    }
-  }
-
-  /** Returns Jackson's message without its hints about parser settings and source locations. */
-  static String describeError(JsonProcessingException error) {
-    String message = error.getOriginalMessage();
-    for (String suffix : List.of(" (start marker", " (for ", ": enable `", ", from `")) {
-      int suffixStart = message.indexOf(suffix);
-      message = suffixStart < 0 ? message : message.substring(0, suffixStart);
-    }
-    // The round trip replaces lone surrogates, which a UTF-8 response cannot hold.
-    return new String(message.getBytes(UTF_8), UTF_8);
-  }
-
-  private void readValue(JsonParser parser, @Nullable EventField field) throws IOException {
-    JsonToken token = parser.nextToken();
-    if (field == null) {
-      parser.skipChildren();
-    } else if (field.kind != Kind.BOOLEAN
-        && (token == JsonToken.VALUE_STRING
-            || (token == JsonToken.VALUE_NUMBER_INT && field.kind != Kind.STRING))) {
-      char[] text = parser.getTextCharacters();
-      int start = parser.getTextOffset();
-      event.setText(field, text, start, start + parser.getTextLength());
-    } else if (token == JsonToken.VALUE_NULL) {
+    } else if (first >= '-' && first <= '9' && field.kind.minValue <= field.kind.maxValue) {
+      event.setInteger(field, reader.readLongTokenValue());
+    } else if (reader.tryReadNullToken()) {
       event.setNull(field);
-    } else if (token.isBoolean() && field == EventField.VOID) {
-      event.setVoid(token == JsonToken.VALUE_TRUE);
+    } else if ((first == 't' || first == 'f') && field == EventField.VOID) {
+      event.setVoid(reader.readBoolean());
     } else {
       event.reject(
-          InvalidValueException.expecting(field.kind).toRejection(field, skipValue(parser)));
+          InvalidValueException.expecting(field.kind).toRejection(field, skipValue(reader)));
     }
+    fieldIndex = -1;
   }
 
-  /** Consumes the current value, and returns a description of it. */
-  private static String skipValue(JsonParser parser) throws IOException {
-    String description =
-        switch (parser.currentToken()) {
-          case START_OBJECT -> "an object";
-          case START_ARRAY -> "an array";
-          case VALUE_STRING -> "the string " + ErrorText.quote(parser.getText());
-          case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT ->
-              "the number " + ErrorText.quote(parser.getText());
-          default -> parser.getText();
-        };
-    parser.skipChildren();
-    return description;
+  /** Consumes the next value, and returns a description of it. */
+  private String skipValue(Utf8JsonReader reader) {
+    char first = reader.peekToken();
+    if (first == '"') {
+      return "the string " + ErrorText.quote(readString(reader));
+    }
+    int start = reader.position();
+    reader.skipValue();
+    String text = new String(bytes, start, reader.position() - start, UTF_8);
+    return switch (first) {
+      case '{' -> "an object";
+      case '[' -> "an array";
+      case 't', 'f', 'n' -> text;
+      default -> "the number " + ErrorText.quote(text);
+    };
+  }
+
+  private String readString(Utf8JsonReader reader) {
+    int start = reader.position();
+    reader.skipValue();
+    int end = reader.position();
+    return hasEscape(start, end)
+        ? unescapeString(start, end)
+        : new String(bytes, start + 1, end - start - 2, UTF_8);
+  }
+
+  private boolean hasEscape(int start, int end) {
+    if (nextEscape < start) {
+      nextEscape = ByteSlices.findByte(bytes, start, rangeEnd, '\\');
+    }
+    return nextEscape < end;
+  }
+
+  /** Uses Jackson, because Fory creates Strings only with access to the JDK's internals. */
+  private String unescapeString(int start, int end) {
+    try (JsonParser parser = JACKSON_FACTORY.createParser(bytes, start, end - start)) {
+      return parser.nextTextValue();
+    } catch (IOException e) {
+      throw new ForyJsonException("Invalid escape", e);
+    }
   }
 
   private void addKey(String name, @Nullable EventField field) {
-    keysByName.put(name, new Key(name, field));
-  }
-
-  /** An accepted key, whose field is null if it is ignored. */
-  private static final class Key {
-    final SerializedString name;
-    final @Nullable EventField field;
-
-    /** The key that followed this one most recently. */
-    @Nullable Key successor;
-
-    Key(String name, @Nullable EventField field) {
-      this.name = new SerializedString(name);
-      this.field = field;
-    }
+    keysByName.put(name, new JsonKey(name, field));
   }
 }

@@ -244,7 +244,7 @@ class JsonInputTest {
             String.join(
                 "\n",
                 createLine("a"),
-                createLine("x".repeat(3 * IngestLimits.MAX_RECORD_CHARS)),
+                createLine("x".repeat(3 * IngestLimits.MAX_RECORD_LENGTH)),
                 createLine("b"),
                 "?"));
     assertThat(listErrors(result)).containsExactly("2 line_too_long", "4 malformed_json");

@@ -1,0 +1,36 @@
+package com.caravel.adrollup.model;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/** Operations on byte ranges, eight bytes at a time. */
+public final class ByteSlices {
+  private static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long LOW_BITS = 0x0101010101010101L;
+  private static final long HIGH_BITS = 0x8080808080808080L;
+
+  private ByteSlices() {}
+
+  /** Returns the eight bytes at bytes[offset] as a little-endian integer. */
+  public static long readWord(byte[] bytes, int offset) {
+    return (long) WORD.get(bytes, offset);
+  }
+
+  /** Returns the offset of the first ASCII character value in bytes[start, end), or end. */
+  public static int findByte(byte[] bytes, int start, int end, char value) {
+    int offset = start;
+    for (; offset <= end - Long.BYTES; offset += Long.BYTES) {
+      long difference = readWord(bytes, offset) ^ (value * LOW_BITS);
+      long zeroBytes = (difference - LOW_BITS) & ~difference & HIGH_BITS;
+      if (zeroBytes != 0) {
+        return offset + Long.numberOfTrailingZeros(zeroBytes) / Byte.SIZE;
+      }
+    }
+    while (offset < end && bytes[offset] != value) {
+      offset++;
+    }
+    return offset;
+  }
+}
