@@ -7,6 +7,7 @@ import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,15 @@ final class LogReader {
 
   /** Returns the first stored records in range, from one segment; only one may exceed maxBytes. */
   CompletableFuture<ByteBuffer> readRecords(StreamId stream, OffsetRange range, int maxBytes) {
+    StreamLog log = store.findLog(stream);
+    List<LogRecord> run = log == null ? List.of() : log.getLatestRun();
+    // A mirror that follows the tail asks for exactly what has just been written.
+    if (!run.isEmpty()
+        && run.getFirst().getOffset() == range.start()
+        && run.size() <= range.size()
+        && LogRecord.sumSizes(run) <= maxBytes) {
+      return CompletableFuture.completedFuture(LogRecord.encodeAll(run));
+    }
     return readWithRetries(stream, range, maxBytes, 1);
   }
 

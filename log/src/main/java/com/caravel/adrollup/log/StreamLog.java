@@ -56,6 +56,7 @@ final class StreamLog {
   private final LinkedHashMap<Long, OpenFile> openFilesByStart = new LinkedHashMap<>();
   private final NavigableMap<Long, LogRecord> queuedRecords = new TreeMap<>();
   private @Nullable CompletableFuture<Void> nextCommit;
+  private List<LogRecord> latestRun = List.of();
 
   StreamLog(NodeEnvironment environment, StreamId stream, Listener listener) {
     this.environment = environment;
@@ -88,6 +89,11 @@ final class StreamLog {
   @Nullable SegmentIndex findOpenIndex(Segment segment) {
     OpenFile openFile = openFilesByStart.get(segment.start());
     return openFile == null ? null : openFile.index();
+  }
+
+  /** Returns the consecutive records of the last durable write, until a segment is sealed. */
+  List<LogRecord> getLatestRun() {
+    return latestRun;
   }
 
   /** Completes once all records are on disk. Records that are already stored are skipped. */
@@ -169,6 +175,7 @@ final class StreamLog {
         .thenAccept(
             openFile -> {
               openFile.index().addRecords(run);
+              latestRun = run;
               openFilesByStart.putLast(segment.start(), openFile);
               putSegment(segment.withRecords(run));
               listener.onStored(
@@ -201,6 +208,7 @@ final class StreamLog {
               .thenAccept(
                   renamed -> {
                     openFilesByStart.remove(renamed.start());
+                    latestRun = List.of();
                     putSegment(renamed);
                   });
         });
