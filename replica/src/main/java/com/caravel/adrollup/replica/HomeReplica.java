@@ -187,12 +187,17 @@ public final class HomeReplica {
     ShardStore shardStore = replica.getStore();
     LargeAdvertiserDetector currentDetector = detector;
     int shardCount = environment.topology().getActiveShards().size();
+    long oldestTimeMs = target.getRequiredRetention().rawFloorMs();
     long wallTimeMs = environment.clock().getWallTimeMs();
     Callable<Set<Long>> detection =
         () -> {
           try (StoreSnapshot snapshot = shardStore.pinSnapshot()) {
             return currentDetector.findLargeAdvertisers(
-                snapshot, shardStore.getStatus().eventCount(), shardCount, wallTimeMs);
+                snapshot,
+                shardStore.getStatus().eventCount(),
+                shardCount,
+                oldestTimeMs,
+                wallTimeMs);
           }
         };
     var _ =

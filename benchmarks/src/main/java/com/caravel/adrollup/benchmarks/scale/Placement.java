@@ -34,7 +34,11 @@ interface Placement {
     try (StoreSnapshot snapshot = sample.pinSnapshot()) {
       return new LargeAdvertiserDetector()
           .findLargeAdvertisers(
-              snapshot, sample.getStatus().eventCount(), partCount, System.currentTimeMillis());
+              snapshot,
+              sample.getStatus().eventCount(),
+              partCount,
+              PlacementCommand.START_MS,
+              PlacementCommand.END_MS);
     }
   }
 }

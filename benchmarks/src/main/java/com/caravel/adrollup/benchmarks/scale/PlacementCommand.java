@@ -25,7 +25,9 @@ import picocli.CommandLine.Spec;
     description =
         "Compares three placements of events on many one-thread nodes in this process. Fails if an answer is wrong.")
 public final class PlacementCommand implements Callable<Integer> {
-  private static final long END_MS = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
+  static final long END_MS = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
+  static final long START_MS = END_MS - Duration.ofDays(8).toMillis();
+
   private static final int BATCH_SIZE = 32_768;
 
   @Spec private CommandSpec spec;
@@ -58,8 +60,7 @@ public final class PlacementCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    EventGenerator history =
-        new EventGenerator(seed, eventCount, END_MS - Duration.ofDays(8).toMillis(), END_MS);
+    EventGenerator history = new EventGenerator(seed, eventCount, START_MS, END_MS);
     DeliveryPlan plan = new DeliveryPlan(history, BATCH_SIZE);
     List<EventBatch> batches =
         LongStream.range(0, plan.getBatchCount())
