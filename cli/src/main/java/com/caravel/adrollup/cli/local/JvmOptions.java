@@ -54,6 +54,9 @@ final class JvmOptions {
           List.of(
               "-Xms" + heapMib / 2 + "m", "-XX:+UseTransparentHugePages", VECTOR_MODULE_OPTION));
     }
+    if (overrides.contains("-Xmx")) {
+      options.removeIf(option -> option.startsWith("-Xms"));
+    }
     Pattern.compile("\\s+")
         .splitAsStream(overrides)
         .filter(option -> !option.isEmpty())

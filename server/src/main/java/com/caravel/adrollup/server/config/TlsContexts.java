@@ -1,5 +1,6 @@
 package com.caravel.adrollup.server.config;
 
+import com.caravel.adrollup.transport.netty.NodeTls;
 import com.caravel.adrollup.transport.netty.PeerDirectory;
 import java.io.IOException;
 import java.io.InputStream;
@@ -37,7 +38,7 @@ public final class TlsContexts {
   /**
    * Returns the context for mutual TLS between nodes, after checking that peers would accept it.
    */
-  public static SSLContext createNodeContext(NodeConfig config) {
+  public static NodeTls createNodeContext(NodeConfig config) {
     X509TrustManager trustManager =
         ConfigFiles.parseValue("ca_file", config.caFile(), TlsContexts::readTrustManager);
     X509Certificate[] chain =
@@ -58,7 +59,7 @@ public final class TlsContexts {
     return ConfigFiles.parseValue(
         "node_tls.key_file",
         config.nodeTls().keyFile(),
-        file -> createContext(readKeyManagers(file, chain), trustManager));
+        file -> new NodeTls(readKeyManagers(file, chain)[0], trustManager));
   }
 
   /** Returns the context in which the node serves clients, or null for plain HTTP. */

@@ -18,6 +18,7 @@ import com.caravel.adrollup.transport.Rpc;
 import com.caravel.adrollup.transport.TopologyStore;
 import com.caravel.adrollup.transport.netty.NettyNetwork;
 import com.caravel.adrollup.transport.netty.NetworkLimits;
+import com.caravel.adrollup.transport.netty.NodeTls;
 import com.caravel.adrollup.transport.system.LocalDisk;
 import com.caravel.adrollup.transport.system.ThreadEventLoop;
 import com.nimbusds.jose.jwk.ECKey;
@@ -117,7 +118,7 @@ public final class Node implements AutoCloseable {
 
   private static NodeContext createContext(
       NodeConfig config, Resources resources, Consumer<Throwable> haltAction) throws IOException {
-    SSLContext nodeTls = TlsContexts.createNodeContext(config);
+    NodeTls nodeTls = TlsContexts.createNodeContext(config);
     ECKey topologyKey =
         ConfigFiles.parseValue(
             "topology_key_file",

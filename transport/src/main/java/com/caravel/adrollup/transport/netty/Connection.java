@@ -11,9 +11,6 @@ import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Objects;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLEngine;
-import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
@@ -53,16 +50,8 @@ abstract sealed class Connection extends SimpleChannelInboundHandler<ByteBuf>
   abstract void onClosed(Throwable cause);
 
   /** Builds the pipeline of newChannel. */
-  final void attachChannel(Channel newChannel, SSLContext sslContext) {
-    SSLEngine engine = sslContext.createSSLEngine();
-    engine.setUseClientMode(this instanceof OutboundConnection);
-    SSLParameters parameters =
-        new SSLParameters(new String[] {"TLS_AES_128_GCM_SHA256"}, new String[] {"TLSv1.3"});
-    parameters.setNeedClientAuth(true);
-    // Offering one group halves the key generation of each handshake.
-    parameters.setNamedGroups(new String[] {"secp256r1"});
-    engine.setSSLParameters(parameters);
-    SslHandler tls = new SslHandler(engine);
+  final void attachChannel(Channel newChannel, NodeTls nodeTls) {
+    SslHandler tls = nodeTls.createHandler(this instanceof OutboundConnection, newChannel.alloc());
     tls.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MS);
     channel = newChannel;
     newChannel.pipeline().addLast(tls, this);

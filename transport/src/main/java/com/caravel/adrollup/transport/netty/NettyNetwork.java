@@ -31,7 +31,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import javax.net.ssl.SSLContext;
 
 /**
  * The production network: one multiplexed TCP connection per peer and lane, always with mutual TLS
@@ -45,7 +44,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   private record LinkKey(String peerName, Lane lane) {}
 
-  private final SSLContext sslContext;
+  private final NodeTls nodeTls;
   private final PeerDirectory directory;
   private final NetworkLimits limits;
   private final EventLoopGroup group;
@@ -54,11 +53,8 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private volatile Receiver receiver =
       (_, _) -> CompletableFuture.failedFuture(new IOException("The node is starting"));
 
-  /**
-   * Creates a network whose sslContext holds this node's key and trusts the cluster's authority.
-   */
-  public NettyNetwork(SSLContext sslContext, PeerDirectory directory, NetworkLimits limits) {
-    this.sslContext = sslContext;
+  public NettyNetwork(NodeTls nodeTls, PeerDirectory directory, NetworkLimits limits) {
+    this.nodeTls = nodeTls;
     this.directory = directory;
     this.limits = limits;
     int threadCount = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_THREAD);
@@ -163,7 +159,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
         connections.add(connection);
         channel.closeFuture().addListener(_ -> connections.remove(connection));
         channel.config().setWriteBufferWaterMark(WRITE_BUFFER_LIMITS);
-        connection.attachChannel(channel, sslContext);
+        connection.attachChannel(channel, nodeTls);
       }
     };
   }
