@@ -1,5 +1,6 @@
 package com.caravel.adrollup.engine;
 
+import com.caravel.adrollup.engine.schedule.Priority;
 import com.caravel.adrollup.engine.aggregate.Aggregation;
 import com.caravel.adrollup.engine.aggregate.Resources;
 import com.caravel.adrollup.engine.aggregate.Tuning;
@@ -29,6 +30,12 @@ import java.util.function.Supplier;
 public final class ShardEngine {
   private final EventLoop loop;
   private final MorselScheduler scheduler;
+private final MorselScheduler lowPriorityScheduler;
+
+/** Runs the queries that may wait for the archive. It leaves half of that pool to folds. */
+private final MorselScheduler archiveScheduler;
+
+
   private final ShardPlanner planner = new ShardPlanner();
   private final Resources resources;
   private final ReportGatherer gatherer;
@@ -45,15 +52,18 @@ public final class ShardEngine {
 
   ShardEngine(EventLoop loop, Resources resources, ReportGatherer gatherer) {
     this.loop = loop;
-    this.scheduler = new MorselScheduler(loop);
+    int threadCount = loop.getParallelism(WorkerPool.QUERY);
+scheduler = new MorselScheduler(loop, WorkerPool.QUERY, threadCount);
+lowPriorityScheduler = new MorselScheduler(loop, WorkerPool.LOW_PRIORITY_QUERY, Math.ceilDiv(threadCount, Integer.getInteger("lowdiv", 1)));
+archiveScheduler = new MorselScheduler(loop, WorkerPool.ARCHIVE, Math.ceilDiv(loop.getParallelism(WorkerPool.ARCHIVE), 2));
     this.resources = resources;
     this.gatherer = gatherer;
   }
 
   /** Selects the rows that {@code query} reads, from which its cost is known. */
   public CompletableFuture<ShardPlan> planQuery(ReportQuery query, StoreSnapshot snapshot) {
-    return completeOnLoop(
-        planner.planQuery(query, snapshot, scheduler.createJob(new Cancellation())));
+    MorselScheduler selected = selectScheduler(snapshot.hasArchivedRows(query.fromMs(), query.toMs()), Priority.NORMAL);
+return completeOnLoop(planner.planQuery(query, snapshot, selected.createJob(new Cancellation())));
   }
 
   /** Runs a short {@code task} on the query pool, ahead of the tasks of running queries. */
@@ -66,17 +76,15 @@ public final class ShardEngine {
    */
   public CompletableFuture<PartialResult> execute(
       ShardPlan plan, GroupSelection selection, Cancellation cancellation) {
-    return execute(plan, selection, cancellation, Integer.MAX_VALUE);
+    return execute(plan, selection, cancellation, Priority.NORMAL);
   }
 
   /**
-   * Like {@link #execute(ShardPlan, GroupSelection, Cancellation)}, on at most {@code
-   * maxParallelism} threads.
+   * Like {@link #execute(ShardPlan, GroupSelection, Cancellation)}, with the given {@code priority}.
    */
   public CompletableFuture<PartialResult> execute(
-      ShardPlan plan, GroupSelection selection, Cancellation cancellation, int maxParallelism) {
-    Job job = scheduler.createJob(cancellation);
-    int parallelism = Math.clamp(maxParallelism, 1, loop.getParallelism(WorkerPool.QUERY));
+      ShardPlan plan, GroupSelection selection, Cancellation cancellation, Priority priority) { Job job = selectScheduler(plan.mayReadArchive, priority).createJob(cancellation);
+    int parallelism = loop.getParallelism(WorkerPool.QUERY);
     ReportQuery query = adaptQuery(plan.query, selection);
     Function<ReportQuery, CompletableFuture<PartialResult>> aggregator =
         part ->
@@ -101,14 +109,13 @@ public final class ShardEngine {
       ReportQuery query,
       int maxRowCount,
       int shardCount,
-      ShardFetcher fetcher,
-      Cancellation cancellation) {
+      ShardFetcher fetcher, Cancellation cancellation, Priority priority) {
     CompletableFuture<PartialResult> report =
         shardCount == 1
             ? CompletableFuture.completedFuture(GroupSelection.ofReport(maxRowCount))
                 .thenComposeAsync(selection -> fetcher.fetchGroups(0, selection), loop)
             : gatherer.gatherReport(
-                query, maxRowCount, shardCount, fetcher, scheduler.createJob(cancellation));
+                query, maxRowCount, shardCount, fetcher, selectScheduler(false, priority).createJob(cancellation));
     return completeOnLoop(report);
   }
 
@@ -136,7 +143,9 @@ public final class ShardEngine {
     return query.toBuilder().metrics(List.copyOf(query.getRequiredSums())).having(List.of());
   }
 
-  private <T> CompletableFuture<T> completeOnLoop(CompletableFuture<T> future) {
+  private MorselScheduler selectScheduler(boolean mayReadArchive, Priority priority) { if (mayReadArchive) { return archiveScheduler; } return priority == Priority.LOW ? lowPriorityScheduler : scheduler; }
+
+private <T> CompletableFuture<T> completeOnLoop(CompletableFuture<T> future) {
     return future.whenCompleteAsync((_, _) -> {}, loop);
   }
 }

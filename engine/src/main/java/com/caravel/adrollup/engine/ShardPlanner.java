@@ -67,7 +67,7 @@ final class ShardPlanner {
                       scansByTask.forEach(scans::addAll);
                       return new ShardPlan(
                           query,
-                          new ScanSet(scans, new TimeIndex(firstBuckets, scans), dictionaries));
+                          new ScanSet(scans, new TimeIndex(firstBuckets, scans), dictionaries), snapshot.hasArchivedRows(query.fromMs(), query.toMs()));
                     }));
   }
 }

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.engine;
 
+import com.caravel.adrollup.engine.schedule.Priority;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -243,7 +244,7 @@ class EnginePropertyTest {
                     result ->
                         PartialResultCodec.decodeResult(PartialResultCodec.encodeResult(result)));
     return engine
-        .gatherReport(query, maxRowCount, shards.snapshots.size(), fetcher, cancellation)
+        .gatherReport(query, maxRowCount, shards.snapshots.size(), fetcher, cancellation, Priority.LOW)
         .whenComplete((_, _) -> plans.forEach(plan -> plan.resultNow().close()));
   }
 

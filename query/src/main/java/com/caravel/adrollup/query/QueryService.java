@@ -55,7 +55,7 @@ public final class QueryService {
     admission = new AdmissionController(environment);
     sessions = new SessionManager(environment, snapshotSupplier, admission);
     coordinator = new QueryCoordinator(environment, sessions);
-    groupOperation = new GroupOperation(environment, engine);
+    groupOperation = new GroupOperation(environment, engine, admission);
     composer = new ReportComposer(engine, groupOperation);
     sessions.registerOperation(groupOperation);
   }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * called.
  */
 public final class QueryDriver implements AutoCloseable {
-  private static final int MAX_QUERIES_IN_FLIGHT = 1_000;
+  private static final int MAX_QUERIES_IN_FLIGHT = 4_000;
   private static final double MISS_LATENCY_MS = 3_000;
 
   /** A finished query; error is null if it was answered. */

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.benchmarks.scan;
 
+import com.caravel.adrollup.engine.schedule.Priority;
 import com.caravel.adrollup.engine.ShardEngine;
 import com.caravel.adrollup.engine.ShardPlan;
 import com.caravel.adrollup.engine.result.PartialResult;
@@ -224,8 +225,7 @@ public final class EngineBenchmark {
             (shardIndex, selection) ->
                 plans
                     .get(shardIndex)
-                    .thenCompose(plan -> engine.execute(plan, selection, cancellation)),
-            cancellation)
+                    .thenCompose(plan -> engine.execute(plan, selection, cancellation)), cancellation, Priority.NORMAL)
         .whenComplete((_, _) -> plans.forEach(plan -> plan.resultNow().close()));
   }
 

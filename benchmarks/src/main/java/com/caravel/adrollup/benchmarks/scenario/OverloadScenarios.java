@@ -1,5 +1,8 @@
 package com.caravel.adrollup.benchmarks.scenario;
 
+import java.util.stream.Collectors;
+import java.util.Map;
+import java.util.Objects;
 import com.caravel.adrollup.benchmarks.load.ClosedLoop;
 import com.caravel.adrollup.benchmarks.load.QueryDriver;
 import com.caravel.adrollup.benchmarks.load.QueryTarget;
@@ -44,38 +47,20 @@ final class OverloadScenarios {
                 SATURATING_THREAD_COUNT,
                 index -> load.executeQuery(load.queries.getQuery(index).request()))
             .successRate();
-    Queue<Timing> refusals = new ConcurrentLinkedQueue<>();
-    QueryTarget target =
-        request -> {
-          long startNanos = System.nanoTime();
-          try {
-            return load.executeQuery(request);
-          } catch (ApiException e) {
-            refusals.add(Timing.measureSince(startNanos));
-            throw e;
-          }
-        };
-    try (QueryDriver overload = new QueryDriver(target, load.queries::getQuery, (_, _) -> {})) {
+    try (QueryDriver overload = new QueryDriver(load::executeQuery, load.queries::getQuery, (_, _) -> {})) {
       overload.setRate(OVERLOAD_FACTOR * capacity);
       TimeWindow window = load.runPhase();
       overload.drainQueries(ScenarioLoad.TIMEOUT);
       load.setLoad(1, 1);
-      List<QueryDriver.Sample> samples = overload.getSamples();
-      long answerCount =
-          samples.stream()
-              .filter(
-                  sample -> sample.error() == null && sample.timing().getEndMs() <= window.endMs())
-              .count();
-      int seconds = load.workload.durationSeconds;
-      return () ->
-          "capacity %.0f/s; sent %d/s, answered %d/s; %s"
-              .formatted(
-                  capacity,
-                  samples.size() / seconds,
-                  answerCount / seconds,
-                  describeRefusals(List.copyOf(refusals)));
-    }
-  }
+      return () -> "capacity %.0f/s; %s".formatted(capacity, describeOutcomes(overload.getSamples(), window)); } }
+
+/** Describes an open loop that ran during window. Refusals are timed from their scheduled start. */
+static String describeOutcomes(List<QueryDriver.Sample> samples, TimeWindow window) {
+double seconds = (window.endMs() - window.startMs()) / 1e3;
+Map<String, List<Timing>> timingsByError = samples.stream().collect(Collectors.groupingBy(sample -> Objects.requireNonNullElse(sample.error(), ""), Collectors.mapping(QueryDriver.Sample::timing, Collectors.toList())));
+List<Timing> answers = timingsByError.getOrDefault("", List.of());
+List<Timing> refusals = timingsByError.getOrDefault("query_overloaded", List.of());
+return "sent %.0f/s, with %.0f answers/s (p99 %.0f ms), %d failures and %s".formatted(samples.size() / seconds, answers.stream().filter(timing -> timing.getEndMs() <= window.endMs()).count() / seconds, Timing.getPercentileMs(answers.stream(), 99), samples.size() - answers.size() - refusals.size(), describeRefusals(refusals)); }
 
   /**
    * Repeats a batch of the history from enough clients to saturate the sites, then five times as

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.benchmarks.scenario;
 
+import com.caravel.adrollup.benchmarks.load.ClusterClient;
 import com.caravel.adrollup.benchmarks.load.ClosedLoop;
 import com.caravel.adrollup.benchmarks.load.ClusterMetrics;
 import com.caravel.adrollup.benchmarks.load.IngestDriver;
@@ -66,25 +67,23 @@ final class SkewScenarios {
 
   /** Sends the large advertiser's ad hoc queries at ten times the rate of the whole mix. */
   static Supplier<String> floodQueries(ScenarioLoad load, TimeWindow baseline)
-      throws InterruptedException, TimeoutException {
+      throws IOException, InterruptedException, TimeoutException {
     List<GeneratedQuery> queries =
         LongStream.range(0, 4_000)
             .mapToObj(index -> load.queries.getQuery(index, QueryClass.AD_HOC))
             .filter(GeneratedQuery::isLargeAdvertiser)
             .toList();
-    try (QueryDriver flood =
-        new QueryDriver(
-            load::executeQuery,
+    try (ClusterClient client = new ClusterClient(load.cluster.readClusterFile()); QueryDriver flood = new QueryDriver(client,
             index -> queries.get((int) (index % queries.size())),
             (_, _) -> {})) {
       flood.setRate(FLOOD_FACTOR * load.workload.queryRate);
       TimeWindow window = load.runPhase();
       flood.drainQueries(ScenarioLoad.TIMEOUT);
       return () ->
-          "other advertisers' p99 went from %.0f to %.0f ms"
+          "other advertisers' p99 went from %.0f to %.0f ms; the flood %s; %s"
               .formatted(
                   load.getReportP99Ms(baseline, QuerySelection.OTHER_ADVERTISERS),
-                  load.getReportP99Ms(window, QuerySelection.OTHER_ADVERTISERS));
+                  load.getReportP99Ms(window, QuerySelection.OTHER_ADVERTISERS), OverloadScenarios.describeOutcomes(flood.getSamples(), window), load.getLatencies(window));
     }
   }
 

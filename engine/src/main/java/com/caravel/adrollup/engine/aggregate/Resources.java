@@ -1,5 +1,6 @@
 package com.caravel.adrollup.engine.aggregate;
 
+import com.caravel.adrollup.engine.schedule.Priority;
 import com.caravel.adrollup.engine.schedule.MemoryPool;
 import java.util.concurrent.CompletableFuture;
 
@@ -42,7 +43,7 @@ public final class Resources {
     Lease lease = new Lease(addLeasedBytes(maxBytes), new CompletableFuture<>());
     var _ =
         memory
-            .runWithReservation(lease.byteCount(), lease::closed)
+            .runWithReservation(lease.byteCount(), Priority.NORMAL, lease::closed)
             .thenRun(() -> addLeasedBytes(-lease.byteCount()));
     return lease;
   }

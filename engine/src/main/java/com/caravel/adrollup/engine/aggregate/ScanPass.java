@@ -72,7 +72,7 @@ final class ScanPass {
                 ? 0
                 : aggregator.getRequiredBytes() + context.encoder.getMaxTableBytes());
     return context.resources.memory.runWithReservation(
-        Math.min(requiredBytes, context.resources.maxPassBytes * 4 / 3),
+        Math.min(requiredBytes, context.resources.maxPassBytes * 4 / 3), context.job.getPriority(),
         () -> runStages().thenApply(_ -> this));
   }
 

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.engine.schedule;
 
+import java.util.Comparator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Grants query memory from a fixed budget. A query reserves once, before it starts, so waiting
  * cannot deadlock. Large reservations are granted in arrival order and never take the last eighth
- * of the budget, so small ones do not wait for them. Admission bounds the number of waiting
+ * of the budget, so small ones do not wait for them. Reservations of low priority leave half of the budget, and never precede a normal one. Admission bounds the number of waiting
  * queries. Thread-safe.
  */
 public final class MemoryPool {
@@ -18,9 +19,9 @@ public final class MemoryPool {
 
   private final long budgetBytes;
   private final List<Request> waitingRequests = new ArrayList<>();
-  private long reservedBytes;
+  private long reservedBytes; private long lowPriorityBytes;
 
-  private record Request(long bytes, CompletableFuture<@Nullable Void> grant) {}
+  private record Request(long bytes, Priority priority, CompletableFuture<@Nullable Void> grant) {}
 
   public MemoryPool(long budgetBytes) {
     this.budgetBytes = budgetBytes;
@@ -28,30 +29,30 @@ public final class MemoryPool {
 
   /** Runs {@code action} once {@code bytes} are available, and holds them until it completes. */
   public <T> CompletableFuture<T> runWithReservation(
-      long bytes, Supplier<CompletableFuture<T>> action) {
-    Request request = new Request(bytes, new CompletableFuture<>());
+      long bytes, Priority priority, Supplier<CompletableFuture<T>> action) {
+    Request request = new Request(bytes, priority, new CompletableFuture<>());
     synchronized (this) {
-      waitingRequests.add(request);
+      waitingRequests.add(request); waitingRequests.sort(Comparator.comparing(Request::priority));
     }
-    releaseAndGrant(0);
+    releaseAndGrant(0, priority);
     return request
         .grant()
         .thenCompose(_ -> action.get())
-        .whenComplete((_, _) -> releaseAndGrant(bytes));
+        .whenComplete((_, _) -> releaseAndGrant(bytes, priority));
   }
 
   public synchronized long getReservedBytes() {
     return reservedBytes;
   }
 
-  private void releaseAndGrant(long releasedBytes) {
+  private void releaseAndGrant(long releasedBytes, Priority priority) {
     List<Request> grantedRequests = new ArrayList<>();
     synchronized (this) {
-      reservedBytes -= releasedBytes;
+      addReservation(-releasedBytes, priority);
       boolean hasBlockedRequest = false;
       for (Request request : waitingRequests) {
-        if (canGrant(request.bytes(), hasBlockedRequest)) {
-          reservedBytes += request.bytes();
+        if (isWithinShare(request) && canGrant(request.bytes(), hasBlockedRequest)) {
+          addReservation(request.bytes(), request.priority());
           grantedRequests.add(request);
         } else {
           hasBlockedRequest = true;
@@ -62,7 +63,11 @@ public final class MemoryPool {
     grantedRequests.forEach(request -> request.grant().complete(null));
   }
 
-  private boolean canGrant(long bytes, boolean hasBlockedPredecessor) {
+  private void addReservation(long bytes, Priority priority) { reservedBytes += bytes; lowPriorityBytes += priority == Priority.LOW ? bytes : 0; }
+
+private boolean isWithinShare(Request request) { return request.priority() == Priority.NORMAL || lowPriorityBytes == 0 || lowPriorityBytes + request.bytes() <= budgetBytes / 2; }
+
+private boolean canGrant(long bytes, boolean hasBlockedPredecessor) {
     long remainingBytes = budgetBytes - reservedBytes - bytes;
     if (bytes <= budgetBytes / SMALL_RESERVATION_DIVISOR) {
       return remainingBytes >= 0;

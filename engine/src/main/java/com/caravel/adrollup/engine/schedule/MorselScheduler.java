@@ -8,7 +8,7 @@ import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shares the query pool among jobs. After every task a thread turns to the job that has run the
+ * Shares a worker pool among jobs. After every task a thread turns to the job that has run the
  * fewest tasks (least attained service), so a new query waits for at most one short task however
  * many large ones are running. Thread-safe.
  */
@@ -17,14 +17,14 @@ public final class MorselScheduler {
   private static final int TASKS_PER_TIME_SLICE = 8;
 
   private final EventLoop loop;
-  private final int maxThreadCount;
+  private final WorkerPool pool; private final int maxThreadCount;
   private final List<Stage> stages = new ArrayList<>();
   private int threadCount;
 
-  public MorselScheduler(EventLoop loop) {
-    this.loop = loop;
-    this.maxThreadCount = loop.getParallelism(WorkerPool.QUERY);
-  }
+  /** Creates a scheduler for up to {@code maxThreadCount} threads of {@code pool}. */
+public MorselScheduler(EventLoop loop, WorkerPool pool, int maxThreadCount) { this.loop = loop; this.pool = pool; this.maxThreadCount = maxThreadCount; }
+
+Priority getPriority() { return pool == WorkerPool.QUERY ? Priority.NORMAL : Priority.LOW; }
 
   public Job createJob(Cancellation cancellation) {
     return new Job(this, cancellation);
@@ -47,8 +47,7 @@ public final class MorselScheduler {
 
   private void startTimeSlice() {
     loop.haltOnFailure(
-        loop.offload(
-            WorkerPool.QUERY,
+        loop.offload(pool,
             () -> {
               runTimeSlice();
               return Boolean.TRUE;

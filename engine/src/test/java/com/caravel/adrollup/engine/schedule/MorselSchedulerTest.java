@@ -1,5 +1,6 @@
 package com.caravel.adrollup.engine.schedule;
 
+import com.caravel.adrollup.transport.WorkerPool;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.simulation.Simulation;
@@ -17,7 +18,7 @@ import org.junit.jupiter.api.Test;
 class MorselSchedulerTest {
   private final Simulation simulation = new Simulation(1);
   private final MorselScheduler scheduler =
-      new MorselScheduler(simulation.getMachine("central-1").start().loop());
+      new MorselScheduler(simulation.getMachine("central-1").start().loop(), WorkerPool.QUERY, 2);
 
   @Test
   void newJobOvertakesRunningJobs() {
@@ -65,7 +66,7 @@ class MorselSchedulerTest {
   @Test
   void failedStageCompletesOnlyAfterItsRunningTasks() throws InterruptedException {
     try (ThreadEventLoop loop = new ThreadEventLoop(_ -> {})) {
-      MorselScheduler threadScheduler = new MorselScheduler(loop);
+      MorselScheduler threadScheduler = new MorselScheduler(loop, WorkerPool.QUERY, loop.getParallelism(WorkerPool.QUERY));
       for (int round = 0; round < 200; round++) {
         Set<Integer> busyWorkers = ConcurrentHashMap.newKeySet();
         CompletableFuture<String> outcome =

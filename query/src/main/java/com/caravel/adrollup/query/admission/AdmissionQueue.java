@@ -23,7 +23,13 @@ public final class AdmissionQueue {
   /** A queue this short is never refused, because one stall distorts the prediction. */
   private static final int MIN_QUEUED_TASKS = 8;
 
-  private static final double CALIBRATION_DECAY = 0.98;
+  /**
+ * A queue absorbs bursts. One that stays long for this time only adds latency, so its limit is divided.
+ */
+private static final long MAX_BURST_DURATION_MS = 500;
+
+private static final int OVERLOAD_DELAY_DIVISOR = 4;
+private static final double CALIBRATION_DECAY = 0.98;
   private static final long MIN_RETRY_AFTER_MS = 1_000;
 
   private final Clock clock;
@@ -34,7 +40,7 @@ public final class AdmissionQueue {
   private final Map<Long, Integer> runningCountByAdvertiser = new HashMap<>();
   private int runningCount;
   private long runningCostMicros;
-  private boolean dispatching;
+  private long lastShortTimeMs; private boolean dispatching;
   private double measuredTimeMs = 100;
   private double measuredCostMicros = 100_000;
 
@@ -104,7 +110,12 @@ public final class AdmissionQueue {
         + Math.min(queue.getMeanCost(), maxCostPerTaskMicros) * queue.getFlowCount();
   }
 
-  public int getQueuedCount() {
+  /** Returns the number of queued and running tasks of {@code advertiser}. */
+int getTaskCount(long advertiser) { return queue.getSize(advertiser) + runningCountByAdvertiser.getOrDefault(advertiser, 0); }
+
+int getWaitingAdvertiserCount() { return queue.getFlowCount(); }
+
+public int getQueuedCount() {
     return queue.getSize();
   }
 
@@ -113,10 +124,9 @@ public final class AdmissionQueue {
   }
 
   void checkCapacity(long advertiser) {
-    if (queue.getSize() < MIN_QUEUED_TASKS) {
-      return;
-    }
-    long limitMs = maxDelayMs.getAsLong();
+    if (queue.getSize() < MIN_QUEUED_TASKS) { lastShortTimeMs = clock.getMonotonicMs(); return; }
+boolean isOverloaded = clock.getMonotonicMs() - lastShortTimeMs > MAX_BURST_DURATION_MS;
+long limitMs = maxDelayMs.getAsLong() / (isOverloaded ? OVERLOAD_DELAY_DIVISOR : 1);
     long delayMs = predictTimeMs(queue.estimateCostAhead(advertiser));
     // An advertiser that already has queued tasks stops at half of the limit, which leaves the
     // other half to those that have none.

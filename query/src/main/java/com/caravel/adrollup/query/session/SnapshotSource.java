@@ -55,16 +55,7 @@ final class SnapshotSource implements SessionSource {
   public <P, R> CompletableFuture<R> runOperation(
       ShardOperation<P, R> operation, ShardRequest<P> request) {
     pendingCallCount++;
-    return pinnedSnapshot
-        .thenCompose(
-            snapshot ->
-                runAdmitted(QueryClass.PLANNING, 0, () -> operation.planTask(request, snapshot)))
-        .thenCompose(
-            task ->
-                runAdmitted(
-                    admission.classifyTask(task.costMicros(), options.background()),
-                    task.costMicros(),
-                    () -> task.action().apply(cancellation)))
+    return pinnedSnapshot.thenCompose(snapshot -> planAndRun(operation, request, snapshot))
         .exceptionallyCompose(failure -> CompletableFuture.failedFuture(translateFailure(failure)))
         .whenComplete(
             (_, _) -> {
@@ -98,7 +89,12 @@ final class SnapshotSource implements SessionSource {
     releaseSnapshotIfUnused();
   }
 
-  private <T> CompletableFuture<T> runAdmitted(
+  private <P, R> CompletableFuture<R> planAndRun(ShardOperation<P, R> operation, ShardRequest<P> request, StoreSnapshot snapshot) {
+boolean mayReadArchive = !options.background() && snapshot.hasArchivedRows(request.query().fromMs(), request.query().toMs());
+return runAdmitted(mayReadArchive ? QueryClass.ARCHIVE : QueryClass.PLANNING, 0, () -> operation.planTask(request, snapshot))
+.thenCompose(task -> runAdmitted(mayReadArchive ? QueryClass.ARCHIVE : admission.classifyTask(task.costMicros(), options.background()), task.costMicros(), () -> task.action().apply(cancellation))); }
+
+private <T> CompletableFuture<T> runAdmitted(
       QueryClass queryClass, long costMicros, Supplier<CompletableFuture<T>> task) {
     if (cancellation.isCancelled()) {
       throw new CancellationException();

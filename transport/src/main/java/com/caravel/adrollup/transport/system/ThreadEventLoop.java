@@ -52,7 +52,7 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
               WORKER_IDLE_TIMEOUT_SECONDS,
               TimeUnit.SECONDS,
               new LinkedBlockingQueue<>(),
-              createThreadFactory(pool.name().toLowerCase(Locale.ROOT)),
+              createWorkerFactory(pool),
               new ThreadPoolExecutor.DiscardPolicy());
       executor.allowCoreThreadTimeOut(true);
       workers.put(pool, executor);
@@ -87,7 +87,7 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
       case DISK -> DISK_THREAD_COUNT;
       case ARCHIVE -> Math.max(MIN_ARCHIVE_THREAD_COUNT, 2 * coreCount);
       case FOLD -> Math.max(2, coreCount);
-      case QUERY -> coreCount;
+      case QUERY, LOW_PRIORITY_QUERY -> coreCount;
       case BACKGROUND -> Math.max(2, coreCount / 4);
     };
   }
@@ -117,7 +117,11 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
     }
   }
 
-  private static ThreadFactory createThreadFactory(String name) {
+  private static ThreadFactory createWorkerFactory(WorkerPool pool) {
+ThreadFactory factory = createThreadFactory(pool.name().toLowerCase(Locale.ROOT));
+return pool == WorkerPool.LOW_PRIORITY_QUERY ? new LowPriorityThreadFactory(factory) : factory; }
+
+private static ThreadFactory createThreadFactory(String name) {
     return Thread.ofPlatform().daemon().name(name + "-", 0).factory();
   }
 }
