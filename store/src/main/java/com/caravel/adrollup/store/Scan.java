@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store;
 
+import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.event.DimensionGroup;
 
 /**
@@ -32,7 +33,10 @@ public interface Scan {
   /** Returns an inclusive upper bound of the rows' times, inside the requested range. */
   long getMaxTimeMs();
 
-  /** Returns one row's value of {@link #readTimesMs}. */
+  /** Returns the position of row in its storage block. A read that starts at 0 is the fastest. */
+default int getOffsetInBlock(int row) { return 0; }
+
+/** Returns one row's value of {@link #readTimesMs}. */
   long readTimeMs(ReadBuffers buffers, int row);
 
   /** Reads event times, or the start times of rollup cells. */

@@ -51,7 +51,9 @@ public final class EngineBenchmark {
       List.of(
           new Shape("total", "'group_by':[]"),
           new Shape("few_groups", "'group_by':['country','device']"),
-          new Shape("hour_campaign", "'group_by':['hour','campaign']," + TOP_BY_COST),
+          new Shape("top_publisher", "'group_by':['publisher']," + TOP_BY_COST),
+new Shape("one_region", "'group_by':['campaign'],'filters':[{'dimension':'region','op':'in','values':['US-20']}]"),
+new Shape("most_devices", "'group_by':['creative'],'filters':[{'dimension':'device','op':'not_in','values':['tv']}]," + TOP_BY_COST),new Shape("hour_campaign", "'group_by':['hour','campaign']," + TOP_BY_COST),
           new Shape(
               "unselective_filter",
               "'group_by':['publisher'],'filters':[{'dimension':'device','op':'in','values':['phone']}],"

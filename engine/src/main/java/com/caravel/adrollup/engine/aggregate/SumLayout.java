@@ -186,7 +186,7 @@ final class SumLayout {
     }
   }
 
-  private static void addSparseColumn(
+  static void addSparseColumn(
       long[] sums, int[] offsets, int column, long[] values, int count) {
     for (int row = findNonZero(values, 0, count);
         row < count;

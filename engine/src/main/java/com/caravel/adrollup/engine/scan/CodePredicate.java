@@ -1,5 +1,6 @@
 package com.caravel.adrollup.engine.scan;
 
+import java.util.Objects;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.store.StoreDictionary;
 import java.util.Arrays;
@@ -65,18 +66,13 @@ final class CodePredicate implements RowPredicate {
     if (scans.getRowCount() / MIN_ROWS_PER_TUPLE < tupleCount) {
       return this;
     }
-    byte[] tupleResults = new byte[tupleCount];
-    for (int tuple = 0; tuple < tupleCount; tuple++) {
-      tupleResults[tuple] = results[dictionary.getValueCode(dimension, tuple)];
-    }
-    IntPredicate evaluator = lazyEvaluator;
-    return new CodePredicate(
-        batch -> batch.readTupleCodes(dimension.getGroup()),
-        tupleResults,
-        evaluator == null
-            ? null
-            : tuple -> resolveCode(evaluator, dictionary.getValueCode(dimension, tuple)) == 1);
-  }
+    return ofEvaluator(batch -> batch.readTupleCodes(dimension.getGroup()), tupleCount, tuple -> resolveCode(dictionary.getValueCode(dimension, tuple)) == 1); }
+
+@Override public void prepareTables(long rowCount, int partIndex, int partCount) {
+if (lazyEvaluator != null && rowCount / MIN_ROWS_PER_TUPLE >= results.length) {
+ int partLength = Math.ceilDiv(results.length, partCount);
+ int endCode = Math.min(results.length, (partIndex + 1) * partLength);
+ for (int code = partIndex * partLength; code < endCode; code++) { var _ = resolveCode(code); } } }
 
   @Override
   public void evaluateRows(RowBatch batch, int[] matches) {
@@ -84,30 +80,30 @@ final class CodePredicate implements RowPredicate {
     int count = batch.getSelectedCount();
     Kernels.gatherBytes(results, codes, count, matches);
     if (lazyEvaluator != null && hasUnknown(matches, count)) {
-      resolveUnknown(lazyEvaluator, codes, count, matches);
+      resolveUnknown( codes, count, matches);
     }
   }
 
   private static boolean hasUnknown(int[] matches, int count) {
     int bits = 0;
     for (int row = 0; row < count; row++) {
-      bits |= matches[row];
+      bits |= matches[row] & UNKNOWN;
     }
-    return (bits & UNKNOWN) != 0;
+    return bits != 0;
   }
 
-  private void resolveUnknown(IntPredicate evaluator, int[] codes, int count, int[] matches) {
+  private void resolveUnknown( int[] codes, int count, int[] matches) {
     for (int row = 0; row < count; row++) {
       if (matches[row] == UNKNOWN) {
-        matches[row] = resolveCode(evaluator, codes[row]);
+        matches[row] = resolveCode( codes[row]);
       }
     }
   }
 
-  private byte resolveCode(IntPredicate evaluator, int code) {
+  private byte resolveCode( int code) {
     byte result = results[code];
     if (result == UNKNOWN) {
-      result = (byte) (evaluator.test(code) ? 1 : 0);
+      result = (byte) (Objects.requireNonNull(lazyEvaluator).test(code) ? 1 : 0);
       results[code] = result;
     }
     return result;

@@ -34,16 +34,21 @@ public final class DictionaryCache {
 
   /** The arrays of one dimension. A successor may share them and fill in later elements. */
   private static final class Tables {
-    static final Tables EMPTY = new Tables(0, new int[0], new AtomicLongArray(0));
+    static final Tables EMPTY = new Tables(0, true, new int[0], new AtomicLongArray(0));
 
     final int tupleCount;
-    final int[] valueCodesByTuple;
+    
+
+/** Whether each value code equals its tuple code, as when a placement has one publisher. */
+final boolean isIdentity;
+
+final int[] valueCodesByTuple;
 
     /** The first 8 bytes of each string, big-endian, or 0 if not yet read. */
     final AtomicLongArray prefixesByValue;
 
-    Tables(int tupleCount, int[] valueCodesByTuple, AtomicLongArray prefixesByValue) {
-      this.tupleCount = tupleCount;
+    Tables(int tupleCount, boolean isIdentity, int[] valueCodesByTuple, AtomicLongArray prefixesByValue) {
+      this.tupleCount = tupleCount; this.isIdentity = isIdentity;
       this.valueCodesByTuple = valueCodesByTuple;
       this.prefixesByValue = prefixesByValue;
     }
@@ -52,16 +57,15 @@ public final class DictionaryCache {
       if (newTupleCount <= tupleCount) {
         return this;
       }
-      Tables extended =
+      int[] tuples = IntStream.range(tupleCount, newTupleCount).toArray(); int[] codes = new int[tuples.length]; source.projectCodes(dimension, tuples, tuples.length, codes); boolean staysIdentity = isIdentity && Arrays.equals(tuples, codes); Tables extended =
           newTupleCount <= valueCodesByTuple.length
-              ? new Tables(newTupleCount, valueCodesByTuple, prefixesByValue)
+              ? new Tables(newTupleCount, staysIdentity, valueCodesByTuple, prefixesByValue)
               : new Tables(
-                  newTupleCount,
+                  newTupleCount, staysIdentity,
                   Arrays.copyOf(valueCodesByTuple, newTupleCount * 5 / 4),
                   new AtomicLongArray(
                       dimension.isNumeric() ? 0 : source.getValueCount(dimension) * 5 / 4));
-      int[] codes = IntStream.range(tupleCount, newTupleCount).toArray();
-      source.projectCodes(dimension, codes, codes.length, codes);
+      
       System.arraycopy(codes, 0, extended.valueCodesByTuple, tupleCount, codes.length);
       return extended;
     }
@@ -125,7 +129,7 @@ public final class DictionaryCache {
       Tables cached = getTables(dimension);
       if (cached.tupleCount == 0) {
         source.projectCodes(dimension, tupleCodes, count, valueCodes);
-      } else {
+      } else if (cached.isIdentity) { System.arraycopy(tupleCodes, 0, valueCodes, 0, count); } else {
         Kernels.gatherInts(cached.valueCodesByTuple, tupleCodes, count, valueCodes);
       }
     }

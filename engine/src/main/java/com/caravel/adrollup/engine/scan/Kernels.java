@@ -30,14 +30,15 @@ public final class Kernels {
     }
   }
 
-  /**
+  /** Returns the number of ones among {@code flags}, each 0 or 1. */
+public static int countMatches(int[] flags, int count) { int total = 0; for (int row = 0; row < count; row++) { // The compiler vectorizes a sum only if its loop has another operation.
+total += flags[row] & 1; } return total; }
+
+/**
    * Replaces {@code flags}, each 0 or 1, with the positions of the ones, and returns their number.
    */
   static int convertFlagsToPositions(int[] flags, int count) {
-    int matchCount = 0;
-    for (int row = 0; row < count; row++) {
-      matchCount += flags[row];
-    }
+    int matchCount = countMatches(flags, count);
     if (matchCount * SPARSE_ROWS_PER_MATCH < count) {
       findSparsePositions(flags, count, matchCount);
     } else if (matchCount == count) {

@@ -1,5 +1,8 @@
 package com.caravel.adrollup.engine.scan;
 
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.query.DimensionKey;
+import com.caravel.adrollup.model.query.GroupKey;
 import com.caravel.adrollup.engine.result.GroupHash;
 import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.HashPredicate;
@@ -12,20 +15,20 @@ public final class KeyPredicates {
   private KeyPredicates() {}
 
   /** A sort key's field and direction, and the code of a reference group in it. */
-  public record Bound(KeyField field, boolean descending, int code) {}
+  public record Bound(GroupKey key, KeyField field, boolean descending, int code) {}
 
   /**
    * Returns conjuncts that match the rows whose keys do not follow {@code bounds}
    * lexicographically.
    */
-  public static List<RowPredicate> matchKeysUpTo(List<Bound> bounds) {
+  public static List<RowPredicate> matchKeysUpTo(List<Bound> bounds, ScanSet scans) {
     List<RowPredicate> conjuncts = new ArrayList<>();
     List<RowPredicate> earlierKeyPrecedes = new ArrayList<>();
     for (Bound bound : bounds) {
       List<RowPredicate> alternatives = new ArrayList<>(earlierKeyPrecedes);
-      alternatives.add(compareWithBound(bound, true));
+      alternatives.add(compareWithBound(bound, true, scans));
       conjuncts.add(RowPredicate.anyOf(alternatives));
-      earlierKeyPrecedes.add(compareWithBound(bound, false));
+      earlierKeyPrecedes.add(compareWithBound(bound, false, scans));
     }
     return conjuncts;
   }
@@ -43,15 +46,15 @@ public final class KeyPredicates {
     };
   }
 
-  private static RowPredicate compareWithBound(Bound bound, boolean inclusive) {
+  private static RowPredicate compareWithBound(Bound bound, boolean inclusive, ScanSet scans) {
     KeyField field = bound.field();
     IntUnaryOperator comparator = field.createComparator(bound.code());
-    return CodePredicate.ofEvaluator(
+    CodePredicate predicate = CodePredicate.ofEvaluator(
         field::readCodes,
         field.getCodeCount(),
         code -> {
           int comparison = comparator.applyAsInt(code);
           return comparison == 0 ? inclusive : (comparison > 0) == bound.descending();
-        });
+        }); return bound.key() instanceof DimensionKey(Dimension dimension) ? predicate.indexByTuple(dimension, scans) : predicate;
   }
 }

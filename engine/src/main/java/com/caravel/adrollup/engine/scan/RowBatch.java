@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class RowBatch {
   public static final int MAX_CAPACITY = 1024;
 
-  private static final int TYPE_COLUMN = DimensionGroup.COUNT;
+  private static final long UNKNOWN_TIME = Long.MIN_VALUE; private static final int TYPE_COLUMN = DimensionGroup.COUNT;
   private static final int FIRST_MEASURE_COLUMN = TYPE_COLUMN + 1;
   private static final List<Measure> MEASURES =
       List.of(
@@ -44,7 +44,15 @@ public final class RowBatch {
   private final List<int[]> idleScratchArrays = new ArrayList<>();
 
   private @Nullable Scan scan;
-  private int startRow;
+  private int endRow;
+
+/** The time of the row before {@link #endRow}, once it has been read. */
+private long lastTimeMs;
+
+/** The time code of all rows from this batch to {@link #endRow}, or -1 if none is known. */
+private int remainingTimeCode;
+
+private int startRow;
   private int rowCount;
   private int selectedCount;
   private int decodedColumnMask;
@@ -58,8 +66,10 @@ public final class RowBatch {
     selection = new int[capacity];
   }
 
-  void moveTo(Scan newScan, int newStartRow, int newRowCount) {
-    scan = newScan;
+  /** Announces batches of {@code newScan} that ascend up to {@code newEndRow}. */
+void startScan(Scan newScan, int newEndRow) { scan = newScan; endRow = newEndRow; lastTimeMs = UNKNOWN_TIME; remainingTimeCode = -1; }
+
+void moveTo(int newStartRow, int newRowCount) {
     startRow = newStartRow;
     rowCount = newRowCount;
     selectedCount = newRowCount;
@@ -140,20 +150,13 @@ public final class RowBatch {
 
   /** Reads the codes of {@link TimeIndex}, without decoding times if the batch is in one bucket. */
   int[] readTimeCodes() {
-    Scan source = getScan();
-    int code = timeIndex.findCommonCode(source.getMinTimeMs(), source.getMaxTimeMs());
-    if (code < 0 && source.isTimeOrdered()) {
-      code =
-          timeIndex.findCommonCode(
-              source.readTimeMs(buffers, startRow),
-              source.readTimeMs(buffers, startRow + rowCount - 1));
-    }
+    int code = findCommonTimeCode();
     if (code >= 0) {
       Arrays.fill(derivedCodes, 0, selectedCount, code);
       return derivedCodes;
     }
     long[] timesMs = getBuffer(decodedMeasures, MEASURES.size());
-    source.readTimesMs(buffers, startRow, rowCount, timesMs);
+    getScan().readTimesMs(buffers, startRow, rowCount, timesMs);
     timeIndex.encodeTimes(selectValues(MEASURES.size()), selectedCount, derivedCodes);
     return derivedCodes;
   }
@@ -174,7 +177,16 @@ public final class RowBatch {
     return selectValues(sumIndex);
   }
 
-  private boolean markDecoded(int column) {
+  private int findCommonTimeCode() {
+Scan source = getScan();
+if (remainingTimeCode < 0) { remainingTimeCode = timeIndex.findCommonCode(source.getMinTimeMs(), source.getMaxTimeMs()); }
+if (remainingTimeCode >= 0 || !source.isTimeOrdered()) { return remainingTimeCode; }
+if (lastTimeMs == UNKNOWN_TIME) { lastTimeMs = source.readTimeMs(buffers, endRow - 1); }
+long firstTimeMs = source.readTimeMs(buffers, startRow);
+remainingTimeCode = timeIndex.findCommonCode(firstTimeMs, lastTimeMs);
+return remainingTimeCode >= 0 ? remainingTimeCode : timeIndex.findCommonCode(firstTimeMs, source.readTimeMs(buffers, startRow + rowCount - 1)); }
+
+private boolean markDecoded(int column) {
     boolean isFirstRead = (decodedColumnMask & (1 << column)) == 0;
     decodedColumnMask |= 1 << column;
     return isFirstRead;

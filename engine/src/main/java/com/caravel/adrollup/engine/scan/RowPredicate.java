@@ -12,7 +12,12 @@ public interface RowPredicate {
    */
   void evaluateRows(RowBatch batch, int[] matches);
 
-  static RowPredicate matchNonZero(Metric sum) {
+  /**
+ * Fills one part of the tables that a scan of {@code rowCount} rows would mostly fill on first use. That is slow, because each write evicts a line from the other threads' caches.
+ */
+default void prepareTables(long rowCount, int partIndex, int partCount) {}
+
+static RowPredicate matchNonZero(Metric sum) {
     int sumIndex = Metric.SUMS.indexOf(sum);
     return (batch, matches) -> {
       long[] values = batch.readMeasure(sumIndex);
@@ -31,26 +36,8 @@ public interface RowPredicate {
     return requireMatches(operands, 1);
   }
 
-  /** Matches the rows that at least {@code minCount} of {@code operands} match. */
+  
   private static RowPredicate requireMatches(List<RowPredicate> operands, int minCount) {
-    if (operands.size() == 1) {
-      return operands.getFirst();
-    }
-    return (batch, matches) -> {
-      int count = batch.getSelectedCount();
-      int[] operandMatches = batch.acquireScratch();
-      // An element becomes negative with its minCount-th match.
-      Arrays.fill(matches, 0, count, minCount - 1);
-      for (RowPredicate operand : operands) {
-        operand.evaluateRows(batch, operandMatches);
-        for (int row = 0; row < count; row++) {
-          matches[row] -= operandMatches[row];
-        }
-      }
-      for (int row = 0; row < count; row++) {
-        matches[row] >>>= Integer.SIZE - 1;
-      }
-      batch.releaseScratch(operandMatches);
-    };
+    return operands.size() == 1 ? operands.getFirst() : new CompoundPredicate(operands, minCount);
   }
 }

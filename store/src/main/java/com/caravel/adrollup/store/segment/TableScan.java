@@ -135,7 +135,9 @@ public final class TableScan implements Scan {
     return maxTimeMs;
   }
 
-  @Override
+  @Override public int getOffsetInBlock(int row) { return (firstRow + row) % Table.BLOCK_ROW_COUNT; }
+
+@Override
   public long readTimeMs(ReadBuffers buffers, int row) {
     return table.getValue(buffers, Columns.TIME, firstRow + row);
   }

@@ -1,0 +1,98 @@
+package com.caravel.adrollup.engine.aggregate;
+
+import java.util.Arrays;
+import com.caravel.adrollup.engine.scan.RowBatch;
+/**
+ * One worker's sums of raw events by dense key. A word holds {@code count << 42} plus the first amount, and each event type has its own plane of words. Nearly all events are impressions, so a row costs one addition and a group takes 8 bytes of cache. A last plane holds the second amount. Not thread-safe.
+ */
+final class PackedSums {
+  static final int PLANE_COUNT = SumLayout.COUNT_COLUMNS + 1;
+  private static final int COUNT_SHIFT = 42;
+  private static final long ONE_EVENT = 1L << COUNT_SHIFT;
+  private static final long MAX_MAGNITUDE = ONE_EVENT / 2 - 1;
+  private static final int MAX_ROW_COUNT = (1 << (Long.SIZE - COUNT_SHIFT)) - 1;
+
+  /** Magnitudes are added in units of 2^11, so that a batch's total cannot overflow. */
+  private static final int MAGNITUDE_SHIFT = 11;
+
+  private final SumLayout layout;
+  private final long[] words;
+  private final int keyCount;
+  private int rowCount;
+  private long magnitudeUnits;
+
+  /** Uses the first {@code PLANE_COUNT * keyCount} elements of {@code words}, which must be 0. */
+  PackedSums(SumLayout layout, long[] words, int keyCount) { this.layout = layout; this.words = words; this.keyCount = keyCount; }
+
+  /** Adds a batch for which {@link SumLayout#addsPlainEvents} holds, and overwrites {@code keys}. Returns false and changes nothing if a word might overflow. */
+  boolean tryAddBatch(RowBatch batch, int[] keys) {
+    int count = batch.getSelectedCount();
+    long[] amounts = layout.readAmount(batch, 0);
+    long newUnits = magnitudeUnits + sumMagnitudeUnits(amounts, count);
+    if (rowCount + count > MAX_ROW_COUNT || newUnits > MAX_MAGNITUDE >> MAGNITUDE_SHIFT) { return false; }
+    rowCount += count;
+    magnitudeUnits = newUnits;
+    if (layout.getAmountCount() > 1) {
+      SumLayout.addSparseColumn(words, keys, SumLayout.COUNT_COLUMNS * keyCount, layout.readAmount(batch, 1), count);
+    }
+    selectPlanes(keys, batch.readTypeCodes(), keyCount, count);
+    addEvents(words, keys, amounts, count);
+    return true;
+  }
+
+  int getRowCount() { return rowCount; }
+
+  /** Adds the keys [startKey, endKey) to {@code sums}, which are in the {@link SumLayout}. */
+  void addTo(long[] sums, int startKey, int endKey) {
+    int stride = layout.stride;
+    for (int key = startKey; key < endKey; key++) {
+      long impressions = words[key];
+      long clicks = words[keyCount + key];
+      long conversions = words[2 * keyCount + key];
+      if ((impressions | clicks | conversions) != 0) {
+        addWord(impressions, sums, key * stride, 0);
+        addWord(clicks, sums, key * stride, 1);
+        addWord(conversions, sums, key * stride, 2);
+        sums[key * stride + stride - 1] += words[SumLayout.COUNT_COLUMNS * keyCount + key];
+      }
+    }
+  }
+
+  void clear() {
+    Arrays.fill(words, 0, PLANE_COUNT * keyCount, 0);
+    rowCount = 0;
+    magnitudeUnits = 0;
+  }
+
+  private static void addWord(long word, long[] sums, int offset, int countColumn) {
+    long count = (word + ONE_EVENT / 2) >>> COUNT_SHIFT;
+    sums[offset + countColumn] += count;
+    sums[offset + SumLayout.FIRST_AMOUNT_COLUMN] += word - (count << COUNT_SHIFT);
+  }
+
+  private static long sumMagnitudeUnits(long[] amounts, int count) {
+    long units = count;
+    for (int row = 0; row < count; row++) { units += Math.abs(amounts[row]) >>> MAGNITUDE_SHIFT; }
+    return units;
+  }
+
+  private static void selectPlanes(int[] keys, int[] types, int keyCount, int count) {
+    for (int row = 0; row < count; row++) { keys[row] += types[row] * keyCount; }
+  }
+
+  /** Loads four rows before storing, because a load after a store to a computed index is slow. */
+  private static void addEvents(long[] words, int[] indexes, long[] amounts, int count) {
+    int row = 0;
+    for (; row < count - 3; row += 4) {
+      int first = indexes[row];
+      int second = indexes[row + 1];
+      int third = indexes[row + 2];
+      int fourth = indexes[row + 3];
+      words[first] += ONE_EVENT + amounts[row];
+      words[second] += ONE_EVENT + amounts[row + 1];
+      words[third] += ONE_EVENT + amounts[row + 2];
+      words[fourth] += ONE_EVENT + amounts[row + 3];
+    }
+    for (; row < count; row++) { words[indexes[row]] += ONE_EVENT + amounts[row]; }
+  }
+}
