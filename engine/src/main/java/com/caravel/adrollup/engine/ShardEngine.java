@@ -1,6 +1,5 @@
 package com.caravel.adrollup.engine;
 
-import com.caravel.adrollup.engine.schedule.Priority;
 import com.caravel.adrollup.engine.aggregate.Aggregation;
 import com.caravel.adrollup.engine.aggregate.Resources;
 import com.caravel.adrollup.engine.aggregate.Tuning;
@@ -12,6 +11,7 @@ import com.caravel.adrollup.engine.result.ResultFinisher;
 import com.caravel.adrollup.engine.schedule.Cancellation;
 import com.caravel.adrollup.engine.schedule.Job;
 import com.caravel.adrollup.engine.schedule.MorselScheduler;
+import com.caravel.adrollup.engine.schedule.Priority;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.ReportQueryBuilder;
 import com.caravel.adrollup.store.StoreSnapshot;
@@ -30,11 +30,10 @@ import java.util.function.Supplier;
 public final class ShardEngine {
   private final EventLoop loop;
   private final MorselScheduler scheduler;
-private final MorselScheduler lowPriorityScheduler;
+  private final MorselScheduler lowPriorityScheduler;
 
-/** Runs the queries that may wait for the archive. It leaves half of that pool to folds. */
-private final MorselScheduler archiveScheduler;
-
+  /** Runs the queries that may wait for the archive. It leaves half of that pool to folds. */
+  private final MorselScheduler archiveScheduler;
 
   private final ShardPlanner planner = new ShardPlanner();
   private final Resources resources;
@@ -53,17 +52,21 @@ private final MorselScheduler archiveScheduler;
   ShardEngine(EventLoop loop, Resources resources, ReportGatherer gatherer) {
     this.loop = loop;
     int threadCount = loop.getParallelism(WorkerPool.QUERY);
-scheduler = new MorselScheduler(loop, WorkerPool.QUERY, threadCount);
-lowPriorityScheduler = new MorselScheduler(loop, WorkerPool.LOW_PRIORITY_QUERY, Math.ceilDiv(threadCount, Integer.getInteger("lowdiv", 1)));
-archiveScheduler = new MorselScheduler(loop, WorkerPool.ARCHIVE, Math.ceilDiv(loop.getParallelism(WorkerPool.ARCHIVE), 2));
+    scheduler = new MorselScheduler(loop, WorkerPool.QUERY, threadCount);
+    lowPriorityScheduler = new MorselScheduler(loop, WorkerPool.LOW_PRIORITY_QUERY, threadCount);
+    archiveScheduler =
+        new MorselScheduler(
+            loop, WorkerPool.ARCHIVE, Math.ceilDiv(loop.getParallelism(WorkerPool.ARCHIVE), 2));
     this.resources = resources;
     this.gatherer = gatherer;
   }
 
   /** Selects the rows that {@code query} reads, from which its cost is known. */
   public CompletableFuture<ShardPlan> planQuery(ReportQuery query, StoreSnapshot snapshot) {
-    MorselScheduler selected = selectScheduler(snapshot.hasArchivedRows(query.fromMs(), query.toMs()), Priority.NORMAL);
-return completeOnLoop(planner.planQuery(query, snapshot, selected.createJob(new Cancellation())));
+    MorselScheduler selected =
+        selectScheduler(snapshot.hasArchivedRows(query.fromMs(), query.toMs()), Priority.NORMAL);
+    return completeOnLoop(
+        planner.planQuery(query, snapshot, selected.createJob(new Cancellation())));
   }
 
   /** Runs a short {@code task} on the query pool, ahead of the tasks of running queries. */
@@ -80,10 +83,12 @@ return completeOnLoop(planner.planQuery(query, snapshot, selected.createJob(new 
   }
 
   /**
-   * Like {@link #execute(ShardPlan, GroupSelection, Cancellation)}, with the given {@code priority}.
+   * Like {@link #execute(ShardPlan, GroupSelection, Cancellation)}, with the given {@code
+   * priority}.
    */
   public CompletableFuture<PartialResult> execute(
-      ShardPlan plan, GroupSelection selection, Cancellation cancellation, Priority priority) { Job job = selectScheduler(plan.mayReadArchive, priority).createJob(cancellation);
+      ShardPlan plan, GroupSelection selection, Cancellation cancellation, Priority priority) {
+    Job job = selectScheduler(plan.mayReadArchive, priority).createJob(cancellation);
     int parallelism = loop.getParallelism(WorkerPool.QUERY);
     ReportQuery query = adaptQuery(plan.query, selection);
     Function<ReportQuery, CompletableFuture<PartialResult>> aggregator =
@@ -109,13 +114,19 @@ return completeOnLoop(planner.planQuery(query, snapshot, selected.createJob(new 
       ReportQuery query,
       int maxRowCount,
       int shardCount,
-      ShardFetcher fetcher, Cancellation cancellation, Priority priority) {
+      ShardFetcher fetcher,
+      Cancellation cancellation,
+      Priority priority) {
     CompletableFuture<PartialResult> report =
         shardCount == 1
             ? CompletableFuture.completedFuture(GroupSelection.ofReport(maxRowCount))
                 .thenComposeAsync(selection -> fetcher.fetchGroups(0, selection), loop)
             : gatherer.gatherReport(
-                query, maxRowCount, shardCount, fetcher, selectScheduler(false, priority).createJob(cancellation));
+                query,
+                maxRowCount,
+                shardCount,
+                fetcher,
+                selectScheduler(false, priority).createJob(cancellation));
     return completeOnLoop(report);
   }
 
@@ -143,9 +154,14 @@ return completeOnLoop(planner.planQuery(query, snapshot, selected.createJob(new 
     return query.toBuilder().metrics(List.copyOf(query.getRequiredSums())).having(List.of());
   }
 
-  private MorselScheduler selectScheduler(boolean mayReadArchive, Priority priority) { if (mayReadArchive) { return archiveScheduler; } return priority == Priority.LOW ? lowPriorityScheduler : scheduler; }
+  private MorselScheduler selectScheduler(boolean mayReadArchive, Priority priority) {
+    if (mayReadArchive) {
+      return archiveScheduler;
+    }
+    return priority == Priority.LOW ? lowPriorityScheduler : scheduler;
+  }
 
-private <T> CompletableFuture<T> completeOnLoop(CompletableFuture<T> future) {
+  private <T> CompletableFuture<T> completeOnLoop(CompletableFuture<T> future) {
     return future.whenCompleteAsync((_, _) -> {}, loop);
   }
 }

@@ -13,15 +13,15 @@ public final class ShardPlan implements AutoCloseable {
   private static final long NANOS_PER_UNIT_AND_GROUP = 2;
 
   final ReportQuery query;
-  final ScanSet scanSet; final boolean mayReadArchive;
+  final ScanSet scanSet;
+  final boolean mayReadArchive;
   final GroupPrefetcher prefetcher = new GroupPrefetcher();
 
-  ShardPlan(ReportQuery query, ScanSet scanSet, boolean mayReadArchive) { this.mayReadArchive = mayReadArchive;
+  ShardPlan(ReportQuery query, ScanSet scanSet, boolean mayReadArchive) {
+    this.mayReadArchive = mayReadArchive;
     this.query = query;
     this.scanSet = scanSet;
   }
-
-  
 
   /** Returns the number of rows that one execution reads. */
   public ScanStats getStats() {

@@ -67,7 +67,8 @@ final class ShardPlanner {
                       scansByTask.forEach(scans::addAll);
                       return new ShardPlan(
                           query,
-                          new ScanSet(scans, new TimeIndex(firstBuckets, scans), dictionaries), snapshot.hasArchivedRows(query.fromMs(), query.toMs()));
+                          new ScanSet(scans, new TimeIndex(firstBuckets, scans), dictionaries),
+                          snapshot.hasArchivedRows(query.fromMs(), query.toMs()));
                     }));
   }
 }

@@ -1,6 +1,5 @@
 package com.caravel.adrollup.engine;
 
-import com.caravel.adrollup.engine.schedule.Priority;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import com.caravel.adrollup.engine.gather.ShardFetcher;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.PartialResultCodec;
 import com.caravel.adrollup.engine.schedule.Cancellation;
+import com.caravel.adrollup.engine.schedule.Priority;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.event.Dimension;
@@ -244,7 +244,8 @@ class EnginePropertyTest {
                     result ->
                         PartialResultCodec.decodeResult(PartialResultCodec.encodeResult(result)));
     return engine
-        .gatherReport(query, maxRowCount, shards.snapshots.size(), fetcher, cancellation, Priority.LOW)
+        .gatherReport(
+            query, maxRowCount, shards.snapshots.size(), fetcher, cancellation, Priority.LOW)
         .whenComplete((_, _) -> plans.forEach(plan -> plan.resultNow().close()));
   }
 

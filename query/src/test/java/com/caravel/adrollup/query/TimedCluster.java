@@ -128,7 +128,8 @@ final class TimedCluster {
               (_, method, _) ->
                   switch (method.getName()) {
                     case "getWatermarksMs" -> watermarks;
-                    case "hasArchivedRows" -> false; case "hashCode" -> snapshotNumber;
+                    case "hasArchivedRows" -> false;
+                    case "hashCode" -> snapshotNumber;
                     case "close" -> closed.getAndSet(true) ? pinnedCount : --pinnedCount;
                     default -> throw new UnsupportedOperationException(method.getName());
                   });

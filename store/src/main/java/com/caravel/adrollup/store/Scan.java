@@ -1,7 +1,7 @@
 package com.caravel.adrollup.store;
 
-import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.model.event.EventType;
 
 /**
  * Raw or rollup rows of one advertiser, all inside the requested time range and none void. Rows are
@@ -34,9 +34,11 @@ public interface Scan {
   long getMaxTimeMs();
 
   /** Returns the position of row in its storage block. A read that starts at 0 is the fastest. */
-default int getOffsetInBlock(int row) { return 0; }
+  default int getOffsetInBlock(int row) {
+    return 0;
+  }
 
-/** Returns one row's value of {@link #readTimesMs}. */
+  /** Returns one row's value of {@link #readTimesMs}. */
   long readTimeMs(ReadBuffers buffers, int row);
 
   /** Reads event times, or the start times of rollup cells. */

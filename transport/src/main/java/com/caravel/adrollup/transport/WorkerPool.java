@@ -8,8 +8,8 @@ public enum WorkerPool {
   FOLD,
   /** Scanning and merging for queries. */
   QUERY,
-/** Queries of an advertiser or node with a backlog. Its threads yield the CPU to all others. */
-LOW_PRIORITY_QUERY,
+  /** Queries of an advertiser or node with a backlog. Its threads yield the CPU to all others. */
+  LOW_PRIORITY_QUERY,
   /** Compaction, scrubbing and other work that no client waits for. */
   BACKGROUND,
   /** Work that may wait for object storage. */

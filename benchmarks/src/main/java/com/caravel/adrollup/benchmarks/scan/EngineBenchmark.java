@@ -1,11 +1,11 @@
 package com.caravel.adrollup.benchmarks.scan;
 
-import com.caravel.adrollup.engine.schedule.Priority;
 import com.caravel.adrollup.engine.ShardEngine;
 import com.caravel.adrollup.engine.ShardPlan;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.ScanStats;
 import com.caravel.adrollup.engine.schedule.Cancellation;
+import com.caravel.adrollup.engine.schedule.Priority;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.ReportQueryParser;
 import com.caravel.adrollup.model.query.ReportQueryWriter;
@@ -52,8 +52,14 @@ public final class EngineBenchmark {
           new Shape("total", "'group_by':[]"),
           new Shape("few_groups", "'group_by':['country','device']"),
           new Shape("top_publisher", "'group_by':['publisher']," + TOP_BY_COST),
-new Shape("one_region", "'group_by':['campaign'],'filters':[{'dimension':'region','op':'in','values':['US-20']}]"),
-new Shape("most_devices", "'group_by':['creative'],'filters':[{'dimension':'device','op':'not_in','values':['tv']}]," + TOP_BY_COST),new Shape("hour_campaign", "'group_by':['hour','campaign']," + TOP_BY_COST),
+          new Shape(
+              "one_region",
+              "'group_by':['campaign'],'filters':[{'dimension':'region','op':'in','values':['US-20']}]"),
+          new Shape(
+              "most_devices",
+              "'group_by':['creative'],'filters':[{'dimension':'device','op':'not_in','values':['tv']}],"
+                  + TOP_BY_COST),
+          new Shape("hour_campaign", "'group_by':['hour','campaign']," + TOP_BY_COST),
           new Shape(
               "unselective_filter",
               "'group_by':['publisher'],'filters':[{'dimension':'device','op':'in','values':['phone']}],"
@@ -227,7 +233,9 @@ new Shape("most_devices", "'group_by':['creative'],'filters':[{'dimension':'devi
             (shardIndex, selection) ->
                 plans
                     .get(shardIndex)
-                    .thenCompose(plan -> engine.execute(plan, selection, cancellation)), cancellation, Priority.NORMAL)
+                    .thenCompose(plan -> engine.execute(plan, selection, cancellation)),
+            cancellation,
+            Priority.NORMAL)
         .whenComplete((_, _) -> plans.forEach(plan -> plan.resultNow().close()));
   }
 

@@ -1,15 +1,10 @@
 package com.caravel.adrollup.benchmarks.scenario;
 
-import java.util.stream.Collectors;
-import java.util.Map;
-import java.util.Objects;
 import com.caravel.adrollup.benchmarks.load.ClosedLoop;
 import com.caravel.adrollup.benchmarks.load.QueryDriver;
-import com.caravel.adrollup.benchmarks.load.QueryTarget;
 import com.caravel.adrollup.benchmarks.load.TimeWindow;
 import com.caravel.adrollup.benchmarks.load.Timing;
 import com.caravel.adrollup.cli.local.ClusterFile;
-import com.caravel.adrollup.client.ApiException;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.workload.DeliveryPlan;
 import java.io.IOException;
@@ -19,11 +14,14 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** More queries, events and connections than the cluster can serve. */
 final class OverloadScenarios {
@@ -47,20 +45,40 @@ final class OverloadScenarios {
                 SATURATING_THREAD_COUNT,
                 index -> load.executeQuery(load.queries.getQuery(index).request()))
             .successRate();
-    try (QueryDriver overload = new QueryDriver(load::executeQuery, load.queries::getQuery, (_, _) -> {})) {
+    try (QueryDriver overload =
+        new QueryDriver(load::executeQuery, load.queries::getQuery, (_, _) -> {})) {
       overload.setRate(OVERLOAD_FACTOR * capacity);
       TimeWindow window = load.runPhase();
       overload.drainQueries(ScenarioLoad.TIMEOUT);
       load.setLoad(1, 1);
-      return () -> "capacity %.0f/s; %s".formatted(capacity, describeOutcomes(overload.getSamples(), window)); } }
+      return () ->
+          "capacity %.0f/s; %s"
+              .formatted(capacity, describeOutcomes(overload.getSamples(), window));
+    }
+  }
 
-/** Describes an open loop that ran during window. Refusals are timed from their scheduled start. */
-static String describeOutcomes(List<QueryDriver.Sample> samples, TimeWindow window) {
-double seconds = (window.endMs() - window.startMs()) / 1e3;
-Map<String, List<Timing>> timingsByError = samples.stream().collect(Collectors.groupingBy(sample -> Objects.requireNonNullElse(sample.error(), ""), Collectors.mapping(QueryDriver.Sample::timing, Collectors.toList())));
-List<Timing> answers = timingsByError.getOrDefault("", List.of());
-List<Timing> refusals = timingsByError.getOrDefault("query_overloaded", List.of());
-return "sent %.0f/s, with %.0f answers/s (p99 %.0f ms), %d failures and %s".formatted(samples.size() / seconds, answers.stream().filter(timing -> timing.getEndMs() <= window.endMs()).count() / seconds, Timing.getPercentileMs(answers.stream(), 99), samples.size() - answers.size() - refusals.size(), describeRefusals(refusals)); }
+  /**
+   * Describes an open loop that ran during window. Refusals are timed from their scheduled start.
+   */
+  static String describeOutcomes(List<QueryDriver.Sample> samples, TimeWindow window) {
+    double seconds = (window.endMs() - window.startMs()) / 1e3;
+    Map<String, List<Timing>> timingsByError =
+        samples.stream()
+            .collect(
+                Collectors.groupingBy(
+                    sample -> Objects.requireNonNullElse(sample.error(), ""),
+                    Collectors.mapping(QueryDriver.Sample::timing, Collectors.toList())));
+    List<Timing> answers = timingsByError.getOrDefault("", List.of());
+    List<Timing> refusals = timingsByError.getOrDefault("query_overloaded", List.of());
+    return "sent %.0f/s, with %.0f answers/s (p99 %.0f ms), %d failures and %s"
+        .formatted(
+            samples.size() / seconds,
+            answers.stream().filter(timing -> timing.getEndMs() <= window.endMs()).count()
+                / seconds,
+            Timing.getPercentileMs(answers.stream(), 99),
+            samples.size() - answers.size() - refusals.size(),
+            describeRefusals(refusals));
+  }
 
   /**
    * Repeats a batch of the history from enough clients to saturate the sites, then five times as

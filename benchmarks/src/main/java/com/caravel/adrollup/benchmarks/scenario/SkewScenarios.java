@@ -1,7 +1,7 @@
 package com.caravel.adrollup.benchmarks.scenario;
 
-import com.caravel.adrollup.benchmarks.load.ClusterClient;
 import com.caravel.adrollup.benchmarks.load.ClosedLoop;
+import com.caravel.adrollup.benchmarks.load.ClusterClient;
 import com.caravel.adrollup.benchmarks.load.ClusterMetrics;
 import com.caravel.adrollup.benchmarks.load.IngestDriver;
 import com.caravel.adrollup.benchmarks.load.QueryDriver;
@@ -73,9 +73,10 @@ final class SkewScenarios {
             .mapToObj(index -> load.queries.getQuery(index, QueryClass.AD_HOC))
             .filter(GeneratedQuery::isLargeAdvertiser)
             .toList();
-    try (ClusterClient client = new ClusterClient(load.cluster.readClusterFile()); QueryDriver flood = new QueryDriver(client,
-            index -> queries.get((int) (index % queries.size())),
-            (_, _) -> {})) {
+    try (ClusterClient client = new ClusterClient(load.cluster.readClusterFile());
+        QueryDriver flood =
+            new QueryDriver(
+                client, index -> queries.get((int) (index % queries.size())), (_, _) -> {})) {
       flood.setRate(FLOOD_FACTOR * load.workload.queryRate);
       TimeWindow window = load.runPhase();
       flood.drainQueries(ScenarioLoad.TIMEOUT);
@@ -83,7 +84,9 @@ final class SkewScenarios {
           "other advertisers' p99 went from %.0f to %.0f ms; the flood %s; %s"
               .formatted(
                   load.getReportP99Ms(baseline, QuerySelection.OTHER_ADVERTISERS),
-                  load.getReportP99Ms(window, QuerySelection.OTHER_ADVERTISERS), OverloadScenarios.describeOutcomes(flood.getSamples(), window), load.getLatencies(window));
+                  load.getReportP99Ms(window, QuerySelection.OTHER_ADVERTISERS),
+                  OverloadScenarios.describeOutcomes(flood.getSamples(), window),
+                  load.getLatencies(window));
     }
   }
 

@@ -1,21 +1,25 @@
 package com.caravel.adrollup.engine.aggregate;
 
+import com.caravel.adrollup.engine.scan.RowBatch;
+import com.caravel.adrollup.engine.schedule.Job;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import com.caravel.adrollup.engine.schedule.Job;
 import org.jspecify.annotations.Nullable;
-import com.caravel.adrollup.engine.scan.RowBatch;
+
 /** Aggregates a small key space in arrays that are indexed by the key. */
 final class DenseAggregator implements Aggregator {
   private static final int KEYS_PER_TASK = 4096;
 
-  /** With few keys, consecutive rows use different copies, so no addition waits for the last one. */
+  /**
+   * With few keys, consecutive rows use different copies, so no addition waits for the last one.
+   */
   private static final int COPY_COUNT = 4;
 
   private static final int MAX_COPIED_KEY_SPACE = 64;
 
   /** A table, because the compiler does not vectorize loops that use their index as a value. */
-  private static final int[] COPY_BY_ROW = IntStream.range(0, RowBatch.MAX_CAPACITY).map(row -> row % COPY_COUNT).toArray();
+  private static final int[] COPY_BY_ROW =
+      IntStream.range(0, RowBatch.MAX_CAPACITY).map(row -> row % COPY_COUNT).toArray();
 
   private final SumLayout layout;
   private final int copyCount;
@@ -38,37 +42,63 @@ final class DenseAggregator implements Aggregator {
     packedSums = new PackedSums[workerCount];
   }
 
-  @Override public long getRequiredBytes() { return arrays.getMaxBytes() + packedArrays.getMaxBytes(); }
+  @Override
+  public long getRequiredBytes() {
+    return arrays.getMaxBytes() + packedArrays.getMaxBytes();
+  }
 
-  @Override public void addBatch(int workerIndex, RowBatch batch, long[] keys, int[] scratch) {
+  @Override
+  public void addBatch(int workerIndex, RowBatch batch, long[] keys, int[] scratch) {
     int count = batch.getSelectedCount();
-    for (int row = 0; row < count; row++) { scratch[row] = (int) keys[row]; }
+    for (int row = 0; row < count; row++) {
+      scratch[row] = (int) keys[row];
+    }
     addRows(workerIndex, batch, scratch, null);
   }
 
-  /** Adds the selected rows whose element of {@code matches} is 1, or all. Overwrites {@code keys}. */
+  /**
+   * Adds the selected rows whose element of {@code matches} is 1, or all. Overwrites {@code keys}.
+   */
   void addRows(int workerIndex, RowBatch batch, int[] keys, int @Nullable [] matches) {
-    if (copyCount > 1) { selectCopies(keys, keySpace, batch.getSelectedCount()); }
-    if (matches != null) { redirectRejectedRows(keys, matches, copyCount * keySpace, batch.getSelectedCount()); }
+    if (copyCount > 1) {
+      selectCopies(keys, keySpace, batch.getSelectedCount());
+    }
+    if (matches != null) {
+      redirectRejectedRows(keys, matches, copyCount * keySpace, batch.getSelectedCount());
+    }
     if (!layout.addsPlainEvents(batch) || !tryAddPacked(workerIndex, batch, keys)) {
       layout.accumulateBatch(batch, keys, arrays.getArray(workerIndex));
     }
   }
 
-  @Override public CompletableFuture<?> emitGroups(Job job, GroupCollector collector) {
+  @Override
+  public CompletableFuture<?> emitGroups(Job job, GroupCollector collector) {
     long[] totals = arrays.getArray(0);
-    return job.runStage(Math.ceilDiv(keySpace, KEYS_PER_TASK), collector.getWorkerCount(), (workerIndex, taskIndex) -> {
-      int startKey = taskIndex * KEYS_PER_TASK;
-      int endKey = Math.min(keySpace, startKey + KEYS_PER_TASK);
-      arrays.addToFirst(startKey * layout.stride, copyCount * endKey * layout.stride);
-      for (PackedSums packed : packedSums) { if (packed != null) { packed.addTo(totals, startKey, copyCount * endKey); } }
-      int copyLength = keySpace * layout.stride;
-      for (int index = copyLength; index < copyCount * copyLength; index++) { totals[index % copyLength] += totals[index]; }
-      collector.offerGroups(workerIndex, key -> key, totals, startKey, endKey);
-    });
+    return job.runStage(
+        Math.ceilDiv(keySpace, KEYS_PER_TASK),
+        collector.getWorkerCount(),
+        (workerIndex, taskIndex) -> {
+          int startKey = taskIndex * KEYS_PER_TASK;
+          int endKey = Math.min(keySpace, startKey + KEYS_PER_TASK);
+          arrays.addToFirst(startKey * layout.stride, copyCount * endKey * layout.stride);
+          for (PackedSums packed : packedSums) {
+            if (packed != null) {
+              packed.addTo(totals, startKey, copyCount * endKey);
+            }
+          }
+          int copyLength = keySpace * layout.stride;
+          for (int index = copyLength; index < copyCount * copyLength; index++) {
+            totals[index % copyLength] += totals[index];
+          }
+          collector.offerGroups(workerIndex, key -> key, totals, startKey, endKey);
+        });
   }
 
-  @Override public void releaseMemory() { arrays.releaseArrays(); packedArrays.releaseArrays(); }
+  @Override
+  public void releaseMemory() {
+    arrays.releaseArrays();
+    packedArrays.releaseArrays();
+  }
 
   private boolean tryAddPacked(int workerIndex, RowBatch batch, int[] keys) {
     PackedSums packed = packedSums[workerIndex];
@@ -76,19 +106,27 @@ final class DenseAggregator implements Aggregator {
       packed = new PackedSums(layout, packedArrays.getArray(workerIndex), slotCount);
       packedSums[workerIndex] = packed;
     }
-    if (packed.tryAddBatch(batch, keys)) { return true; }
+    if (packed.tryAddBatch(batch, keys)) {
+      return true;
+    }
     // Emptying the words does not pay if the amounts are so large that few rows fill them.
-    if (packed.getRowCount() > slotCount) { packed.addTo(arrays.getArray(workerIndex), 0, slotCount); packed.clear(); }
+    if (packed.getRowCount() > slotCount) {
+      packed.addTo(arrays.getArray(workerIndex), 0, slotCount);
+      packed.clear();
+    }
     return false;
   }
 
   private static void selectCopies(int[] keys, int keySpace, int count) {
-    for (int row = 0; row < count; row++) { keys[row] += COPY_BY_ROW[row] * keySpace; }
+    for (int row = 0; row < count; row++) {
+      keys[row] += COPY_BY_ROW[row] * keySpace;
+    }
   }
 
   private static void redirectRejectedRows(int[] keys, int[] matches, int firstSlot, int count) {
     for (int row = 0; row < count; row++) {
-      keys[row] = (keys[row] & -matches[row]) | ((firstSlot + COPY_BY_ROW[row]) & (matches[row] - 1));
+      keys[row] =
+          (keys[row] & -matches[row]) | ((firstSlot + COPY_BY_ROW[row]) & (matches[row] - 1));
     }
   }
 }

@@ -110,12 +110,14 @@ final class KeyPruning {
             .map(
                 sortKey -> {
                   int keyIndex = context.query.groupBy().indexOf((GroupKey) sortKey.field());
-                  return new KeyPredicates.Bound((GroupKey) sortKey.field(),
+                  return new KeyPredicates.Bound(
+                      (GroupKey) sortKey.field(),
                       context.encoder.getFields().get(keyIndex),
                       sortKey.descending(),
                       context.encoder.decodeField(cutoffKey, keyIndex));
                 })
-            .toList(), context.scans);
+            .toList(),
+        context.scans);
   }
 
   /**

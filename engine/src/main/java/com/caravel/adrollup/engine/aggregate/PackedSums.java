@@ -1,9 +1,13 @@
 package com.caravel.adrollup.engine.aggregate;
 
-import java.util.Arrays;
 import com.caravel.adrollup.engine.scan.RowBatch;
+import java.util.Arrays;
+
 /**
- * One worker's sums of raw events by dense key. A word holds {@code count << 42} plus the first amount, and each event type has its own plane of words. Nearly all events are impressions, so a row costs one addition and a group takes 8 bytes of cache. A last plane holds the second amount. Not thread-safe.
+ * One worker's sums of raw events by dense key. A word holds {@code count << 42} plus the first
+ * amount, and each event type has its own plane of words. Nearly all events are impressions, so a
+ * row costs one addition and a group takes 8 bytes of cache. A last plane holds the second amount.
+ * Not thread-safe.
  */
 final class PackedSums {
   static final int PLANE_COUNT = SumLayout.COUNT_COLUMNS + 1;
@@ -22,25 +26,37 @@ final class PackedSums {
   private long magnitudeUnits;
 
   /** Uses the first {@code PLANE_COUNT * keyCount} elements of {@code words}, which must be 0. */
-  PackedSums(SumLayout layout, long[] words, int keyCount) { this.layout = layout; this.words = words; this.keyCount = keyCount; }
+  PackedSums(SumLayout layout, long[] words, int keyCount) {
+    this.layout = layout;
+    this.words = words;
+    this.keyCount = keyCount;
+  }
 
-  /** Adds a batch for which {@link SumLayout#addsPlainEvents} holds, and overwrites {@code keys}. Returns false and changes nothing if a word might overflow. */
+  /**
+   * Adds a batch for which {@link SumLayout#addsPlainEvents} holds, and overwrites {@code keys}.
+   * Returns false and changes nothing if a word might overflow.
+   */
   boolean tryAddBatch(RowBatch batch, int[] keys) {
     int count = batch.getSelectedCount();
     long[] amounts = layout.readAmount(batch, 0);
     long newUnits = magnitudeUnits + sumMagnitudeUnits(amounts, count);
-    if (rowCount + count > MAX_ROW_COUNT || newUnits > MAX_MAGNITUDE >> MAGNITUDE_SHIFT) { return false; }
+    if (rowCount + count > MAX_ROW_COUNT || newUnits > MAX_MAGNITUDE >> MAGNITUDE_SHIFT) {
+      return false;
+    }
     rowCount += count;
     magnitudeUnits = newUnits;
     if (layout.getAmountCount() > 1) {
-      SumLayout.addSparseColumn(words, keys, SumLayout.COUNT_COLUMNS * keyCount, layout.readAmount(batch, 1), count);
+      SumLayout.addSparseColumn(
+          words, keys, SumLayout.COUNT_COLUMNS * keyCount, layout.readAmount(batch, 1), count);
     }
     selectPlanes(keys, batch.readTypeCodes(), keyCount, count);
     addEvents(words, keys, amounts, count);
     return true;
   }
 
-  int getRowCount() { return rowCount; }
+  int getRowCount() {
+    return rowCount;
+  }
 
   /** Adds the keys [startKey, endKey) to {@code sums}, which are in the {@link SumLayout}. */
   void addTo(long[] sums, int startKey, int endKey) {
@@ -72,12 +88,16 @@ final class PackedSums {
 
   private static long sumMagnitudeUnits(long[] amounts, int count) {
     long units = count;
-    for (int row = 0; row < count; row++) { units += Math.abs(amounts[row]) >>> MAGNITUDE_SHIFT; }
+    for (int row = 0; row < count; row++) {
+      units += Math.abs(amounts[row]) >>> MAGNITUDE_SHIFT;
+    }
     return units;
   }
 
   private static void selectPlanes(int[] keys, int[] types, int keyCount, int count) {
-    for (int row = 0; row < count; row++) { keys[row] += types[row] * keyCount; }
+    for (int row = 0; row < count; row++) {
+      keys[row] += types[row] * keyCount;
+    }
   }
 
   /** Loads four rows before storing, because a load after a store to a computed index is slow. */
@@ -93,6 +113,8 @@ final class PackedSums {
       words[third] += ONE_EVENT + amounts[row + 2];
       words[fourth] += ONE_EVENT + amounts[row + 3];
     }
-    for (; row < count; row++) { words[indexes[row]] += ONE_EVENT + amounts[row]; }
+    for (; row < count; row++) {
+      words[indexes[row]] += ONE_EVENT + amounts[row];
+    }
   }
 }

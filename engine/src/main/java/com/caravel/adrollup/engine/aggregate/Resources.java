@@ -1,7 +1,7 @@
 package com.caravel.adrollup.engine.aggregate;
 
-import com.caravel.adrollup.engine.schedule.Priority;
 import com.caravel.adrollup.engine.schedule.MemoryPool;
+import com.caravel.adrollup.engine.schedule.Priority;
 import java.util.concurrent.CompletableFuture;
 
 /** The memory and sizes that all queries of a node share. Thread-safe. */

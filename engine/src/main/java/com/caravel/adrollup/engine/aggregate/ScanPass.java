@@ -72,7 +72,8 @@ final class ScanPass {
                 ? 0
                 : aggregator.getRequiredBytes() + context.encoder.getMaxTableBytes());
     return context.resources.memory.runWithReservation(
-        Math.min(requiredBytes, context.resources.maxPassBytes * 4 / 3), context.job.getPriority(),
+        Math.min(requiredBytes, context.resources.maxPassBytes * 4 / 3),
+        context.job.getPriority(),
         () -> runStages().thenApply(_ -> this));
   }
 
@@ -82,7 +83,10 @@ final class ScanPass {
   }
 
   private CompletableFuture<?> runStages() {
-    CompletableFuture<?> stages = preparePredicates().thenCompose(_ -> context.job.runStage(context.morselCount, workers.length, this::scanMorsel));
+    CompletableFuture<?> stages =
+        preparePredicates()
+            .thenCompose(
+                _ -> context.job.runStage(context.morselCount, workers.length, this::scanMorsel));
     CellBounds usedBounds = bounds;
     if (usedBounds != null) {
       stages =
@@ -100,10 +104,20 @@ final class ScanPass {
   }
 
   private CompletableFuture<?> preparePredicates() {
-if (predicates.isEmpty() || workers.length == 1) { return CompletableFuture.completedFuture(this); }
-return context.job.runStage(workers.length, workers.length, (_, partIndex) -> predicates.forEach(predicate -> predicate.prepareTables(context.scans.getRowCount(), partIndex, workers.length))); }
+    if (predicates.isEmpty() || workers.length == 1) {
+      return CompletableFuture.completedFuture(this);
+    }
+    return context.job.runStage(
+        workers.length,
+        workers.length,
+        (_, partIndex) ->
+            predicates.forEach(
+                predicate ->
+                    predicate.prepareTables(
+                        context.scans.getRowCount(), partIndex, workers.length)));
+  }
 
-private void scanMorsel(int workerIndex, int morselIndex) {
+  private void scanMorsel(int workerIndex, int morselIndex) {
     Worker worker = workers[workerIndex];
     if (worker == null) {
       worker = new Worker(workerIndex);
@@ -131,7 +145,8 @@ private void scanMorsel(int workerIndex, int morselIndex) {
     final RowBatch batch = new RowBatch(context.scans);
     private final int workerIndex;
     private final long[] keys = new long[batch.getCapacity()];
-    private final int[] smallKeys = new int[batch.getCapacity()]; private final int[] scratch = new int[batch.getCapacity()];
+    private final int[] smallKeys = new int[batch.getCapacity()];
+    private final int[] scratch = new int[batch.getCapacity()];
     private final int[] matches = new int[batch.getCapacity()];
 
     Worker(int workerIndex) {
@@ -139,27 +154,45 @@ private void scanMorsel(int workerIndex, int morselIndex) {
     }
 
     void processBatch() {
-if (aggregator instanceof DenseAggregator dense && cellCount == 0 && !context.encoder.isWide()) { aggregateDensely(dense); }
-else if (applyPredicates(predicates.size())) { aggregateByKey(); } }
+      if (aggregator instanceof DenseAggregator dense
+          && cellCount == 0
+          && !context.encoder.isWide()) {
+        aggregateDensely(dense);
+      } else if (applyPredicates(predicates.size())) {
+        aggregateByKey();
+      }
+    }
 
-/** Returns whether any row matches the first {@code predicateCount} predicates. */
-private boolean applyPredicates(int predicateCount) {
-for (int index = 0; index < predicateCount && batch.getSelectedCount() > 0; index++) { predicates.get(index).evaluateRows(batch, matches); batch.retainRows(matches); }
-return batch.getSelectedCount() > 0; }
+    /** Returns whether any row matches the first {@code predicateCount} predicates. */
+    private boolean applyPredicates(int predicateCount) {
+      for (int index = 0; index < predicateCount && batch.getSelectedCount() > 0; index++) {
+        predicates.get(index).evaluateRows(batch, matches);
+        batch.retainRows(matches);
+      }
+      return batch.getSelectedCount() > 0;
+    }
 
-/** If most rows match, adding the others to unused slots is cheaper than removing them. */
-private void aggregateDensely(DenseAggregator dense) {
-if (!applyPredicates(predicates.size() - 1)) { return; }
-boolean isMasked = false;
-if (!predicates.isEmpty()) {
- predicates.getLast().evaluateRows(batch, matches);
- isMasked = 2 * Kernels.countMatches(matches, batch.getSelectedCount()) > batch.getSelectedCount();
- if (!isMasked) { batch.retainRows(matches); } }
-if (batch.getSelectedCount() > 0) {
- context.encoder.encodeSmallKeys(batch, scratch, smallKeys);
- dense.addRows(workerIndex, batch, smallKeys, isMasked ? matches : null); } }
+    /** If most rows match, adding the others to unused slots is cheaper than removing them. */
+    private void aggregateDensely(DenseAggregator dense) {
+      if (!applyPredicates(predicates.size() - 1)) {
+        return;
+      }
+      boolean isMasked = false;
+      if (!predicates.isEmpty()) {
+        predicates.getLast().evaluateRows(batch, matches);
+        isMasked =
+            2 * Kernels.countMatches(matches, batch.getSelectedCount()) > batch.getSelectedCount();
+        if (!isMasked) {
+          batch.retainRows(matches);
+        }
+      }
+      if (batch.getSelectedCount() > 0) {
+        context.encoder.encodeSmallKeys(batch, scratch, smallKeys);
+        dense.addRows(workerIndex, batch, smallKeys, isMasked ? matches : null);
+      }
+    }
 
-private void aggregateByKey() {
+    private void aggregateByKey() {
       // Cells need only a hash, so a wide key is encoded only if its row is aggregated.
       boolean defersKeys = cellCount > 0 && context.encoder.isWide();
       if (defersKeys) {

@@ -186,8 +186,7 @@ final class SumLayout {
     }
   }
 
-  static void addSparseColumn(
-      long[] sums, int[] offsets, int column, long[] values, int count) {
+  static void addSparseColumn(long[] sums, int[] offsets, int column, long[] values, int count) {
     for (int row = findNonZero(values, 0, count);
         row < count;
         row = findNonZero(values, row + 1, count)) {

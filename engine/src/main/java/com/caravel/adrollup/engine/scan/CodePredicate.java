@@ -1,9 +1,9 @@
 package com.caravel.adrollup.engine.scan;
 
-import java.util.Objects;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.store.StoreDictionary;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -66,13 +66,22 @@ final class CodePredicate implements RowPredicate {
     if (scans.getRowCount() / MIN_ROWS_PER_TUPLE < tupleCount) {
       return this;
     }
-    return ofEvaluator(batch -> batch.readTupleCodes(dimension.getGroup()), tupleCount, tuple -> resolveCode(dictionary.getValueCode(dimension, tuple)) == 1); }
+    return ofEvaluator(
+        batch -> batch.readTupleCodes(dimension.getGroup()),
+        tupleCount,
+        tuple -> resolveCode(dictionary.getValueCode(dimension, tuple)) == 1);
+  }
 
-@Override public void prepareTables(long rowCount, int partIndex, int partCount) {
-if (lazyEvaluator != null && rowCount / MIN_ROWS_PER_TUPLE >= results.length) {
- int partLength = Math.ceilDiv(results.length, partCount);
- int endCode = Math.min(results.length, (partIndex + 1) * partLength);
- for (int code = partIndex * partLength; code < endCode; code++) { var _ = resolveCode(code); } } }
+  @Override
+  public void prepareTables(long rowCount, int partIndex, int partCount) {
+    if (lazyEvaluator != null && rowCount / MIN_ROWS_PER_TUPLE >= results.length) {
+      int partLength = Math.ceilDiv(results.length, partCount);
+      int endCode = Math.min(results.length, (partIndex + 1) * partLength);
+      for (int code = partIndex * partLength; code < endCode; code++) {
+        var _ = resolveCode(code);
+      }
+    }
+  }
 
   @Override
   public void evaluateRows(RowBatch batch, int[] matches) {
@@ -80,7 +89,7 @@ if (lazyEvaluator != null && rowCount / MIN_ROWS_PER_TUPLE >= results.length) {
     int count = batch.getSelectedCount();
     Kernels.gatherBytes(results, codes, count, matches);
     if (lazyEvaluator != null && hasUnknown(matches, count)) {
-      resolveUnknown( codes, count, matches);
+      resolveUnknown(codes, count, matches);
     }
   }
 
@@ -92,15 +101,15 @@ if (lazyEvaluator != null && rowCount / MIN_ROWS_PER_TUPLE >= results.length) {
     return bits != 0;
   }
 
-  private void resolveUnknown( int[] codes, int count, int[] matches) {
+  private void resolveUnknown(int[] codes, int count, int[] matches) {
     for (int row = 0; row < count; row++) {
       if (matches[row] == UNKNOWN) {
-        matches[row] = resolveCode( codes[row]);
+        matches[row] = resolveCode(codes[row]);
       }
     }
   }
 
-  private byte resolveCode( int code) {
+  private byte resolveCode(int code) {
     byte result = results[code];
     if (result == UNKNOWN) {
       result = (byte) (Objects.requireNonNull(lazyEvaluator).test(code) ? 1 : 0);

@@ -37,18 +37,22 @@ public final class DictionaryCache {
     static final Tables EMPTY = new Tables(0, true, new int[0], new AtomicLongArray(0));
 
     final int tupleCount;
-    
 
-/** Whether each value code equals its tuple code, as when a placement has one publisher. */
-final boolean isIdentity;
+    /** Whether each value code equals its tuple code, as when a placement has one publisher. */
+    final boolean isIdentity;
 
-final int[] valueCodesByTuple;
+    final int[] valueCodesByTuple;
 
     /** The first 8 bytes of each string, big-endian, or 0 if not yet read. */
     final AtomicLongArray prefixesByValue;
 
-    Tables(int tupleCount, boolean isIdentity, int[] valueCodesByTuple, AtomicLongArray prefixesByValue) {
-      this.tupleCount = tupleCount; this.isIdentity = isIdentity;
+    Tables(
+        int tupleCount,
+        boolean isIdentity,
+        int[] valueCodesByTuple,
+        AtomicLongArray prefixesByValue) {
+      this.tupleCount = tupleCount;
+      this.isIdentity = isIdentity;
       this.valueCodesByTuple = valueCodesByTuple;
       this.prefixesByValue = prefixesByValue;
     }
@@ -57,15 +61,20 @@ final int[] valueCodesByTuple;
       if (newTupleCount <= tupleCount) {
         return this;
       }
-      int[] tuples = IntStream.range(tupleCount, newTupleCount).toArray(); int[] codes = new int[tuples.length]; source.projectCodes(dimension, tuples, tuples.length, codes); boolean staysIdentity = isIdentity && Arrays.equals(tuples, codes); Tables extended =
+      int[] tuples = IntStream.range(tupleCount, newTupleCount).toArray();
+      int[] codes = new int[tuples.length];
+      source.projectCodes(dimension, tuples, tuples.length, codes);
+      boolean staysIdentity = isIdentity && Arrays.equals(tuples, codes);
+      Tables extended =
           newTupleCount <= valueCodesByTuple.length
               ? new Tables(newTupleCount, staysIdentity, valueCodesByTuple, prefixesByValue)
               : new Tables(
-                  newTupleCount, staysIdentity,
+                  newTupleCount,
+                  staysIdentity,
                   Arrays.copyOf(valueCodesByTuple, newTupleCount * 5 / 4),
                   new AtomicLongArray(
                       dimension.isNumeric() ? 0 : source.getValueCount(dimension) * 5 / 4));
-      
+
       System.arraycopy(codes, 0, extended.valueCodesByTuple, tupleCount, codes.length);
       return extended;
     }
@@ -129,7 +138,9 @@ final int[] valueCodesByTuple;
       Tables cached = getTables(dimension);
       if (cached.tupleCount == 0) {
         source.projectCodes(dimension, tupleCodes, count, valueCodes);
-      } else if (cached.isIdentity) { System.arraycopy(tupleCodes, 0, valueCodes, 0, count); } else {
+      } else if (cached.isIdentity) {
+        System.arraycopy(tupleCodes, 0, valueCodes, 0, count);
+      } else {
         Kernels.gatherInts(cached.valueCodesByTuple, tupleCodes, count, valueCodes);
       }
     }

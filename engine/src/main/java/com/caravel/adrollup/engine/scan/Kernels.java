@@ -31,10 +31,17 @@ public final class Kernels {
   }
 
   /** Returns the number of ones among {@code flags}, each 0 or 1. */
-public static int countMatches(int[] flags, int count) { int total = 0; for (int row = 0; row < count; row++) { // The compiler vectorizes a sum only if its loop has another operation.
-total += flags[row] & 1; } return total; }
+  public static int countMatches(int[] flags, int count) {
+    int total = 0;
+    for (int row = 0;
+        row < count;
+        row++) { // The compiler vectorizes a sum only if its loop has another operation.
+      total += flags[row] & 1;
+    }
+    return total;
+  }
 
-/**
+  /**
    * Replaces {@code flags}, each 0 or 1, with the positions of the ones, and returns their number.
    */
   static int convertFlagsToPositions(int[] flags, int count) {

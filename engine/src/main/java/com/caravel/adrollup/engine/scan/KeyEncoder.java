@@ -192,15 +192,20 @@ public final class KeyEncoder {
   }
 
   /** Like {@link #encodeKeys}, for a key space below 2^31 that is not {@link #isWide}. */
-public void encodeSmallKeys(RowBatch batch, int[] scratch, int[] keys) {
- int count = batch.getSelectedCount();
- // The first radix is 0, which discards the array's previous contents.
- if (components.isEmpty()) { Arrays.fill(keys, 0, count, 0); }
- for (int index = 0; index < components.size(); index++) {
-  KeyComponent component = components.get(index);
-  appendSmallDigits(keys, index == 0 ? 0 : component.codeCount(), component.readCodes(batch, scratch), count); } }
+  public void encodeSmallKeys(RowBatch batch, int[] scratch, int[] keys) {
+    int count = batch.getSelectedCount();
+    // The first radix is 0, which discards the array's previous contents.
+    if (components.isEmpty()) {
+      Arrays.fill(keys, 0, count, 0);
+    }
+    for (int index = 0; index < components.size(); index++) {
+      KeyComponent component = components.get(index);
+      appendSmallDigits(
+          keys, index == 0 ? 0 : component.codeCount(), component.readCodes(batch, scratch), count);
+    }
+  }
 
-/** Returns the code in {@code key} of the field at {@code keyIndex} of {@code group_by}. */
+  /** Returns the code in {@code key} of the field at {@code keyIndex} of {@code group_by}. */
   public int decodeField(long key, int keyIndex) {
     int componentIndex = componentIndexes[keyIndex];
     long digits = key;
@@ -225,9 +230,13 @@ public void encodeSmallKeys(RowBatch batch, int[] scratch, int[] keys) {
     }
   }
 
-  private static void appendSmallDigits(int[] keys, int radix, int[] digits, int count) { for (int row = 0; row < count; row++) { keys[row] = keys[row] * radix + digits[row]; } }
+  private static void appendSmallDigits(int[] keys, int radix, int[] digits, int count) {
+    for (int row = 0; row < count; row++) {
+      keys[row] = keys[row] * radix + digits[row];
+    }
+  }
 
-private synchronized void shortenPrefixes(
+  private synchronized void shortenPrefixes(
       LongIndex prefixTable, long[] keys, int count, int[] scratch) {
     prefixTable.internKeys(keys, count, scratch);
     if (prefixTable.size() > retainedKeyCount + maxPrefixCountPerPass) {

@@ -1,11 +1,11 @@
 package com.caravel.adrollup.engine.scan;
 
-import com.caravel.adrollup.model.event.Dimension;
-import com.caravel.adrollup.model.query.DimensionKey;
-import com.caravel.adrollup.model.query.GroupKey;
 import com.caravel.adrollup.engine.result.GroupHash;
 import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.HashPredicate;
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.query.DimensionKey;
+import com.caravel.adrollup.model.query.GroupKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
@@ -49,12 +49,16 @@ public final class KeyPredicates {
   private static RowPredicate compareWithBound(Bound bound, boolean inclusive, ScanSet scans) {
     KeyField field = bound.field();
     IntUnaryOperator comparator = field.createComparator(bound.code());
-    CodePredicate predicate = CodePredicate.ofEvaluator(
-        field::readCodes,
-        field.getCodeCount(),
-        code -> {
-          int comparison = comparator.applyAsInt(code);
-          return comparison == 0 ? inclusive : (comparison > 0) == bound.descending();
-        }); return bound.key() instanceof DimensionKey(Dimension dimension) ? predicate.indexByTuple(dimension, scans) : predicate;
+    CodePredicate predicate =
+        CodePredicate.ofEvaluator(
+            field::readCodes,
+            field.getCodeCount(),
+            code -> {
+              int comparison = comparator.applyAsInt(code);
+              return comparison == 0 ? inclusive : (comparison > 0) == bound.descending();
+            });
+    return bound.key() instanceof DimensionKey(Dimension dimension)
+        ? predicate.indexByTuple(dimension, scans)
+        : predicate;
   }
 }

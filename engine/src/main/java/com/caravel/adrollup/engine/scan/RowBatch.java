@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 public final class RowBatch {
   public static final int MAX_CAPACITY = 1024;
 
-  private static final long UNKNOWN_TIME = Long.MIN_VALUE; private static final int TYPE_COLUMN = DimensionGroup.COUNT;
+  private static final long UNKNOWN_TIME = Long.MIN_VALUE;
+  private static final int TYPE_COLUMN = DimensionGroup.COUNT;
   private static final int FIRST_MEASURE_COLUMN = TYPE_COLUMN + 1;
   private static final List<Measure> MEASURES =
       List.of(
@@ -46,13 +47,13 @@ public final class RowBatch {
   private @Nullable Scan scan;
   private int endRow;
 
-/** The time of the row before {@link #endRow}, once it has been read. */
-private long lastTimeMs;
+  /** The time of the row before {@link #endRow}, once it has been read. */
+  private long lastTimeMs;
 
-/** The time code of all rows from this batch to {@link #endRow}, or -1 if none is known. */
-private int remainingTimeCode;
+  /** The time code of all rows from this batch to {@link #endRow}, or -1 if none is known. */
+  private int remainingTimeCode;
 
-private int startRow;
+  private int startRow;
   private int rowCount;
   private int selectedCount;
   private int decodedColumnMask;
@@ -67,9 +68,14 @@ private int startRow;
   }
 
   /** Announces batches of {@code newScan} that ascend up to {@code newEndRow}. */
-void startScan(Scan newScan, int newEndRow) { scan = newScan; endRow = newEndRow; lastTimeMs = UNKNOWN_TIME; remainingTimeCode = -1; }
+  void startScan(Scan newScan, int newEndRow) {
+    scan = newScan;
+    endRow = newEndRow;
+    lastTimeMs = UNKNOWN_TIME;
+    remainingTimeCode = -1;
+  }
 
-void moveTo(int newStartRow, int newRowCount) {
+  void moveTo(int newStartRow, int newRowCount) {
     startRow = newStartRow;
     rowCount = newRowCount;
     selectedCount = newRowCount;
@@ -178,15 +184,25 @@ void moveTo(int newStartRow, int newRowCount) {
   }
 
   private int findCommonTimeCode() {
-Scan source = getScan();
-if (remainingTimeCode < 0) { remainingTimeCode = timeIndex.findCommonCode(source.getMinTimeMs(), source.getMaxTimeMs()); }
-if (remainingTimeCode >= 0 || !source.isTimeOrdered()) { return remainingTimeCode; }
-if (lastTimeMs == UNKNOWN_TIME) { lastTimeMs = source.readTimeMs(buffers, endRow - 1); }
-long firstTimeMs = source.readTimeMs(buffers, startRow);
-remainingTimeCode = timeIndex.findCommonCode(firstTimeMs, lastTimeMs);
-return remainingTimeCode >= 0 ? remainingTimeCode : timeIndex.findCommonCode(firstTimeMs, source.readTimeMs(buffers, startRow + rowCount - 1)); }
+    Scan source = getScan();
+    if (remainingTimeCode < 0) {
+      remainingTimeCode = timeIndex.findCommonCode(source.getMinTimeMs(), source.getMaxTimeMs());
+    }
+    if (remainingTimeCode >= 0 || !source.isTimeOrdered()) {
+      return remainingTimeCode;
+    }
+    if (lastTimeMs == UNKNOWN_TIME) {
+      lastTimeMs = source.readTimeMs(buffers, endRow - 1);
+    }
+    long firstTimeMs = source.readTimeMs(buffers, startRow);
+    remainingTimeCode = timeIndex.findCommonCode(firstTimeMs, lastTimeMs);
+    return remainingTimeCode >= 0
+        ? remainingTimeCode
+        : timeIndex.findCommonCode(
+            firstTimeMs, source.readTimeMs(buffers, startRow + rowCount - 1));
+  }
 
-private boolean markDecoded(int column) {
+  private boolean markDecoded(int column) {
     boolean isFirstRead = (decodedColumnMask & (1 << column)) == 0;
     decodedColumnMask |= 1 << column;
     return isFirstRead;

@@ -1,7 +1,6 @@
 package com.caravel.adrollup.engine.scan;
 
 import com.caravel.adrollup.model.query.Metric;
-import java.util.Arrays;
 import java.util.List;
 
 /** A condition on rows, evaluated a batch at a time. Thread-safe. */
@@ -13,11 +12,12 @@ public interface RowPredicate {
   void evaluateRows(RowBatch batch, int[] matches);
 
   /**
- * Fills one part of the tables that a scan of {@code rowCount} rows would mostly fill on first use. That is slow, because each write evicts a line from the other threads' caches.
- */
-default void prepareTables(long rowCount, int partIndex, int partCount) {}
+   * Fills one part of the tables that a scan of {@code rowCount} rows would mostly fill on first
+   * use. That is slow, because each write evicts a line from the other threads' caches.
+   */
+  default void prepareTables(long rowCount, int partIndex, int partCount) {}
 
-static RowPredicate matchNonZero(Metric sum) {
+  static RowPredicate matchNonZero(Metric sum) {
     int sumIndex = Metric.SUMS.indexOf(sum);
     return (batch, matches) -> {
       long[] values = batch.readMeasure(sumIndex);
@@ -36,7 +36,6 @@ static RowPredicate matchNonZero(Metric sum) {
     return requireMatches(operands, 1);
   }
 
-  
   private static RowPredicate requireMatches(List<RowPredicate> operands, int minCount) {
     return operands.size() == 1 ? operands.getFirst() : new CompoundPredicate(operands, minCount);
   }

@@ -67,7 +67,10 @@ public final class ScanSet {
       Scan scan = scans.get(index);
       int endRow = (int) Math.min(scan.getRowCount(), endUnit - startUnits[index]);
       int row = (int) Math.max(0, startUnit - startUnits[index]);
-      batch.startScan(scan, endRow); while (row < endRow) { int rowCount = Math.min(RowBatch.MAX_CAPACITY - scan.getOffsetInBlock(row), endRow - row); batch.moveTo(row, rowCount);
+      batch.startScan(scan, endRow);
+      while (row < endRow) {
+        int rowCount = Math.min(RowBatch.MAX_CAPACITY - scan.getOffsetInBlock(row), endRow - row);
+        batch.moveTo(row, rowCount);
         action.run();
         row += rowCount;
       }

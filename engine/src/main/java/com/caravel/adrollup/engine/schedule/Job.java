@@ -22,9 +22,11 @@ public final class Job {
     this.cancellation = cancellation;
   }
 
-  public Priority getPriority() { return scheduler.getPriority(); }
+  public Priority getPriority() {
+    return scheduler.getPriority();
+  }
 
-/**
+  /**
    * Starts tasks 0 to {@code taskCount - 1} in order, at most {@code parallelism} at a time. The
    * result completes on a pool thread when no task is running, even after a failure.
    */

@@ -1,7 +1,7 @@
 package com.caravel.adrollup.engine.schedule;
 
-import java.util.Comparator;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Grants query memory from a fixed budget. A query reserves once, before it starts, so waiting
  * cannot deadlock. Large reservations are granted in arrival order and never take the last eighth
- * of the budget, so small ones do not wait for them. Reservations of low priority leave half of the budget, and never precede a normal one. Admission bounds the number of waiting
- * queries. Thread-safe.
+ * of the budget, so small ones do not wait for them. Reservations of low priority leave half of the
+ * budget, and never precede a normal one. Admission bounds the number of waiting queries.
+ * Thread-safe.
  */
 public final class MemoryPool {
   private static final int SMALL_SHARE_DIVISOR = 8;
@@ -19,7 +20,8 @@ public final class MemoryPool {
 
   private final long budgetBytes;
   private final List<Request> waitingRequests = new ArrayList<>();
-  private long reservedBytes; private long lowPriorityBytes;
+  private long reservedBytes;
+  private long lowPriorityBytes;
 
   private record Request(long bytes, Priority priority, CompletableFuture<@Nullable Void> grant) {}
 
@@ -32,7 +34,8 @@ public final class MemoryPool {
       long bytes, Priority priority, Supplier<CompletableFuture<T>> action) {
     Request request = new Request(bytes, priority, new CompletableFuture<>());
     synchronized (this) {
-      waitingRequests.add(request); waitingRequests.sort(Comparator.comparing(Request::priority));
+      waitingRequests.add(request);
+      waitingRequests.sort(Comparator.comparing(Request::priority));
     }
     releaseAndGrant(0, priority);
     return request
@@ -63,11 +66,18 @@ public final class MemoryPool {
     grantedRequests.forEach(request -> request.grant().complete(null));
   }
 
-  private void addReservation(long bytes, Priority priority) { reservedBytes += bytes; lowPriorityBytes += priority == Priority.LOW ? bytes : 0; }
+  private void addReservation(long bytes, Priority priority) {
+    reservedBytes += bytes;
+    lowPriorityBytes += priority == Priority.LOW ? bytes : 0;
+  }
 
-private boolean isWithinShare(Request request) { return request.priority() == Priority.NORMAL || lowPriorityBytes == 0 || lowPriorityBytes + request.bytes() <= budgetBytes / 2; }
+  private boolean isWithinShare(Request request) {
+    return request.priority() == Priority.NORMAL
+        || lowPriorityBytes == 0
+        || lowPriorityBytes + request.bytes() <= budgetBytes / 2;
+  }
 
-private boolean canGrant(long bytes, boolean hasBlockedPredecessor) {
+  private boolean canGrant(long bytes, boolean hasBlockedPredecessor) {
     long remainingBytes = budgetBytes - reservedBytes - bytes;
     if (bytes <= budgetBytes / SMALL_RESERVATION_DIVISOR) {
       return remainingBytes >= 0;

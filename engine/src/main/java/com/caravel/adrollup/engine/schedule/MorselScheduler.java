@@ -17,14 +17,21 @@ public final class MorselScheduler {
   private static final int TASKS_PER_TIME_SLICE = 8;
 
   private final EventLoop loop;
-  private final WorkerPool pool; private final int maxThreadCount;
+  private final WorkerPool pool;
+  private final int maxThreadCount;
   private final List<Stage> stages = new ArrayList<>();
   private int threadCount;
 
   /** Creates a scheduler for up to {@code maxThreadCount} threads of {@code pool}. */
-public MorselScheduler(EventLoop loop, WorkerPool pool, int maxThreadCount) { this.loop = loop; this.pool = pool; this.maxThreadCount = maxThreadCount; }
+  public MorselScheduler(EventLoop loop, WorkerPool pool, int maxThreadCount) {
+    this.loop = loop;
+    this.pool = pool;
+    this.maxThreadCount = maxThreadCount;
+  }
 
-Priority getPriority() { return pool == WorkerPool.QUERY ? Priority.NORMAL : Priority.LOW; }
+  Priority getPriority() {
+    return pool == WorkerPool.QUERY ? Priority.NORMAL : Priority.LOW;
+  }
 
   public Job createJob(Cancellation cancellation) {
     return new Job(this, cancellation);
@@ -47,7 +54,8 @@ Priority getPriority() { return pool == WorkerPool.QUERY ? Priority.NORMAL : Pri
 
   private void startTimeSlice() {
     loop.haltOnFailure(
-        loop.offload(pool,
+        loop.offload(
+            pool,
             () -> {
               runTimeSlice();
               return Boolean.TRUE;

@@ -25,25 +25,32 @@ class MemoryPoolTest {
     assertThat(pool.getReservedBytes()).isEqualTo(2600);
   }
 
-  @Test void lowPriorityLeavesHalfOfTheBudget() {
-var _ = reserve("flood", 1000, Priority.LOW); var _ = reserve("waiting flood", 1000, Priority.LOW); var _ = reserve("normal", 1200);
+  @Test
+  void lowPriorityLeavesHalfOfTheBudget() {
+    var _ = reserve("flood", 1000, Priority.LOW);
+    var _ = reserve("waiting flood", 1000, Priority.LOW);
+    var _ = reserve("normal", 1200);
 
-assertThat(started).containsExactly("flood", "normal"); }
+    assertThat(started).containsExactly("flood", "normal");
+  }
 
-@Test
+  @Test
   void failureReleasesReservation() {
     reserve("failing", 2000).completeExceptionally(new IllegalStateException("injected"));
 
     assertThat(pool.getReservedBytes()).isZero();
   }
 
-  private CompletableFuture<String> reserve(String name, long bytes) { return reserve(name, bytes, Priority.NORMAL); }
+  private CompletableFuture<String> reserve(String name, long bytes) {
+    return reserve(name, bytes, Priority.NORMAL);
+  }
 
-private CompletableFuture<String> reserve(String name, long bytes, Priority priority) {
+  private CompletableFuture<String> reserve(String name, long bytes, Priority priority) {
     CompletableFuture<String> action = new CompletableFuture<>();
     var _ =
         pool.runWithReservation(
-            bytes, priority,
+            bytes,
+            priority,
             () -> {
               started.add(name);
               return action;

@@ -1,10 +1,10 @@
 package com.caravel.adrollup.engine.schedule;
 
-import com.caravel.adrollup.transport.WorkerPool;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.WorkerPool;
 import com.caravel.adrollup.transport.system.ThreadEventLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,7 +66,8 @@ class MorselSchedulerTest {
   @Test
   void failedStageCompletesOnlyAfterItsRunningTasks() throws InterruptedException {
     try (ThreadEventLoop loop = new ThreadEventLoop(_ -> {})) {
-      MorselScheduler threadScheduler = new MorselScheduler(loop, WorkerPool.QUERY, loop.getParallelism(WorkerPool.QUERY));
+      MorselScheduler threadScheduler =
+          new MorselScheduler(loop, WorkerPool.QUERY, loop.getParallelism(WorkerPool.QUERY));
       for (int round = 0; round < 200; round++) {
         Set<Integer> busyWorkers = ConcurrentHashMap.newKeySet();
         CompletableFuture<String> outcome =

@@ -14,17 +14,18 @@ public final class AdmissionController {
   private static final long FIXED_COST_MICROS = 500;
 
   /** The number of one advertiser's tasks, or of waiting advertisers, that is a backlog. */
-private static final int BACKLOG_SIZE = 8;
+  private static final int BACKLOG_SIZE = 8;
 
-private static final int ARCHIVE_SLOTS_PER_ADVERTISER = 4;
-private static final long ALL_ADVERTISERS = -1;
+  private static final int ARCHIVE_SLOTS_PER_ADVERTISER = 4;
+  private static final long ALL_ADVERTISERS = -1;
   private static final long MAX_BACKGROUND_DELAY_MS = 600_000;
 
   private final NodeEnvironment environment;
   private final AdmissionQueue planningQueue;
   private final AdmissionQueue smallQueue;
   private final AdmissionQueue largeQueue;
-  private final AdmissionQueue archiveQueue; private final AdmissionQueue backgroundQueue;
+  private final AdmissionQueue archiveQueue;
+  private final AdmissionQueue backgroundQueue;
 
   public AdmissionController(NodeEnvironment environment) {
     this.environment = environment;
@@ -36,9 +37,14 @@ private static final long ALL_ADVERTISERS = -1;
     smallQueue = new AdmissionQueue(clock, 2 * threadCount, threadCount, maxDelayMs);
     // A large scan runs on all threads, so more slots would only add memory and latency.
     int largeSlotsPerAdvertiser = Math.ceilDiv(threadCount, 16);
-    LongSupplier maxLargeDelayMs = () -> environment.settings().getMillis(QuerySettings.MAX_LARGE_QUEUE_DELAY);
-largeQueue = new AdmissionQueue(clock, 2 * largeSlotsPerAdvertiser, largeSlotsPerAdvertiser, maxLargeDelayMs);
-archiveQueue = new AdmissionQueue(clock, 2 * ARCHIVE_SLOTS_PER_ADVERTISER, ARCHIVE_SLOTS_PER_ADVERTISER, maxLargeDelayMs);
+    LongSupplier maxLargeDelayMs =
+        () -> environment.settings().getMillis(QuerySettings.MAX_LARGE_QUEUE_DELAY);
+    largeQueue =
+        new AdmissionQueue(
+            clock, 2 * largeSlotsPerAdvertiser, largeSlotsPerAdvertiser, maxLargeDelayMs);
+    archiveQueue =
+        new AdmissionQueue(
+            clock, 2 * ARCHIVE_SLOTS_PER_ADVERTISER, ARCHIVE_SLOTS_PER_ADVERTISER, maxLargeDelayMs);
     backgroundQueue = new AdmissionQueue(clock, 1, 1, () -> MAX_BACKGROUND_DELAY_MS);
   }
 
@@ -65,13 +71,19 @@ archiveQueue = new AdmissionQueue(clock, 2 * ARCHIVE_SLOTS_PER_ADVERTISER, ARCHI
   }
 
   /**
- * Returns the priority of a task of {@code advertiser} that starts now. A backlog keeps every core busy, and at the normal priority it would delay ingest, refusals and other advertisers at each thread handoff.
- */
-public Priority selectPriority(@Nullable Long advertiser) {
-long flowKey = getFlowKey(advertiser);
-return smallQueue.getTaskCount(flowKey) + largeQueue.getTaskCount(flowKey) >= BACKLOG_SIZE || smallQueue.getWaitingAdvertiserCount() >= BACKLOG_SIZE ? Priority.LOW : Priority.NORMAL; }
+   * Returns the priority of a task of {@code advertiser} that starts now. A backlog keeps every
+   * core busy, and at the normal priority it would delay ingest, refusals and other advertisers at
+   * each thread handoff.
+   */
+  public Priority selectPriority(@Nullable Long advertiser) {
+    long flowKey = getFlowKey(advertiser);
+    return smallQueue.getTaskCount(flowKey) + largeQueue.getTaskCount(flowKey) >= BACKLOG_SIZE
+            || smallQueue.getWaitingAdvertiserCount() >= BACKLOG_SIZE
+        ? Priority.LOW
+        : Priority.NORMAL;
+  }
 
-/** Returns the key of an advertiser's fair share. Queries over all advertisers have one share. */
+  /** Returns the key of an advertiser's fair share. Queries over all advertisers have one share. */
   public static long getFlowKey(@Nullable Long advertiser) {
     return advertiser == null ? ALL_ADVERTISERS : advertiser;
   }
@@ -93,7 +105,8 @@ return smallQueue.getTaskCount(flowKey) + largeQueue.getTaskCount(flowKey) >= BA
     return switch (queryClass) {
       case PLANNING -> planningQueue;
       case SMALL -> smallQueue;
-      case LARGE -> largeQueue; case ARCHIVE -> archiveQueue;
+      case LARGE -> largeQueue;
+      case ARCHIVE -> archiveQueue;
       case BACKGROUND -> backgroundQueue;
     };
   }

@@ -24,12 +24,13 @@ public final class AdmissionQueue {
   private static final int MIN_QUEUED_TASKS = 8;
 
   /**
- * A queue absorbs bursts. One that stays long for this time only adds latency, so its limit is divided.
- */
-private static final long MAX_BURST_DURATION_MS = 500;
+   * A queue absorbs bursts. One that stays long for this time only adds latency, so its limit is
+   * divided.
+   */
+  private static final long MAX_BURST_DURATION_MS = 500;
 
-private static final int OVERLOAD_DELAY_DIVISOR = 4;
-private static final double CALIBRATION_DECAY = 0.98;
+  private static final int OVERLOAD_DELAY_DIVISOR = 4;
+  private static final double CALIBRATION_DECAY = 0.98;
   private static final long MIN_RETRY_AFTER_MS = 1_000;
 
   private final Clock clock;
@@ -40,7 +41,8 @@ private static final double CALIBRATION_DECAY = 0.98;
   private final Map<Long, Integer> runningCountByAdvertiser = new HashMap<>();
   private int runningCount;
   private long runningCostMicros;
-  private long lastShortTimeMs; private boolean dispatching;
+  private long lastShortTimeMs;
+  private boolean dispatching;
   private double measuredTimeMs = 100;
   private double measuredCostMicros = 100_000;
 
@@ -111,11 +113,15 @@ private static final double CALIBRATION_DECAY = 0.98;
   }
 
   /** Returns the number of queued and running tasks of {@code advertiser}. */
-int getTaskCount(long advertiser) { return queue.getSize(advertiser) + runningCountByAdvertiser.getOrDefault(advertiser, 0); }
+  int getTaskCount(long advertiser) {
+    return queue.getSize(advertiser) + runningCountByAdvertiser.getOrDefault(advertiser, 0);
+  }
 
-int getWaitingAdvertiserCount() { return queue.getFlowCount(); }
+  int getWaitingAdvertiserCount() {
+    return queue.getFlowCount();
+  }
 
-public int getQueuedCount() {
+  public int getQueuedCount() {
     return queue.getSize();
   }
 
@@ -124,9 +130,12 @@ public int getQueuedCount() {
   }
 
   void checkCapacity(long advertiser) {
-    if (queue.getSize() < MIN_QUEUED_TASKS) { lastShortTimeMs = clock.getMonotonicMs(); return; }
-boolean isOverloaded = clock.getMonotonicMs() - lastShortTimeMs > MAX_BURST_DURATION_MS;
-long limitMs = maxDelayMs.getAsLong() / (isOverloaded ? OVERLOAD_DELAY_DIVISOR : 1);
+    if (queue.getSize() < MIN_QUEUED_TASKS) {
+      lastShortTimeMs = clock.getMonotonicMs();
+      return;
+    }
+    boolean isOverloaded = clock.getMonotonicMs() - lastShortTimeMs > MAX_BURST_DURATION_MS;
+    long limitMs = maxDelayMs.getAsLong() / (isOverloaded ? OVERLOAD_DELAY_DIVISOR : 1);
     long delayMs = predictTimeMs(queue.estimateCostAhead(advertiser));
     // An advertiser that already has queued tasks stops at half of the limit, which leaves the
     // other half to those that have none.

@@ -10,8 +10,8 @@ public enum QueryClass {
   /** Queries whose estimated cost is at most {@code large_query_cost}. */
   SMALL,
   LARGE,
-/** Queries that may wait for object storage, and their planning. */
-ARCHIVE,
+  /** Queries that may wait for object storage, and their planning. */
+  ARCHIVE,
   /** Steps of asynchronous reports and other work for which no client waits. */
   BACKGROUND;
 

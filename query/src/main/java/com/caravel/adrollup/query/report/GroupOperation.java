@@ -1,6 +1,5 @@
 package com.caravel.adrollup.query.report;
 
-import com.caravel.adrollup.query.admission.AdmissionController;
 import com.caravel.adrollup.engine.ShardEngine;
 import com.caravel.adrollup.engine.ShardPlan;
 import com.caravel.adrollup.engine.result.GroupSelection;
@@ -11,6 +10,7 @@ import com.caravel.adrollup.engine.result.ScanStats;
 import com.caravel.adrollup.engine.schedule.Cancellation;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.query.QuerySettings;
+import com.caravel.adrollup.query.admission.AdmissionController;
 import com.caravel.adrollup.query.session.ClusterSession;
 import com.caravel.adrollup.query.session.Codec;
 import com.caravel.adrollup.query.session.ShardOperation;
@@ -28,20 +28,23 @@ public final class GroupOperation extends ShardOperation<GroupSelection, Partial
   private static final int TYPICAL_ROW_BYTES = 96;
 
   private final NodeEnvironment environment;
-  private final ShardEngine engine; private final AdmissionController admission;
+  private final ShardEngine engine;
+  private final AdmissionController admission;
 
   /** The plans of open sessions, which their later rounds reuse. Never iterated. */
   private final Map<PlanKey, ShardPlan> plans = new HashMap<>();
 
   private record PlanKey(StoreSnapshot snapshot, ReportQuery query) {}
 
-  public GroupOperation(NodeEnvironment environment, ShardEngine engine, AdmissionController admission) {
+  public GroupOperation(
+      NodeEnvironment environment, ShardEngine engine, AdmissionController admission) {
     super(
         "groups",
         GroupSelection.class,
         new Codec<>(PartialResultCodec::encodeResult, PartialResultCodec::decodeResult));
     this.environment = environment;
-    this.engine = engine; this.admission = admission;
+    this.engine = engine;
+    this.admission = admission;
   }
 
   /** Returns the rows of {@code query}, with {@code having}, order and {@code limit} applied. */
@@ -57,7 +60,8 @@ public final class GroupOperation extends ShardOperation<GroupSelection, Partial
         session.getTargetCount(),
         (targetIndex, selection) ->
             session.callTarget(targetIndex, this, new ShardRequest<>(query, selection)),
-        session.getCancellation(), admission.selectPriority(query.advertiser()));
+        session.getCancellation(),
+        admission.selectPriority(query.advertiser()));
   }
 
   /**
@@ -95,7 +99,9 @@ public final class GroupOperation extends ShardOperation<GroupSelection, Partial
                     cancellation ->
                         engine.execute(
                             retainPlan(key, plan, cancellation),
-                            request.parameters(), cancellation, admission.selectPriority(request.query().advertiser()))));
+                            request.parameters(),
+                            cancellation,
+                            admission.selectPriority(request.query().advertiser()))));
   }
 
   private ShardPlan retainPlan(PlanKey key, ShardPlan plan, Cancellation sessionEnd) {

@@ -55,7 +55,8 @@ final class SnapshotSource implements SessionSource {
   public <P, R> CompletableFuture<R> runOperation(
       ShardOperation<P, R> operation, ShardRequest<P> request) {
     pendingCallCount++;
-    return pinnedSnapshot.thenCompose(snapshot -> planAndRun(operation, request, snapshot))
+    return pinnedSnapshot
+        .thenCompose(snapshot -> planAndRun(operation, request, snapshot))
         .exceptionallyCompose(failure -> CompletableFuture.failedFuture(translateFailure(failure)))
         .whenComplete(
             (_, _) -> {
@@ -89,12 +90,26 @@ final class SnapshotSource implements SessionSource {
     releaseSnapshotIfUnused();
   }
 
-  private <P, R> CompletableFuture<R> planAndRun(ShardOperation<P, R> operation, ShardRequest<P> request, StoreSnapshot snapshot) {
-boolean mayReadArchive = !options.background() && snapshot.hasArchivedRows(request.query().fromMs(), request.query().toMs());
-return runAdmitted(mayReadArchive ? QueryClass.ARCHIVE : QueryClass.PLANNING, 0, () -> operation.planTask(request, snapshot))
-.thenCompose(task -> runAdmitted(mayReadArchive ? QueryClass.ARCHIVE : admission.classifyTask(task.costMicros(), options.background()), task.costMicros(), () -> task.action().apply(cancellation))); }
+  private <P, R> CompletableFuture<R> planAndRun(
+      ShardOperation<P, R> operation, ShardRequest<P> request, StoreSnapshot snapshot) {
+    boolean mayReadArchive =
+        !options.background()
+            && snapshot.hasArchivedRows(request.query().fromMs(), request.query().toMs());
+    return runAdmitted(
+            mayReadArchive ? QueryClass.ARCHIVE : QueryClass.PLANNING,
+            0,
+            () -> operation.planTask(request, snapshot))
+        .thenCompose(
+            task ->
+                runAdmitted(
+                    mayReadArchive
+                        ? QueryClass.ARCHIVE
+                        : admission.classifyTask(task.costMicros(), options.background()),
+                    task.costMicros(),
+                    () -> task.action().apply(cancellation)));
+  }
 
-private <T> CompletableFuture<T> runAdmitted(
+  private <T> CompletableFuture<T> runAdmitted(
       QueryClass queryClass, long costMicros, Supplier<CompletableFuture<T>> task) {
     if (cancellation.isCancelled()) {
       throw new CancellationException();

@@ -135,9 +135,12 @@ public final class TableScan implements Scan {
     return maxTimeMs;
   }
 
-  @Override public int getOffsetInBlock(int row) { return (firstRow + row) % Table.BLOCK_ROW_COUNT; }
+  @Override
+  public int getOffsetInBlock(int row) {
+    return (firstRow + row) % Table.BLOCK_ROW_COUNT;
+  }
 
-@Override
+  @Override
   public long readTimeMs(ReadBuffers buffers, int row) {
     return table.getValue(buffers, Columns.TIME, firstRow + row);
   }

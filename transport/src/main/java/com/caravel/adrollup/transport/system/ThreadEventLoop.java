@@ -118,10 +118,11 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
   }
 
   private static ThreadFactory createWorkerFactory(WorkerPool pool) {
-ThreadFactory factory = createThreadFactory(pool.name().toLowerCase(Locale.ROOT));
-return pool == WorkerPool.LOW_PRIORITY_QUERY ? new LowPriorityThreadFactory(factory) : factory; }
+    ThreadFactory factory = createThreadFactory(pool.name().toLowerCase(Locale.ROOT));
+    return pool == WorkerPool.LOW_PRIORITY_QUERY ? new LowPriorityThreadFactory(factory) : factory;
+  }
 
-private static ThreadFactory createThreadFactory(String name) {
+  private static ThreadFactory createThreadFactory(String name) {
     return Thread.ofPlatform().daemon().name(name + "-", 0).factory();
   }
 }
