@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * to each. Value i is {@code base + ((slope * i) >> 8) + packed[i]}, unless an exception replaces
  * it.
  *
+ * <p>A block with a negative number -n of exceptions has a palette of n values instead. They are
+ * stored like exceptions, without indexes, and value i is {@code palette[packed[i]]}.
+ *
  * <pre>
  * offset  field, little-endian
  * 0       int32  CRC-32C of the rest of the block
@@ -33,16 +36,21 @@ final class Block {
   static final int SLOPE_OFFSET = 16;
   static final int HEADER_BYTES = 20;
   static final int SLOPE_FRACTION_BITS = 8;
+  static final int MAX_PALETTE_SIZE = 128;
   static final int MAX_BYTES = HEADER_BYTES + ROW_COUNT * Long.BYTES;
 
   /** Sequential reads copy up to this many bytes at once, which hides the memory latency. */
   private static final int MAX_WINDOW_BYTES = 1 << 14;
+
+  /** Once sequential reads copy this many bytes, the column's part of the stripe is prefetched. */
+  private static final int MIN_PREFETCHING_WINDOW_BYTES = 1 << 13;
 
   /** A copy of windowLength bytes of the source from windowOffset, with the block at blockStart. */
   private byte[] bytes = new byte[0];
 
   private long windowOffset;
   private int windowLength;
+  private long prefetchedEnd;
   private int blockStart;
   private @Nullable ByteSource source;
   private long entryOffset;
@@ -59,9 +67,24 @@ final class Block {
   private byte[] exceptionNumbers = new byte[0];
 
   private boolean hasExceptionNumbers;
+  private int paletteSize;
 
-  /** Loads the block that the index entry at newEntryOffset names, unless it is loaded already. */
-  void load(ByteSource newSource, long tableOffset, long newEntryOffset, int valueCount) {
+  /** The palette's differences from base, if hasPaletteValues. */
+  private int[] palette = new int[0];
+
+  private boolean hasPaletteValues;
+
+  /**
+   * Loads the block that the index entry at newEntryOffset names, unless it is loaded already.
+   *
+   * @param adjacentCount the number of the column's blocks that directly follow it in the source
+   */
+  void load(
+      ByteSource newSource,
+      long tableOffset,
+      long newEntryOffset,
+      int valueCount,
+      int adjacentCount) {
     if (newSource == source && newEntryOffset == entryOffset) {
       return;
     }
@@ -75,6 +98,15 @@ final class Block {
     }
     if (!sequential || offset < windowOffset || offset + length > windowOffset + windowLength) {
       int readAheadBytes = sequential ? Math.min(4 * windowLength, MAX_WINDOW_BYTES) : 0;
+      prefetchedEnd = sequential ? prefetchedEnd : 0;
+      if (readAheadBytes >= MIN_PREFETCHING_WINDOW_BYTES && offset >= prefetchedEnd) {
+        long lastEntry =
+            newSource
+                .getBytes()
+                .get(LittleEndian.LONG_LAYOUT, newEntryOffset + (long) adjacentCount * Long.BYTES);
+        prefetchedEnd = tableOffset + (lastEntry >>> Character.SIZE) + (char) lastEntry;
+        newSource.prefetchBytes(offset, prefetchedEnd);
+      }
       copyWindow(
           newSource,
           offset,
@@ -88,7 +120,9 @@ final class Block {
     width = bytes[blockStart + WIDTH_OFFSET];
     base = LittleEndian.getLong(bytes, blockStart + BASE_OFFSET);
     slope = LittleEndian.getInt(bytes, blockStart + SLOPE_OFFSET);
-    exceptionCount = bytes[blockStart + EXCEPTION_COUNT_OFFSET];
+    exceptionCount = Math.max(0, bytes[blockStart + EXCEPTION_COUNT_OFFSET]);
+    paletteSize = Math.max(0, -bytes[blockStart + EXCEPTION_COUNT_OFFSET]);
+    hasPaletteValues = false;
     exceptionIndexOffset = blockStart + HEADER_BYTES + BitPacking.getPackedBytes(valueCount, width);
     exceptionValueOffset =
         exceptionIndexOffset + BitPacking.getPackedBytes(exceptionCount, ROW_COUNT_BITS);
@@ -113,6 +147,10 @@ final class Block {
   }
 
   long getValue(int index) {
+    if (paletteSize > 0) {
+      return getExceptionValue(
+          (int) BitPacking.unpackValue(bytes, blockStart + HEADER_BYTES, width, index));
+    }
     if (exceptionCount > 0) {
       if (!hasExceptionNumbers) {
         indexExceptions();
@@ -128,7 +166,13 @@ final class Block {
 
   /** Reads count values from start. Overwrites the scratch array of cache. */
   void readLongs(int start, int count, long[] target, int targetStart, BlockCache cache) {
-    if (BitPacking.isVectorized(width, count)) {
+    if (paletteSize > 0) {
+      int[] differences = cache.getScratch();
+      readFromPalette(0, start, count, differences, 0);
+      for (int index = 0; index < count; index++) {
+        target[targetStart + index] = base + differences[index];
+      }
+    } else if (BitPacking.isVectorized(width, count)) {
       int[] differences = cache.getScratch();
       BitPacking.unpackInts(
           bytes, blockStart + HEADER_BYTES, width, 0, start, count, differences, 0);
@@ -153,6 +197,10 @@ final class Block {
 
   /** Reads a block that has no slope and only int values. */
   void readInts(int start, int count, int[] target, int targetStart) {
+    if (paletteSize > 0) {
+      readFromPalette((int) base, start, count, target, targetStart);
+      return;
+    }
     BitPacking.unpackInts(
         bytes, blockStart + HEADER_BYTES, width, (int) base, start, count, target, targetStart);
     for (int exception = 0; exception < exceptionCount; exception++) {
@@ -160,6 +208,27 @@ final class Block {
       if (index >= 0 && index < count) {
         target[targetStart + index] = (int) getExceptionValue(exception);
       }
+    }
+  }
+
+  private void readFromPalette(int addend, int start, int count, int[] target, int targetStart) {
+    if (!hasPaletteValues) {
+      palette = palette.length == 0 ? new int[MAX_PALETTE_SIZE] : palette;
+      BitPacking.unpackInts(
+          bytes,
+          exceptionValueOffset,
+          bytes[blockStart + EXCEPTION_WIDTH_OFFSET],
+          0,
+          0,
+          paletteSize,
+          palette,
+          0);
+      hasPaletteValues = true;
+    }
+    BitPacking.unpackInts(
+        bytes, blockStart + HEADER_BYTES, width, 0, start, count, target, targetStart);
+    for (int index = targetStart; index < targetStart + count; index++) {
+      target[index] = addend + palette[target[index]];
     }
   }
 

@@ -13,39 +13,56 @@ final class BlockEncoder {
   private static final int MAX_EXCEPTION_COUNT = Block.ROW_COUNT / VALUES_PER_EXCEPTION;
 
   private final long[] exceptionIndexes = new long[MAX_EXCEPTION_COUNT];
-  private final long[] exceptionValues = new long[MAX_EXCEPTION_COUNT];
+  private final long[] exceptionValues = new long[Block.MAX_PALETTE_SIZE];
+  private final PaletteBuilder paletteBuilder = new PaletteBuilder();
   private long minimum;
   private long maximum;
 
   /**
    * Appends a block of values[0, count) to output, and overwrites values.
    *
-   * @param ascending whether the values mostly ascend, so that a slope may shrink them
+   * @param column selects whether a slope or a palette may shrink the values
    * @return the length of the block in bytes
    */
-  int encodeBlock(long[] values, int count, boolean ascending, ByteOutput output) {
+  int encodeBlock(long[] values, int count, int column, ByteOutput output) {
+    boolean ascending = column == Table.KEY_COLUMN;
     findBounds(values, count);
     int magnitudeBits = BitPacking.getBitWidth(getMagnitude(minimum) | getMagnitude(maximum));
     int slope = ascending ? subtractSlope(values, count) : 0;
     int fullWidth = BitPacking.getBitWidth(maximum - minimum);
     int width = ascending ? fullWidth : selectWidth(values, count, fullWidth);
-    int exceptionCount = width == fullWidth ? 0 : extractExceptions(values, count, width);
+    int paletteSize =
+        column == Table.PALETTE_COLUMN && width > 1 && fullWidth < Integer.SIZE
+            ? paletteBuilder.replaceValues(
+                values, count, fullWidth, count * width - MIN_SAVED_BITS, exceptionValues)
+            : 0;
+    int exceptionCount =
+        width == fullWidth || paletteSize > 0 ? 0 : extractExceptions(values, count, width);
+    width = paletteSize > 0 ? BitPacking.getBitWidth(paletteSize - 1L) : width;
 
     byte[] target =
         output.reserveBytes(Block.HEADER_BYTES + count * Long.BYTES + BitPacking.PADDING_BYTES);
     int start = output.getLength();
     target[start + Block.WIDTH_OFFSET] = (byte) width;
-    target[start + Block.EXCEPTION_COUNT_OFFSET] = (byte) exceptionCount;
+    target[start + Block.EXCEPTION_COUNT_OFFSET] = (byte) (exceptionCount - paletteSize);
     target[start + Block.EXCEPTION_WIDTH_OFFSET] = (byte) fullWidth;
     target[start + Block.MAGNITUDE_OFFSET] = (byte) magnitudeBits;
     LittleEndian.setLong(target, start + Block.BASE_OFFSET, minimum);
     LittleEndian.setInt(target, start + Block.SLOPE_OFFSET, slope);
     int end =
-        BitPacking.packValues(values, count, minimum, width, target, start + Block.HEADER_BYTES);
+        BitPacking.packValues(
+            values,
+            count,
+            paletteSize > 0 ? 0 : minimum,
+            width,
+            target,
+            start + Block.HEADER_BYTES);
     end =
         BitPacking.packValues(
             exceptionIndexes, exceptionCount, 0, Block.ROW_COUNT_BITS, target, end);
-    end = BitPacking.packValues(exceptionValues, exceptionCount, minimum, fullWidth, target, end);
+    end =
+        BitPacking.packValues(
+            exceptionValues, exceptionCount + paletteSize, minimum, fullWidth, target, end);
     LittleEndian.setInt(
         target,
         start,

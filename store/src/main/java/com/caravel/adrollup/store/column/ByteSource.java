@@ -42,6 +42,16 @@ public final class ByteSource {
     return new ByteSource(name, reader, bytes, corruptionListener);
   }
 
+  /** Leaves it to {@link #prefetchBytes} to read more of a mapped file than the accessed pages. */
+  public void disableReadAhead() {
+    PageAdvice.disableReadAhead(bytes);
+  }
+
+  /** Starts to read from the disk those of the bytes [start, end) that are mapped. */
+  public void prefetchBytes(long start, long end) {
+    PageAdvice.prefetchPages(bytes, Math.max(0, start), Math.min(end, bytes.byteSize()));
+  }
+
   /** Copies length bytes from offset, which may lie in the prefix, to the start of target. */
   void copyBytes(long offset, byte[] target, int length) {
     int prefixLength = 0;

@@ -16,6 +16,9 @@ public final class Table {
   /** The column that ascends within the row ranges that are searched. */
   public static final int KEY_COLUMN = 0;
 
+  /** The column whose blocks often have few distinct values that are far apart. */
+  public static final int PALETTE_COLUMN = 1;
+
   private final ByteSource source;
   private final long offset;
   private final long indexOffset;
@@ -139,7 +142,8 @@ public final class Table {
         source,
         offset,
         indexOffset + ((long) column * blockCount + blockIndex) * Long.BYTES,
-        Math.min(Block.ROW_COUNT, rowCount - blockIndex * Block.ROW_COUNT));
+        Math.min(Block.ROW_COUNT, rowCount - blockIndex * Block.ROW_COUNT),
+        Math.min(blockCount - 1, blockIndex | (TableWriter.STRIPE_BLOCK_COUNT - 1)) - blockIndex);
     return block;
   }
 }

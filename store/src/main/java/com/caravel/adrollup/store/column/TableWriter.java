@@ -10,7 +10,7 @@ import java.util.List;
  * #commitRows}. Nothing else may write to the sink while a table is open. Not thread-safe.
  */
 public final class TableWriter {
-  private static final int STRIPE_BLOCK_COUNT = 128;
+  static final int STRIPE_BLOCK_COUNT = 128;
 
   private final BlockEncoder encoder = new BlockEncoder();
   private final long[][] pendingValues;
@@ -101,9 +101,7 @@ public final class TableWriter {
   private void encodeBlocks(int valueCount) {
     for (int column = 0; column < stripes.length; column++) {
       long stripeOffset = stripes[column].getLength();
-      int length =
-          encoder.encodeBlock(
-              pendingValues[column], valueCount, column == Table.KEY_COLUMN, stripes[column]);
+      int length = encoder.encodeBlock(pendingValues[column], valueCount, column, stripes[column]);
       indexes[column].writeLong((stripeOffset << Character.SIZE) | length);
     }
     stripeBlockCount++;

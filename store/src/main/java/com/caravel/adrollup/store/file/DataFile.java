@@ -54,6 +54,7 @@ public final class DataFile {
             StoreDirectory.getPath(entry.name()),
             mapping.segment(),
             directory.corruptionListener());
+    source.disableReadAhead();
   }
 
   /**
@@ -135,6 +136,7 @@ public final class DataFile {
     long end = entry.sizeBytes() - Integer.BYTES;
     CRC32C checksum = new CRC32C();
     for (long offset = 0; offset < end; offset += READ_BUFFER_BYTES) {
+      source.prefetchBytes(offset, offset + 2L * READ_BUFFER_BYTES);
       checksum.update(
           mapping
               .segment()

@@ -10,7 +10,7 @@ public final class Columns {
   public static final int TIME = Table.KEY_COLUMN;
 
   /** The first of the tuple codes, which are ordered by group index. */
-  public static final int FIRST_CODE = 1;
+  public static final int FIRST_CODE = Table.PALETTE_COLUMN;
 
   public static final int COST = 5;
   public static final int REVENUE = 6;

@@ -49,6 +49,28 @@ class TableTest {
   }
 
   @Test
+  void storesFewDistantValuesInPalette() throws IOException {
+    for (int size : new int[] {2, 3, 17, 64, 128}) {
+      output.setLength(0);
+      long[] palette = random.longs(size, 0, Integer.MAX_VALUE).toArray();
+      List<long[]> rows =
+          random.ints(1500, 0, size).mapToObj(index -> new long[] {0, palette[index]}).toList();
+      Table table = writeTable(rows);
+      BlockCache cache = new BlockCache();
+      long[] expected = getColumn(rows.subList(7, rows.size()), Table.PALETTE_COLUMN);
+      long[] values = new long[expected.length];
+      int[] intValues = new int[expected.length];
+      table.readLongs(cache, Table.PALETTE_COLUMN, 7, values.length, values);
+      table.readInts(cache, Table.PALETTE_COLUMN, 7, values.length, intValues);
+
+      assertThat(values).isEqualTo(expected);
+      assertThat(Arrays.stream(intValues).asLongStream().toArray()).isEqualTo(expected);
+      assertThat(table.getValue(cache, Table.PALETTE_COLUMN, 7)).isEqualTo(expected[0]);
+      assertThat(output.getLength()).isLessThan(3 * rows.size());
+    }
+  }
+
+  @Test
   void findsKeysOfSkewedDistributionAcrossStripes() throws IOException {
     long[] keys =
         random
