@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
@@ -24,10 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class ThreadEventLoop implements EventLoop, AutoCloseable {
   private static final int DISK_THREAD_COUNT = 16;
   private static final int MIN_ARCHIVE_THREAD_COUNT = 16;
-  private static final long WORKER_IDLE_TIMEOUT_SECONDS = 60;
 
   private final ScheduledThreadPoolExecutor loopExecutor;
-  private final Map<WorkerPool, ThreadPoolExecutor> workers = new EnumMap<>(WorkerPool.class);
+  private final Map<WorkerPool, WorkerThreads> workers = new EnumMap<>(WorkerPool.class);
   private final Consumer<Throwable> haltAction;
   private final AtomicBoolean stopped = new AtomicBoolean();
 
@@ -44,18 +42,7 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
     loopExecutor.setRemoveOnCancelPolicy(true);
     loopExecutor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     for (WorkerPool pool : WorkerPool.values()) {
-      int threadCount = getParallelism(pool);
-      ThreadPoolExecutor executor =
-          new ThreadPoolExecutor(
-              threadCount,
-              threadCount,
-              WORKER_IDLE_TIMEOUT_SECONDS,
-              TimeUnit.SECONDS,
-              new LinkedBlockingQueue<>(),
-              createWorkerFactory(pool),
-              new ThreadPoolExecutor.DiscardPolicy());
-      executor.allowCoreThreadTimeOut(true);
-      workers.put(pool, executor);
+      workers.put(pool, new WorkerThreads(getParallelism(pool), createWorkerFactory(pool)));
     }
   }
 
@@ -104,7 +91,7 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
   public void close() {
     stopped.set(true);
     loopExecutor.shutdown();
-    workers.values().forEach(ThreadPoolExecutor::shutdown);
+    workers.values().forEach(WorkerThreads::shutDown);
   }
 
   private void runOrHalt(Runnable task) {
