@@ -15,6 +15,7 @@ import com.caravel.adrollup.server.node.NodeContext;
 import com.caravel.adrollup.server.setup.ClusterDirectory;
 import com.caravel.adrollup.server.setup.ClusterInitializer;
 import com.caravel.adrollup.server.setup.NodeOptions;
+import com.caravel.adrollup.transport.system.Poller;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
@@ -35,7 +36,6 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -158,13 +158,8 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public static void waitUntil(Callable<Boolean> condition) throws Exception {
-    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
-    while (!condition.call()) {
-      assertThat(deadlineNanos - System.nanoTime())
-          .as("nanoseconds until the timeout")
-          .isPositive();
-      Thread.sleep(20);
-    }
+    new Poller(Duration.ofSeconds(60), Duration.ofMillis(20))
+        .waitUntil("the condition holds", condition::call);
   }
 
   @Override

@@ -3,6 +3,7 @@ package com.caravel.adrollup.testing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.cli.Main;
+import com.caravel.adrollup.transport.system.JvmCommands;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,15 +16,14 @@ import java.util.stream.Stream;
 public final class CommandRunner implements AutoCloseable {
   /** The command line that precedes the arguments. */
   public static final List<String> LAUNCHER =
-      List.of(
-          Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-          "-Xmx256m",
-          "-XX:+UseSerialGC",
-          "-XX:TieredStopAtLevel=1",
-          "--enable-native-access=ALL-UNNAMED",
-          "-cp",
-          System.getProperty("java.class.path"),
-          Main.class.getName());
+      List.copyOf(
+          JvmCommands.createCommand(
+              List.of(
+                  "-Xmx256m",
+                  "-XX:+UseSerialGC",
+                  "-XX:TieredStopAtLevel=1",
+                  "--enable-native-access=ALL-UNNAMED"),
+              Main.class));
 
   /** The outcome of a command; output has both standard streams. */
   public record CommandResult(int exitCode, String output) {}

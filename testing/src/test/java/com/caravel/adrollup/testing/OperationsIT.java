@@ -11,6 +11,7 @@ import com.caravel.adrollup.client.ConnectionConfig;
 import com.caravel.adrollup.server.setup.ClusterDirectory;
 import com.caravel.adrollup.testing.ingest.IngestCluster;
 import com.caravel.adrollup.testing.topology.CheckedLoad;
+import com.caravel.adrollup.transport.system.Poller;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -19,7 +20,7 @@ import java.net.URI;
 import java.net.http.HttpRequest;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.time.Instant;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -202,10 +203,7 @@ class OperationsIT {
   }
 
   private static void waitUntil(Callable<Boolean> condition) throws Exception {
-    Instant deadline = Instant.now().plusSeconds(120);
-    while (!condition.call()) {
-      assertThat(Instant.now()).isBefore(deadline);
-      Thread.sleep(1_000);
-    }
+    new Poller(Duration.ofSeconds(120), Duration.ofSeconds(1))
+        .waitUntil("the condition holds", condition::call);
   }
 }

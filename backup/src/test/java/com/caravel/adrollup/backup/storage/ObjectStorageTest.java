@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.transport.ObjectStorage;
+import com.caravel.adrollup.transport.system.JvmCommands;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -116,7 +117,7 @@ class ObjectStorageTest {
     Path archive =
         Path.of(S3Proxy.class.getProtectionDomain().getCodeSource().getLocation().toURI());
     return new ProcessBuilder(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            JvmCommands.EXECUTABLE,
             "-XX:TieredStopAtLevel=1",
             "-jar",
             archive.toString(),

@@ -6,6 +6,7 @@ import com.caravel.adrollup.benchmarks.peer.ClickHouseSystem;
 import com.caravel.adrollup.benchmarks.peer.DuckDbSystem;
 import com.caravel.adrollup.benchmarks.peer.MeasuredSystem;
 import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.transport.system.JvmCommands;
 import com.caravel.adrollup.workload.EventGenerator;
 import com.caravel.adrollup.workload.GeneratedQuery;
 import com.caravel.adrollup.workload.QueryClass;
@@ -220,14 +221,10 @@ public final class CompareCommand implements Callable<Integer> {
 
   private void measureInChildProcess(SystemName system) throws IOException, InterruptedException {
     System.err.println("Measuring " + system);
-    List<String> command = new ArrayList<>();
-    command.add(ProcessHandle.current().info().command().orElseThrow());
-    command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
-    command.addAll(
-        List.of(
-            "-cp",
-            System.getProperty("java.class.path"),
-            spec.root().userObject().getClass().getName()));
+    List<String> command =
+        JvmCommands.createCommand(
+            ManagementFactory.getRuntimeMXBean().getInputArguments(),
+            spec.root().userObject().getClass());
     command.addAll(spec.root().commandLine().getParseResult().originalArgs());
     command.add("--child=" + system);
     Path dataDirectory = getDataDirectory(system);

@@ -1,11 +1,13 @@
 package com.caravel.adrollup.benchmarks.compare;
 
+import com.caravel.adrollup.transport.system.JvmCommands;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /**
@@ -23,13 +25,10 @@ final class MemoryBalloon implements AutoCloseable {
   MemoryBalloon(long availableBytes) throws IOException {
     ProcessBuilder builder =
         new ProcessBuilder(
-            ProcessHandle.current().info().command().orElseThrow(),
-            "-Xmx128m",
-            "-XX:MaxDirectMemorySize=64t",
-            "-cp",
-            System.getProperty("java.class.path"),
-            MemoryBalloon.class.getName(),
-            Long.toString(availableBytes));
+            JvmCommands.createCommand(
+                List.of("-Xmx128m", "-XX:MaxDirectMemorySize=64t"),
+                MemoryBalloon.class,
+                Long.toString(availableBytes)));
     // Huge pages are freed faster than a query can allocate.
     builder.environment().put("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
     process = builder.redirectError(ProcessBuilder.Redirect.INHERIT).start();

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.benchmarks.kafka;
 
 import com.caravel.adrollup.cli.local.PortAllocator;
+import com.caravel.adrollup.transport.system.JvmCommands;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -90,7 +91,7 @@ final class KafkaCluster implements AutoCloseable {
 
   private Process startJvm(Path directory, String... arguments) throws IOException {
     List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(JvmCommands.EXECUTABLE);
     command.addAll(JVM_OPTIONS);
     command.addAll(List.of("-cp", libraryDirectory + "/*"));
     command.addAll(List.of(arguments));

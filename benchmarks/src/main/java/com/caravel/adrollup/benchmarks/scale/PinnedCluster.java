@@ -6,12 +6,12 @@ import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.cli.local.LocalCluster;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.transport.system.JvmCommands;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -47,10 +47,9 @@ final class PinnedCluster implements AutoCloseable {
           "--shards=%d needs more than %d CPUs, but this process has %d"
               .formatted(shardCount, centralCount, cpus.size()));
     }
-    List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
-    command.addAll(List.of("local", "up", "--detach", "--shards=" + shardCount));
+    List<String> command =
+        JvmCommands.createCommand(
+            List.of(), Main.class, "local", "up", "--detach", "--shards=" + shardCount);
     command.add("--data-dir=" + cluster.getDirectory().root());
     settings.forEach((key, value) -> command.add("--set=" + key + '=' + value));
     ProcessBuilder builder = new ProcessBuilder(command);

@@ -58,7 +58,7 @@ public final class ClusterOptions {
         sites == null
             || (!sites.isEmpty()
                 && new HashSet<>(sites).size() == sites.size()
-                && !sites.contains("central")),
+                && !sites.contains(Topology.CENTRAL_SITE)),
         "--sites=%s must be distinct names other than 'central'".formatted(sites));
     if (!cluster.getDirectory().isInitialized()) {
       cluster

@@ -2,6 +2,7 @@ package com.caravel.adrollup.cli.local;
 
 import com.caravel.adrollup.cli.Main;
 import com.caravel.adrollup.server.config.ConfigFiles;
+import com.caravel.adrollup.transport.system.JvmCommands;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -55,10 +56,7 @@ public record ManagedProcess(Path dataDirectory, String name) {
       command.add(SETSID.toString());
     }
     command.addAll(
-        List.of(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            getArgumentFileReference(),
-            Main.class.getName()));
+        List.of(JvmCommands.EXECUTABLE, getArgumentFileReference(), Main.class.getName()));
     command.addAll(List.of(arguments));
     Files.createDirectories(dataDirectory.resolve("logs"));
     Process process =

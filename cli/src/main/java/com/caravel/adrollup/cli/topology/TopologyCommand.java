@@ -65,7 +65,7 @@ public final class TopologyCommand {
             ? List.of()
             : executor.createNodes(
                 topology,
-                "central",
+                Topology.CENTRAL_SITE,
                 NodeRole.CENTRAL,
                 SplitShard.NEW_REPLICA_COUNT,
                 topology.getChildren(parent).stream()
@@ -106,7 +106,7 @@ public final class TopologyCommand {
       @Option(names = "--host", paramLabel = "HOST", description = HOST_DESCRIPTION)
           @Nullable List<String> hosts)
       throws IOException, InterruptedException {
-    if (site.equals("central")) {
+    if (site.equals(Topology.CENTRAL_SITE)) {
       throw new IllegalArgumentException("SITE=central is reserved for the central nodes");
     }
     ChangeExecutor executor = options.createExecutor();

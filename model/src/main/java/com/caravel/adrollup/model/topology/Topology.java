@@ -23,6 +23,9 @@ public record Topology(
   /** The number of nodes in a site group and of replicas in a shard. */
   public static final int REPLICATION_FACTOR = 3;
 
+  /** The prefix of central nodes' names, which no site may have. */
+  public static final String CENTRAL_SITE = "central";
+
   public Topology {
     nodes = nodes.stream().sorted(Comparator.comparing(NodeSpec::name)).toList();
     groups = List.copyOf(groups);
@@ -64,7 +67,7 @@ public record Topology(
           new Shard(
               shards.size(),
               range,
-              createNodeNames("central", 1 + REPLICATION_FACTOR * shards.size())));
+              createNodeNames(CENTRAL_SITE, 1 + REPLICATION_FACTOR * shards.size())));
       shards
           .getLast()
           .replicas()

@@ -23,7 +23,6 @@ import java.util.stream.Gatherers;
  * A list of machines, one {@code SITE HOST [HTTP_PORT RPC_PORT]} per line, with {@code #} comments.
  */
 public final class HostList {
-  private static final String CENTRAL_SITE = "central";
   private static final String DEFAULT_HTTP_PORT = "7443";
   private static final String DEFAULT_RPC_PORT = "7444";
 
@@ -61,7 +60,7 @@ public final class HostList {
 
   /** Returns version 1, in which each three consecutive hosts of a site form a group or a shard. */
   public Topology createTopology(String clusterId, Settings settings) {
-    if (!nodesBySite.containsKey(CENTRAL_SITE) || nodesBySite.size() < 2) {
+    if (!nodesBySite.containsKey(Topology.CENTRAL_SITE) || nodesBySite.size() < 2) {
       throw new IllegalArgumentException(
           "The hosts have the sites %s, expected 'central' and at least one other"
               .formatted(nodesBySite.keySet()));
@@ -72,7 +71,7 @@ public final class HostList {
         (site, nodes) -> {
           List<List<String>> replicaSets = partitionNodes(site, nodes);
           for (int index = 0; index < replicaSets.size(); index++) {
-            if (site.equals(CENTRAL_SITE)) {
+            if (site.equals(Topology.CENTRAL_SITE)) {
               shards.add(
                   new Shard(
                       index,
@@ -103,7 +102,7 @@ public final class HostList {
     nodes.add(
         createNode(
             site + "-" + (nodes.size() + 1),
-            site.equals(CENTRAL_SITE) ? NodeRole.CENTRAL : NodeRole.SITE,
+            site.equals(Topology.CENTRAL_SITE) ? NodeRole.CENTRAL : NodeRole.SITE,
             Arrays.copyOfRange(fields, 1, fields.length)));
   }
 

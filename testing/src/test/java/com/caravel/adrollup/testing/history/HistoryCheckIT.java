@@ -2,9 +2,11 @@ package com.caravel.adrollup.testing.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.caravel.adrollup.transport.system.JvmCommands;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,21 +21,19 @@ class HistoryCheckIT {
       throws IOException, InterruptedException {
     ProcessBuilder builder =
         new ProcessBuilder(
-            ProcessHandle.current().info().command().orElseThrow(),
-            C1_ONLY,
-            "-cp",
-            System.getProperty("java.class.path"),
-            HistoryCheckMain.class.getName(),
-            "run",
-            "--data-dir=" + directory.resolve("cluster"),
-            "--history=" + directory.resolve("history.ndjson"),
-            "--duration=15s",
-            "--event-rate=500",
-            "--query-rate=5",
-            "--max-lag=3s",
-            "--fault-interval=500ms",
-            "--",
-            "--sites=us-east,eu-west");
+            JvmCommands.createCommand(
+                List.of(C1_ONLY),
+                HistoryCheckMain.class,
+                "run",
+                "--data-dir=" + directory.resolve("cluster"),
+                "--history=" + directory.resolve("history.ndjson"),
+                "--duration=15s",
+                "--event-rate=500",
+                "--query-rate=5",
+                "--max-lag=3s",
+                "--fault-interval=500ms",
+                "--",
+                "--sites=us-east,eu-west"));
     builder.environment().put("ADROLLUP_SITE_JAVA_OPTS", C1_ONLY);
     builder.environment().put("ADROLLUP_CENTRAL_JAVA_OPTS", C1_ONLY);
 

@@ -3,11 +3,11 @@ package com.caravel.adrollup.testing.ingest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.caravel.adrollup.transport.system.Poller;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -206,12 +206,15 @@ class KafkaSourceIT {
   }
 
   private void waitUntil(Callable<Boolean> condition) throws Exception {
-    Instant deadline = Instant.now().plusSeconds(120);
-    while (!condition.call()) {
-      assertThat(source.isAlive() && Instant.now().isBefore(deadline))
-          .as("The source's log: %s", readSourceLog())
-          .isTrue();
-      Thread.sleep(50);
-    }
+    new Poller(Duration.ofMinutes(2), Duration.ofMillis(50))
+        .waitUntil(
+            "the condition holds",
+            () -> {
+              boolean isMet = condition.call();
+              assertThat(isMet || source.isAlive())
+                  .as("The source's log: %s", readSourceLog())
+                  .isTrue();
+              return isMet;
+            });
   }
 }

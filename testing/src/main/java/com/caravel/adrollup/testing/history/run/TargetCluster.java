@@ -4,10 +4,10 @@ import com.caravel.adrollup.cli.Main;
 import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.server.setup.ClusterDirectory;
+import com.caravel.adrollup.transport.system.JvmCommands;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
@@ -65,10 +65,9 @@ abstract sealed class TargetCluster permits ClusterDriver, DeployedCluster {
 
   /** Runs the adrollup command with arguments on this cluster, and returns its output. */
   String runCommand(List<String> arguments) throws IOException, InterruptedException {
-    List<String> command = new ArrayList<>();
-    command.add(ProcessHandle.current().info().command().orElseThrow());
-    command.addAll(List.of("-XX:TieredStopAtLevel=1", "--enable-native-access=ALL-UNNAMED"));
-    command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
+    List<String> command =
+        JvmCommands.createCommand(
+            List.of("-XX:TieredStopAtLevel=1", "--enable-native-access=ALL-UNNAMED"), Main.class);
     command.addAll(arguments);
     command.addAll(List.of("--data-dir", directory.root().toString()));
     return runProgram(command.toArray(String[]::new));

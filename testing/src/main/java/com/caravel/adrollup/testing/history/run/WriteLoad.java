@@ -4,6 +4,7 @@ import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.testing.history.record.Block;
 import com.caravel.adrollup.testing.history.record.Part;
 import com.caravel.adrollup.testing.history.record.Variant;
+import com.caravel.adrollup.transport.system.Poller;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -81,7 +82,8 @@ final class WriteLoad {
     try (TaskGroup requests = new TaskGroup(permitsByNode.size())) {
       for (List<Part> batch :
           parts.stream().gather(Gatherers.windowFixed(FINAL_PARTS_PER_REQUEST)).toList()) {
-        Polling.Condition isAcknowledged = () -> writeToAnyNode(batch, Duration.ofSeconds(30));
+        Poller.Condition<IOException> isAcknowledged =
+            () -> writeToAnyNode(batch, Duration.ofSeconds(30));
         requests.startTask(() -> Polling.waitUntil("a write succeeds", isAcknowledged));
       }
     }
