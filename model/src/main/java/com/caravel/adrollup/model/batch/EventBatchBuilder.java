@@ -82,18 +82,10 @@ public final class EventBatchBuilder {
 
   /**
    * Sets the unfinished row's tuple of group from bytes[start, end), in the form of {@link Tuples}.
-   *
-   * @return the tuple's code, which later rows of this batch may pass to {@link #setTupleCode}
    */
-  public int setTuple(DimensionGroup group, byte[] bytes, int start, int end) {
-    int code = dictionaries[group.getIndex()].internTuple(bytes, start, end);
-    setTupleCode(group, code);
-    return code;
-  }
-
-  /** Sets the unfinished row's tuple of group to one that {@link #setTuple} has added. */
-  public void setTupleCode(DimensionGroup group, int code) {
-    columns.codesByGroup[group.getIndex()][rowCount] = code;
+  public void setTuple(DimensionGroup group, byte[] bytes, int start, int end) {
+    dictionaries[group.getIndex()].queueTuple(
+        bytes, start, end, rowCount, columns.codesByGroup[group.getIndex()]);
     assignedPartBits |= 1 << group.getIndex();
   }
 
@@ -130,7 +122,7 @@ public final class EventBatchBuilder {
     return rowCount;
   }
 
-  /** Returns the size of the rows and tuples added so far, before encoding. */
+  /** Returns an upper bound of the size of the rows and tuples added so far, before encoding. */
   public long getByteCount() {
     long byteCount = (long) rowCount * BatchColumns.FIXED_ROW_BYTES + columns.idOffsets[rowCount];
     for (TupleDictionary dictionary : dictionaries) {
@@ -141,6 +133,7 @@ public final class EventBatchBuilder {
 
   /** Returns a copy of the finished rows. The builder is unchanged. */
   public EventBatch build() {
+    internQueuedTuples();
     return new EventBatch(
         rowCount,
         columns.copyRows(rowCount, rowCount),
@@ -158,8 +151,15 @@ public final class EventBatchBuilder {
 
   /** Returns a batch that shares this builder's oversized arrays, valid until the next change. */
   EventBatch createView() {
+    internQueuedTuples();
     return new EventBatch(
         rowCount, columns, Arrays.stream(dictionaries).map(TupleDictionary::createView).toList());
+  }
+
+  private void internQueuedTuples() {
+    for (int groupIndex = 0; groupIndex < dictionaries.length; groupIndex++) {
+      dictionaries[groupIndex].internQueuedTuples(columns.codesByGroup[groupIndex]);
+    }
   }
 
   /** Makes room for the unfinished row's id, and returns its start offset. */

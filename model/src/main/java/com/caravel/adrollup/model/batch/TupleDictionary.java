@@ -8,6 +8,15 @@ import java.util.Arrays;
 final class TupleDictionary {
   private static final Hasher64 HASHER = Hashing.wyhashFinal4();
 
+  private static final int QUEUE_LENGTH = 128;
+
+  // Tuples are looked up in bulk, which keeps the table in the cache and overlaps its misses.
+  private final int[] queuedOffsets = new int[QUEUE_LENGTH + 1];
+  private final int[] queuedRows = new int[QUEUE_LENGTH];
+  private final int[] queuedHashes = new int[QUEUE_LENGTH];
+  private byte[] queuedBytes = new byte[128];
+  private int queuedCount;
+
   private byte[] bytes = new byte[128];
   private int[] offsets = new int[8];
   private int tupleCount;
@@ -17,7 +26,44 @@ final class TupleDictionary {
 
   /** Returns the code of the tuple source[start, end), which is added if it is new. */
   int internTuple(byte[] source, int start, int end) {
-    int hash = (int) HASHER.hashBytesToLong(source, start, end - start);
+    return internTuple(source, start, end, hashTuple(source, start, end));
+  }
+
+  /**
+   * Queues the tuple source[start, end) of row, and interns the queue into codes once it is full.
+   */
+  void queueTuple(byte[] source, int start, int end, int row, int[] codes) {
+    int position = queuedOffsets[queuedCount];
+    int length = end - start;
+    if (position + length > queuedBytes.length) {
+      queuedBytes = Arrays.copyOf(queuedBytes, 2 * (position + length));
+    }
+    System.arraycopy(source, start, queuedBytes, position, length);
+    queuedRows[queuedCount] = row;
+    queuedOffsets[++queuedCount] = position + length;
+    if (queuedCount == QUEUE_LENGTH) {
+      internQueuedTuples(codes);
+    }
+  }
+
+  /** Stores the code of each queued tuple at its row in codes. */
+  void internQueuedTuples(int[] codes) {
+    for (int index = 0; index < queuedCount; index++) {
+      queuedHashes[index] = hashTuple(queuedBytes, queuedOffsets[index], queuedOffsets[index + 1]);
+    }
+    for (int index = 0; index < queuedCount; index++) {
+      codes[queuedRows[index]] =
+          internTuple(
+              queuedBytes, queuedOffsets[index], queuedOffsets[index + 1], queuedHashes[index]);
+    }
+    queuedCount = 0;
+  }
+
+  private static int hashTuple(byte[] source, int start, int end) {
+    return (int) HASHER.hashBytesToLong(source, start, end - start);
+  }
+
+  private int internTuple(byte[] source, int start, int end, int hash) {
     int mask = slots.length - 1;
     int slotIndex = hash & mask;
     for (long slot = slots[slotIndex]; slot != 0; slot = slots[slotIndex]) {
@@ -37,7 +83,7 @@ final class TupleDictionary {
   }
 
   int getByteCount() {
-    return offsets[tupleCount];
+    return offsets[tupleCount] + queuedOffsets[queuedCount];
   }
 
   /** Returns a table that shares this dictionary's arrays and is valid until {@link #clear}. */
@@ -58,6 +104,7 @@ final class TupleDictionary {
       Arrays.fill(slots, 0);
     }
     tupleCount = 0;
+    queuedCount = 0;
   }
 
   private void appendTuple(byte[] source, int start, int length) {
