@@ -177,6 +177,60 @@ class EnginePropertyTest {
     }
   }
 
+  /** The keys need several prefix tables and passes, and the merge needs several windows. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ranksWideGroupsByEveryMetricAcrossShards(boolean hasExtremeAmounts) {
+    long startMs = Instant.parse(START_TIMES.getFirst()).toEpochMilli();
+    long endMs = startMs + Duration.ofHours(6).toMillis();
+    TestShards shards =
+        new TestShards(
+            1,
+            new EventGenerator(CATALOG, 3_000, startMs, endMs),
+            2,
+            Settings.DEFAULTS,
+            hasExtremeAmounts);
+    EventLoop loop = shards.simulation.getMachine("us-east-1").start().loop();
+    ShardEngine engine =
+        new ShardEngine(
+            loop, new Resources(160_000, TINY_TUNING), new ReportGatherer(loop, 400, 1));
+    for (Metric metric : Metric.values()) {
+      for (String direction : List.of("asc", "desc")) {
+        ObjectNode request =
+            Json.MAPPER
+                .createObjectNode()
+                .put("from", Instant.ofEpochMilli(startMs).toString())
+                .put("to", Instant.ofEpochMilli(endMs).toString())
+                .put("limit", 5);
+        request
+            .putArray("group_by")
+            .add("hour")
+            .add("creative")
+            .add("placement")
+            .add("region")
+            .add("os");
+        request.putArray("metrics").add(metric.getFieldName());
+        request
+            .putArray("order_by")
+            .addObject()
+            .put("field", metric.getFieldName())
+            .put("direction", direction);
+        ReportQuery query = ReportQueryParser.parseQuery(request.toString());
+
+        PartialResult report =
+            shards.simulation.await(gatherReport(engine, shards, query, MAX_ROW_COUNT));
+
+        assertThat(
+                RowComparison.findDifference(
+                    ReferenceEvaluator.evaluateQuery(request, shards.winningEvents).getRows(),
+                    formatRows(query, report)))
+            .as(request.toString())
+            .isEmpty();
+        assertThat(engine.getReservedBytes()).isZero();
+      }
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void refusesOnlyReportsAboveTheMaximumRowCount(int shardCount) {

@@ -2,6 +2,8 @@ package com.caravel.adrollup.store;
 
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.EventType;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Raw or rollup rows of one advertiser, all inside the requested time range and none void. Rows are
@@ -37,6 +39,14 @@ public interface Scan {
   default int getOffsetInBlock(int row) {
     return 0;
   }
+
+  /**
+   * Divides the rows [startRow, endRow) into non-empty scans whose time bounds lie in one bucket.
+   *
+   * @param bucketEnd maps a row's time to the exclusive end of its bucket
+   */
+  List<Scan> splitByBucket(
+      ReadBuffers buffers, int startRow, int endRow, LongUnaryOperator bucketEnd);
 
   /** Returns one row's value of {@link #readTimesMs}. */
   long readTimeMs(ReadBuffers buffers, int row);

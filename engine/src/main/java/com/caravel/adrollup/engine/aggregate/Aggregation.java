@@ -24,6 +24,9 @@ public record Aggregation(
     Job job,
     Resources resources,
     int maxParallelism) {
+  /** With fewer matching rows, hashing them all is cheaper than the risk of a second pass. */
+  private static final double MIN_SUM_PRUNING_SELECTIVITY = 0.15;
+
   Aggregation withSelection(GroupSelection newSelection) {
     return new Aggregation(query, newSelection, scans, job, resources, maxParallelism);
   }
@@ -52,23 +55,36 @@ public record Aggregation(
   }
 
   private CompletableFuture<?> collectGroups(QueryContext context) {
-    if (!context.layout.wide
-        && Math.min(scans.getRowCount(), context.encoder.getKeySpace())
-            >= resources.tuning.minPruningRowCount()) {
-      SumPruning sumPruning = new SumPruning(context);
-      Metric rankedSum = sumPruning.findRankedSum();
-      if (rankedSum != null) {
-        return sumPruning.collectTopGroups(rankedSum);
-      }
-      MetricCondition minimum = sumPruning.findMinimumCondition();
-      if (minimum != null) {
-        return sumPruning.collectGroupsAboveMinimum(minimum);
-      }
-      KeyPruning keyPruning = new KeyPruning(context);
-      if (keyPruning.isApplicable()) {
-        return keyPruning.collectTopGroups();
-      }
+    return Math.min(scans.getRowCount(), context.encoder.getKeySpace())
+            < resources.tuning.localGroupCount()
+        ? context.collectGroups(context.predicates, null)
+        : context.estimateSelectivity().thenCompose(_ -> collectManyGroups(context));
+  }
+
+  private CompletableFuture<?> collectManyGroups(QueryContext context) {
+    boolean mayPrune =
+        !context.layout.wide
+            && Math.min(
+                    (long) (context.selectivity * scans.getRowCount()),
+                    context.encoder.getKeySpace())
+                >= resources.tuning.minPruningRowCount();
+    SumPruning sumPruning = new SumPruning(context);
+    boolean mayPruneSums = mayPrune && context.selectivity >= MIN_SUM_PRUNING_SELECTIVITY;
+    MetricCondition minimum = mayPruneSums ? sumPruning.findMinimumCondition() : null;
+    KeyPruning keyPruning = new KeyPruning(context);
+    if (mayPrune && minimum == null && keyPruning.isApplicable()) {
+      return keyPruning.collectTopGroups();
     }
-    return context.collectGroups(context.predicates, null);
+    TimePartitioning partitioning = new TimePartitioning(context);
+    if (partitioning.isApplicable()) {
+      return partitioning.collectGroups();
+    }
+    Metric rankedSum = mayPruneSums ? sumPruning.findRankedSum() : null;
+    if (rankedSum != null) {
+      return sumPruning.collectTopGroups(rankedSum);
+    }
+    return minimum == null
+        ? context.collectGroups(context.predicates, null)
+        : sumPruning.collectGroupsAboveMinimum(minimum);
   }
 }

@@ -41,7 +41,7 @@ final class CellBounds {
 
   /** Adds up the workers' bounds, after which they can be read. */
   CompletableFuture<?> combineWorkers(Job job, int workerCount) {
-    long[] firstBounds = arrays.getArray(0);
+
     totals = new long[cellCount];
     return job.runStage(
         Math.ceilDiv(cellCount, CELLS_PER_TASK),
@@ -49,8 +49,7 @@ final class CellBounds {
         (_, task) -> {
           int start = task * CELLS_PER_TASK;
           int end = Math.min(cellCount, start + CELLS_PER_TASK);
-          arrays.addToFirst(start, end);
-          System.arraycopy(firstBounds, start, totals, start, end - start);
+          arrays.addTo(start, end - start, totals, start);
         });
   }
 

@@ -2,13 +2,17 @@ package com.caravel.adrollup.engine.aggregate;
 
 import com.caravel.adrollup.engine.scan.RowBatch;
 import com.caravel.adrollup.engine.schedule.Job;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Aggregates a small key space in arrays that are indexed by the key. */
 final class DenseAggregator implements Aggregator {
-  private static final int KEYS_PER_TASK = 4096;
+  private static final int KEYS_PER_CHUNK = 512;
+
+  /** The number of keys that a task reads, over the arrays of all workers. */
+  private static final int KEYS_PER_TASK = 1 << 17;
 
   /**
    * With few keys, consecutive rows use different copies, so no addition waits for the last one.
@@ -24,6 +28,7 @@ final class DenseAggregator implements Aggregator {
   private final SumLayout layout;
   private final int copyCount;
   private final int keySpace;
+  private final long firstKey;
 
   /** The copies of all keys, then {@link #COPY_COUNT} slots for rejected rows. */
   private final int slotCount;
@@ -32,7 +37,9 @@ final class DenseAggregator implements Aggregator {
   private final WorkerArrays packedArrays;
   private final @Nullable PackedSums[] packedSums;
 
-  DenseAggregator(SumLayout layout, ArrayPool pool, int keySpace, int workerCount) {
+  /** Creates an aggregator whose key 0 stands for the query's {@code firstKey}. */
+  DenseAggregator(SumLayout layout, ArrayPool pool, long firstKey, int keySpace, int workerCount) {
+    this.firstKey = firstKey;
     this.layout = layout;
     this.keySpace = keySpace;
     copyCount = keySpace <= MAX_COPIED_KEY_SPACE ? COPY_COUNT : 1;
@@ -73,25 +80,30 @@ final class DenseAggregator implements Aggregator {
 
   @Override
   public CompletableFuture<?> emitGroups(Job job, GroupCollector collector) {
-    long[] totals = arrays.getArray(0);
+    int taskKeyCount = Math.max(KEYS_PER_CHUNK, KEYS_PER_TASK / packedSums.length);
     return job.runStage(
-        Math.ceilDiv(keySpace, KEYS_PER_TASK),
-        collector.getWorkerCount(),
-        (workerIndex, taskIndex) -> {
-          int startKey = taskIndex * KEYS_PER_TASK;
-          int endKey = Math.min(keySpace, startKey + KEYS_PER_TASK);
-          arrays.addToFirst(startKey * layout.stride, copyCount * endKey * layout.stride);
-          for (PackedSums packed : packedSums) {
-            if (packed != null) {
-              packed.addTo(totals, startKey, copyCount * endKey);
-            }
+        Math.ceilDiv(keySpace, taskKeyCount),
+        packedSums.length,
+        (_, taskIndex) -> {
+          long[] totals = new long[Math.min(keySpace, KEYS_PER_CHUNK) * layout.stride];
+          int endKey = Math.min(keySpace, (taskIndex + 1) * taskKeyCount);
+          for (int key = taskIndex * taskKeyCount; key < endKey; key += KEYS_PER_CHUNK) {
+            emitChunk(key, Math.min(KEYS_PER_CHUNK, endKey - key), totals, collector);
           }
-          int copyLength = keySpace * layout.stride;
-          for (int index = copyLength; index < copyCount * copyLength; index++) {
-            totals[index % copyLength] += totals[index];
-          }
-          collector.offerGroups(workerIndex, key -> key, totals, startKey, endKey);
         });
+  }
+
+  private void emitChunk(int startKey, int keyCount, long[] totals, GroupCollector collector) {
+    Arrays.fill(totals, 0);
+    for (int slot = startKey; slot < copyCount * keySpace; slot += keySpace) {
+      arrays.addTo(slot * layout.stride, keyCount * layout.stride, totals, 0);
+      for (PackedSums packed : packedSums) {
+        if (packed != null) {
+          packed.addTo(totals, slot, slot + keyCount);
+        }
+      }
+    }
+    collector.offerGroups(index -> firstKey + startKey + index, totals, keyCount);
   }
 
   @Override

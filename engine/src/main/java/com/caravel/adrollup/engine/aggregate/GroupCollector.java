@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,9 @@ final class GroupCollector {
 
   private final boolean isRankDescending;
   private final AtomicLong acceptedGroupCount = new AtomicLong();
+
+  /** The lowest of the workers' limits on the rank of a top-N's groups. */
+  private final AtomicLong sharedMaxRank = new AtomicLong();
 
   GroupCollector(
       ReportQuery query,
@@ -84,18 +88,42 @@ final class GroupCollector {
   void clear() {
     Arrays.setAll(workers, _ -> new Worker());
     acceptedGroupCount.set(0);
+    sharedMaxRank.set(Long.MAX_VALUE);
   }
 
-  /** Offers the groups [start, end) of {@code sums}. Those without events are ignored. */
-  void offerGroups(int workerIndex, IntToLongFunction keys, long[] sums, int start, int end) {
-    Worker worker = workers[workerIndex];
+  /**
+   * Offers the first {@code groupCount} groups of {@code sums}, and ignores those without events.
+   * Thread-safe.
+   */
+  void offerGroups(IntToLongFunction keys, long[] sums, int groupCount) {
+    Worker worker = lockWorker();
+    try {
+      offerGroups(worker, keys, sums, groupCount);
+    } finally {
+      worker.lock.unlock();
+    }
+  }
+
+  /** Takes the first idle worker, because one that has seen more groups rejects more. */
+  private Worker lockWorker() {
+    for (Worker worker : workers) {
+      if (worker.lock.tryLock()) {
+        return worker;
+      }
+    }
+    workers[0].lock.lock();
+    return workers[0];
+  }
+
+  private void offerGroups(Worker worker, IntToLongFunction keys, long[] sums, int groupCount) {
+    worker.maxRank = Math.min(worker.maxRank, sharedMaxRank.get());
     int stride = layout.stride;
     if (hasOverflowed()) {
       acceptedGroupCount.addAndGet(
-          IntStream.range(start, end).filter(group -> isPresent(sums, group * stride)).count());
+          IntStream.range(0, groupCount).filter(group -> isPresent(sums, group * stride)).count());
       return;
     }
-    for (int group = start; group < end; group++) {
+    for (int group = 0; group < groupCount; group++) {
       int offset = group * stride;
       if ((rankReader == null
               || rankReader.readRank(sums, offset, isRankDescending) <= worker.maxRank)
@@ -119,7 +147,7 @@ final class GroupCollector {
     }
     for (int index = 1; index < workers.length; index++) {
       for (GroupBuffer groups : List.of(workers[index].kept, workers[index].pending)) {
-        offerGroups(0, row -> groups.keys[row], groups.sums, 0, groups.size);
+        offerGroups(first, row -> groups.keys[row], groups.sums, groups.size);
       }
       workers[index] = new Worker();
     }
@@ -184,6 +212,7 @@ final class GroupCollector {
   }
 
   private final class Worker {
+    final ReentrantLock lock = new ReentrantLock();
     final GroupBuffer pending = new GroupBuffer(layout, encoder);
     final int compactionInterval =
         isTopN() ? Math.max(MIN_COMPACTION_INTERVAL, query.limit()) : 16 * MIN_COMPACTION_INTERVAL;
@@ -245,7 +274,7 @@ final class GroupCollector {
           ranks, row -> reader.readRank(kept.sums, row * layout.stride, isRankDescending));
       long[] sortedRanks = ranks.clone();
       Arrays.sort(sortedRanks);
-      maxRank = sortedRanks[query.limit()];
+      maxRank = sharedMaxRank.accumulateAndGet(sortedRanks[query.limit()], Math::min);
       kept = kept.selectRows(IntStream.range(0, ranks.length).filter(row -> ranks[row] <= maxRank));
     }
 

@@ -78,7 +78,7 @@ final class HashAggregator implements Aggregator {
           (_, _) -> {
             GroupTable total = usedWorkers.getFirst().table;
             usedWorkers.stream().skip(1).forEach(worker -> total.addTable(worker.table));
-            collector.offerGroups(0, total::getKey, total.getSums(), 0, total.size());
+            collector.offerGroups(total::getKey, total.getSums(), total.size());
           });
     }
     return job.runStage(
@@ -96,11 +96,7 @@ final class HashAggregator implements Aggregator {
                                 partition,
                                 table ->
                                     collector.offerGroups(
-                                        workerIndex,
-                                        table::getKey,
-                                        table.getSums(),
-                                        0,
-                                        table.size()))));
+                                        table::getKey, table.getSums(), table.size()))));
   }
 
   @Override

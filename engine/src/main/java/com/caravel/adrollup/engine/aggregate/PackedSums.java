@@ -58,7 +58,10 @@ final class PackedSums {
     return rowCount;
   }
 
-  /** Adds the keys [startKey, endKey) to {@code sums}, which are in the {@link SumLayout}. */
+  /**
+   * Adds the keys [startKey, endKey) to the start of {@code sums}, which are in the {@link
+   * SumLayout}.
+   */
   void addTo(long[] sums, int startKey, int endKey) {
     int stride = layout.stride;
     for (int key = startKey; key < endKey; key++) {
@@ -66,10 +69,11 @@ final class PackedSums {
       long clicks = words[keyCount + key];
       long conversions = words[2 * keyCount + key];
       if ((impressions | clicks | conversions) != 0) {
-        addWord(impressions, sums, key * stride, 0);
-        addWord(clicks, sums, key * stride, 1);
-        addWord(conversions, sums, key * stride, 2);
-        sums[key * stride + stride - 1] += words[SumLayout.COUNT_COLUMNS * keyCount + key];
+        int offset = (key - startKey) * stride;
+        addWord(impressions, sums, offset, 0);
+        addWord(clicks, sums, offset, 1);
+        addWord(conversions, sums, offset, 2);
+        sums[offset + stride - 1] += words[SumLayout.COUNT_COLUMNS * keyCount + key];
       }
     }
   }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One query compiled for one {@link ScanSet}, and the passes that aggregate it. */
 final class QueryContext {
+  private static final int SAMPLE_DIVISOR = 256;
   private static final int ROWS_PER_CELL = 64;
   private static final int MIN_CELL_COUNT = 1 << 8;
   private static final int MAX_CELL_COUNT = 1 << 18;
@@ -37,6 +38,9 @@ final class QueryContext {
   final int workerCount;
   final int cellCount;
 
+  /** The estimated share of the rows that match {@link #predicates}. */
+  double selectivity = 1;
+
   QueryContext(Aggregation aggregation, boolean wide) {
     query = aggregation.query();
     scans = aggregation.scans();
@@ -53,13 +57,25 @@ final class QueryContext {
     if (aggregation.selection().restrictsHashes()) {
       predicates.add(KeyPredicates.matchHashes(encoder.getFields(), aggregation.selection()));
     }
-    morselCount =
-        Math.toIntExact(Math.ceilDiv(scans.getWorkUnits(), resources.tuning.morselUnits()));
+    morselCount = countMorsels(scans);
     workerCount = Math.min(morselCount, aggregation.maxParallelism());
     cellCount =
         Integer.highestOneBit(
             Math.clamp(scans.getRowCount() / ROWS_PER_CELL, MIN_CELL_COUNT, MAX_CELL_COUNT));
     collector = new GroupCollector(query, aggregation.selection(), layout, encoder, workerCount);
+  }
+
+  int countMorsels(ScanSet rows) {
+    return Math.toIntExact(Math.ceilDiv(rows.getWorkUnits(), resources.tuning.morselUnits()));
+  }
+
+  /** Sets {@link #selectivity} from a sample. */
+  CompletableFuture<?> estimateSelectivity() {
+    if (predicates.isEmpty()) {
+      return CompletableFuture.completedFuture(this);
+    }
+    ScanPass sample = new ScanPass(this, predicates).sampleRows(SAMPLE_DIVISOR);
+    return sample.run().thenRun(() -> selectivity = sample.getSelectivity());
   }
 
   /** Returns an aggregator for about {@code share} of the groups. */
@@ -69,8 +85,11 @@ final class QueryContext {
     // Each worker clears and merges a whole array, which must cost less than hashing its rows.
     if (keySpace <= resources.tuning.maxDenseKeySpace()
         && keySpace
-            <= Math.max(ALWAYS_DENSE_KEY_SPACE, rowCount / workerCount / MIN_ROWS_PER_DENSE_KEY)) {
-      Aggregator dense = new DenseAggregator(layout, resources.arrays, (int) keySpace, workerCount);
+            <= Math.max(
+                ALWAYS_DENSE_KEY_SPACE,
+                (long) (rowCount * selectivity) / workerCount / MIN_ROWS_PER_DENSE_KEY)) {
+      Aggregator dense =
+          new DenseAggregator(layout, resources.arrays, 0, (int) keySpace, workerCount);
       if (dense.getRequiredBytes() <= resources.maxPassBytes) {
         return dense;
       }

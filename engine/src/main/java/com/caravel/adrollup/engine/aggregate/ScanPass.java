@@ -3,6 +3,7 @@ package com.caravel.adrollup.engine.aggregate;
 import com.caravel.adrollup.engine.scan.Kernels;
 import com.caravel.adrollup.engine.scan.RowBatch;
 import com.caravel.adrollup.engine.scan.RowPredicate;
+import com.caravel.adrollup.engine.scan.ScanSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +26,12 @@ final class ScanPass {
   }
 
   private final QueryContext context;
+  private final ScanSet scans;
+  private final int morselCount;
   private final List<RowPredicate> predicates;
   private final @Nullable Worker[] workers;
   private int sampleDivisor = 1;
+  private boolean hasOneTimeKey;
   private int cellCount;
   private @Nullable CellBounds bounds;
   private @Nullable Cells cells;
@@ -36,9 +40,24 @@ final class ScanPass {
   private int finishedMorselCount;
 
   ScanPass(QueryContext context, List<RowPredicate> predicates) {
+    this(context, predicates, context.scans, context.workerCount);
+  }
+
+  private ScanPass(
+      QueryContext context, List<RowPredicate> predicates, ScanSet scans, int workerCount) {
     this.context = context;
     this.predicates = predicates;
-    workers = new Worker[context.workerCount];
+    this.scans = scans;
+    morselCount = context.countMorsels(scans);
+    workers = new Worker[workerCount];
+  }
+
+  /** Creates a pass over {@code scans} of one time key, which {@code target} gets keys without. */
+  static ScanPass ofTimeKey(
+      QueryContext context, ScanSet scans, int workerCount, DenseAggregator target) {
+    ScanPass pass = new ScanPass(context, context.predicates, scans, workerCount);
+    pass.hasOneTimeKey = true;
+    return pass.aggregateCells(null, target);
   }
 
   /** Reads only one in {@code divisor} rows, in evenly spaced intervals. */
@@ -79,14 +98,26 @@ final class ScanPass {
 
   /** Returns the share of the rows that the pass has read. */
   synchronized double getProgress() {
-    return Math.max(1.0, finishedMorselCount) / context.morselCount;
+    return Math.max(1.0, finishedMorselCount) / morselCount;
+  }
+
+  /** Returns the share of the rows read that matched the predicates. No task may be running. */
+  double getSelectivity() {
+    long readCount = 0;
+    long matchCount = 0;
+    for (Worker worker : workers) {
+      if (worker != null) {
+        readCount += worker.readCount;
+        matchCount += worker.matchCount;
+      }
+    }
+    return (matchCount + 1.0) / (readCount + 1.0);
   }
 
   private CompletableFuture<?> runStages() {
     CompletableFuture<?> stages =
         preparePredicates()
-            .thenCompose(
-                _ -> context.job.runStage(context.morselCount, workers.length, this::scanMorsel));
+            .thenCompose(_ -> context.job.runStage(morselCount, workers.length, this::scanMorsel));
     CellBounds usedBounds = bounds;
     if (usedBounds != null) {
       stages =
@@ -104,7 +135,7 @@ final class ScanPass {
   }
 
   private CompletableFuture<?> preparePredicates() {
-    if (predicates.isEmpty() || workers.length == 1) {
+    if (predicates.isEmpty() || workers.length == 1 || hasOneTimeKey) {
       return CompletableFuture.completedFuture(this);
     }
     return context.job.runStage(
@@ -113,8 +144,7 @@ final class ScanPass {
         (_, partIndex) ->
             predicates.forEach(
                 predicate ->
-                    predicate.prepareTables(
-                        context.scans.getRowCount(), partIndex, workers.length)));
+                    predicate.prepareTables(scans.getRowCount(), partIndex, workers.length)));
   }
 
   private void scanMorsel(int workerIndex, int morselIndex) {
@@ -125,7 +155,7 @@ final class ScanPass {
     }
     long morselUnits = context.resources.tuning.morselUnits();
     long startUnit = morselIndex * morselUnits;
-    context.scans.forEachBatch(
+    scans.forEachBatch(
         startUnit,
         startUnit + Math.ceilDiv(morselUnits, sampleDivisor),
         worker.batch,
@@ -143,6 +173,8 @@ final class ScanPass {
 
   private final class Worker {
     final RowBatch batch = new RowBatch(context.scans);
+    long readCount;
+    long matchCount;
     private final int workerIndex;
     private final long[] keys = new long[batch.getCapacity()];
     private final int[] smallKeys = new int[batch.getCapacity()];
@@ -158,8 +190,13 @@ final class ScanPass {
           && cellCount == 0
           && !context.encoder.isWide()) {
         aggregateDensely(dense);
-      } else if (applyPredicates(predicates.size())) {
-        aggregateByKey();
+      } else {
+        readCount += batch.getSelectedCount();
+        boolean hasMatches = applyPredicates(predicates.size());
+        matchCount += batch.getSelectedCount();
+        if (hasMatches && (aggregator != null || bounds != null)) {
+          aggregateByKey();
+        }
       }
     }
 
@@ -187,7 +224,7 @@ final class ScanPass {
         }
       }
       if (batch.getSelectedCount() > 0) {
-        context.encoder.encodeSmallKeys(batch, scratch, smallKeys);
+        context.encoder.encodeSmallKeys(batch, hasOneTimeKey, scratch, smallKeys);
         dense.addRows(workerIndex, batch, smallKeys, isMasked ? matches : null);
       }
     }

@@ -37,14 +37,16 @@ final class WorkerArrays {
     return arrays[workerIndex];
   }
 
-  /** Adds the elements [start, end) of all other arrays to worker 0's, which must be allocated. */
-  void addToFirst(int start, int end) {
-    long[] totals = arrays[0];
-    for (int workerIndex = 1; workerIndex < arrays.length; workerIndex++) {
-      long[] sums = arrays[workerIndex];
-      int limit = Math.min(end, sums.length);
-      for (int index = start; index < limit; index++) {
-        totals[index] += sums[index];
+  /**
+   * Adds {@code count} elements from {@code start} of every array to {@code target} from {@code
+   * targetStart}.
+   */
+  void addTo(int start, int count, long[] target, int targetStart) {
+    for (long[] sums : arrays) {
+      if (sums.length > 0) {
+        for (int index = 0; index < count; index++) {
+          target[targetStart + index] += sums[start + index];
+        }
       }
     }
   }

@@ -191,17 +191,30 @@ public final class KeyEncoder {
     }
   }
 
-  /** Like {@link #encodeKeys}, for a key space below 2^31 that is not {@link #isWide}. */
-  public void encodeSmallKeys(RowBatch batch, int[] scratch, int[] keys) {
+  /** Returns the number of keys that share one time code, whose digit is the most significant. */
+  public long getKeysPerTimeCode() {
+    return !isWide()
+            && !components.isEmpty()
+            && components.getFirst() instanceof KeyComponent.Time time
+        ? keySpace / time.codeCount()
+        : keySpace;
+  }
+
+  /**
+   * Like {@link #encodeKeys}, for keys below 2^31 that are not {@link #isWide}. With {@code
+   * omitsTime} the time code counts as 0.
+   */
+  public void encodeSmallKeys(RowBatch batch, boolean omitsTime, int[] scratch, int[] keys) {
     int count = batch.getSelectedCount();
-    // The first radix is 0, which discards the array's previous contents.
-    if (components.isEmpty()) {
+    int firstIndex = omitsTime ? 1 : 0;
+    if (firstIndex == components.size()) {
       Arrays.fill(keys, 0, count, 0);
+    } else {
+      System.arraycopy(components.get(firstIndex).readCodes(batch, scratch), 0, keys, 0, count);
     }
-    for (int index = 0; index < components.size(); index++) {
+    for (int index = firstIndex + 1; index < components.size(); index++) {
       KeyComponent component = components.get(index);
-      appendSmallDigits(
-          keys, index == 0 ? 0 : component.codeCount(), component.readCodes(batch, scratch), count);
+      appendSmallDigits(keys, component.codeCount(), component.readCodes(batch, scratch), count);
     }
   }
 

@@ -149,6 +149,14 @@ public final class RowBatch {
 
   /** Reads value codes. All dimensions and the time share one result array. */
   int[] readValueCodes(Dimension dimension) {
+    if (dimension == Dimension.ADVERTISER) {
+      Arrays.fill(
+          derivedCodes,
+          0,
+          selectedCount,
+          dictionary.findValueCode(dimension, getScan().getAdvertiser()));
+      return derivedCodes;
+    }
     dictionary.projectCodes(
         dimension, readTupleCodes(dimension.getGroup()), selectedCount, derivedCodes);
     return derivedCodes;

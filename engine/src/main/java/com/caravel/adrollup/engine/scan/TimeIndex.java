@@ -61,6 +61,11 @@ public final class TimeIndex {
     }
   }
 
+  /** Returns a time that follows all rows in the bucket of {@code timeMs} and no later row. */
+  long findBucketEndMs(long timeMs) {
+    return getNextStartMs(findBucketIndex(timeMs));
+  }
+
   private int findBucketIndex(long timeMs) {
     int position = Arrays.binarySearch(bucketStartsMs, timeMs);
     return position >= 0 ? position : -position - 2;

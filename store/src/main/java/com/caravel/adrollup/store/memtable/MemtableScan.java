@@ -9,9 +9,16 @@ import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.row.Measures;
 import com.caravel.adrollup.store.row.RowBuffer;
 import com.caravel.adrollup.store.row.Sections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 
 /** A scan of selected rows of one memtable section, in arrival order. */
 final class MemtableScan implements Scan {
+  /** Times are read in batches, so that their cache misses overlap. */
+  private static final int SPLIT_BATCH_SIZE = 1024;
+
   private final Dictionary dictionary;
   private final RowBuffer[] chunks;
   private final int sectionId;
@@ -66,6 +73,32 @@ final class MemtableScan implements Scan {
   @Override
   public long getMaxTimeMs() {
     return selection.getMaxTimeMs();
+  }
+
+  @Override
+  public List<Scan> splitByBucket(
+      ReadBuffers buffers, int startRow, int endRow, LongUnaryOperator bucketEnd) {
+    Map<Long, RowSelection> partsByEndMs = new TreeMap<>();
+    long[] timesMs = new long[Math.min(SPLIT_BATCH_SIZE, endRow - startRow)];
+    RowSelection part = null;
+    long endMs = 0;
+    for (int row = startRow; row < endRow; row++) {
+      int index = (row - startRow) % SPLIT_BATCH_SIZE;
+      if (index == 0) {
+        readTimesMs(buffers, row, Math.min(SPLIT_BATCH_SIZE, endRow - row), timesMs);
+      }
+      long timeMs = timesMs[index];
+      if (part == null || timeMs < part.getMinTimeMs() || timeMs >= endMs) {
+        endMs = bucketEnd.applyAsLong(timeMs);
+        part =
+            partsByEndMs.computeIfAbsent(
+                endMs, toMs -> new RowSelection(Long.MIN_VALUE, toMs, 0, null));
+      }
+      part.addRow(references[row], timeMs);
+    }
+    return partsByEndMs.values().stream()
+        .<Scan>map(rows -> new MemtableScan(dictionary, chunks, sectionId, rows))
+        .toList();
   }
 
   @Override

@@ -2,13 +2,14 @@ package com.caravel.adrollup.store.memtable;
 
 import com.caravel.adrollup.store.row.RowBuffer;
 import java.nio.LongBuffer;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the references of the memtable rows with a time in [fromMs, toMs). */
 final class RowSelection {
   private final long fromMs;
   private final long toMs;
-  private final int[] references;
+  private int[] references;
   private final long @Nullable [] sortKeys;
   private int rowCount;
   private long minTimeMs = Long.MAX_VALUE;
@@ -36,11 +37,19 @@ final class RowSelection {
         if (sortKeys != null) {
           sortKeys[rowCount] = sortKey;
         }
-        references[rowCount++] = firstReference + index;
-        minTimeMs = Math.min(minTimeMs, timeMs);
-        maxTimeMs = Math.max(maxTimeMs, timeMs);
+        addRow(firstReference + index, timeMs);
       }
     }
+  }
+
+  /** Adds a row without its sort key, even beyond the initial maxRowCount. */
+  void addRow(int reference, long timeMs) {
+    if (rowCount == references.length) {
+      references = Arrays.copyOf(references, 2 * rowCount + 1);
+    }
+    references[rowCount++] = reference;
+    minTimeMs = Math.min(minTimeMs, timeMs);
+    maxTimeMs = Math.max(maxTimeMs, timeMs);
   }
 
   /** Returns an array whose first {@link #getRowCount} elements are valid. */

@@ -9,6 +9,7 @@ import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.row.Measures;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 
 /** A scan of consecutive rows of a raw or rollup table. */
 public final class TableScan implements Scan {
@@ -138,6 +139,20 @@ public final class TableScan implements Scan {
   @Override
   public int getOffsetInBlock(int row) {
     return (firstRow + row) % Table.BLOCK_ROW_COUNT;
+  }
+
+  @Override
+  public List<Scan> splitByBucket(
+      ReadBuffers buffers, int startRow, int stopRow, LongUnaryOperator bucketEnd) {
+    List<Scan> parts = new ArrayList<>();
+    for (int row = startRow; row < stopRow; row += parts.getLast().getRowCount()) {
+      long timeMs = readTimeMs(buffers, row);
+      parts.add(
+          selectRows(0, stopRow)
+              .skipRows(row, timeMs)
+              .sliceRows(buffers, timeMs, bucketEnd.applyAsLong(timeMs)));
+    }
+    return parts;
   }
 
   @Override

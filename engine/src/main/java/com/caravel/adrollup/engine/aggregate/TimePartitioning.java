@@ -1,0 +1,104 @@
+package com.caravel.adrollup.engine.aggregate;
+
+import com.caravel.adrollup.engine.scan.ScanSet;
+import com.caravel.adrollup.store.Scan;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
+
+/**
+ * Aggregates the rows of each time key on their own. One day's publishers fit in an array whose
+ * frequent keys stay in the CPU cache, whereas a month's need a hash table.
+ */
+final class TimePartitioning {
+  /** Clearing and reading this many array elements costs as much as hashing one row. */
+  private static final int MAX_KEYS_PER_ROW = 2;
+
+  /** Bounds the share of time that starting the passes takes. */
+  private static final int MAX_PASSES_PER_MORSEL = 8;
+
+  private final QueryContext context;
+  private final long keyCount;
+  private final Queue<Map.Entry<Integer, ScanSet>> pendingScans = new ConcurrentLinkedQueue<>();
+
+  TimePartitioning(QueryContext context) {
+    this.context = context;
+    keyCount = context.encoder.getKeysPerTimeCode();
+  }
+
+  boolean isApplicable() {
+    long keySpace = context.encoder.getKeySpace();
+    return keyCount < keySpace
+        && keyCount <= context.resources.tuning.maxDenseKeySpace()
+        && getMaxWorkerCount() > 0
+        && keySpace / keyCount <= (long) MAX_PASSES_PER_MORSEL * context.morselCount
+        && keySpace
+            <= (long) (MAX_KEYS_PER_ROW * context.selectivity * context.scans.getRowCount());
+  }
+
+  CompletableFuture<?> collectGroups() {
+    long morselUnits = context.resources.tuning.morselUnits();
+    List<List<Scan>> partsByMorsel =
+        new ArrayList<>(Collections.nCopies(context.morselCount, List.of()));
+    return context
+        .job
+        .runStage(
+            context.morselCount,
+            context.workerCount,
+            (_, morsel) ->
+                partsByMorsel.set(
+                    morsel,
+                    context.scans.splitByTimeKey(morsel * morselUnits, (morsel + 1) * morselUnits)))
+        .thenCompose(
+            _ -> {
+              context
+                  .scans
+                  .groupByTimeCode(partsByMorsel.stream().flatMap(List::stream))
+                  .entrySet()
+                  .stream()
+                  .sorted(Comparator.comparingLong(entry -> -entry.getValue().getWorkUnits()))
+                  .forEach(pendingScans::add);
+              return CompletableFuture.allOf(
+                  IntStream.range(0, getMaxWorkerCount())
+                      .mapToObj(_ -> runPendingPasses())
+                      .toArray(CompletableFuture<?>[]::new));
+            });
+  }
+
+  /** Runs one pass after another, each on a number of threads in proportion to its rows. */
+  private CompletableFuture<Boolean> runPendingPasses() {
+    Map.Entry<Integer, ScanSet> entry = pendingScans.poll();
+    if (entry == null) {
+      return CompletableFuture.completedFuture(true);
+    }
+    ScanSet scans = entry.getValue();
+    long fairCount =
+        Math.ceilDiv(scans.getWorkUnits() * context.workerCount, context.scans.getWorkUnits());
+    long usefulCount =
+        (long) (MAX_KEYS_PER_ROW * context.selectivity * scans.getRowCount() / keyCount);
+    int workerCount = Math.clamp(Math.min(fairCount, usefulCount), 1, getMaxWorkerCount());
+    DenseAggregator aggregator =
+        new DenseAggregator(
+            context.layout,
+            context.resources.arrays,
+            entry.getKey() * keyCount,
+            (int) keyCount,
+            workerCount);
+    return ScanPass.ofTimeKey(context, scans, workerCount, aggregator)
+        .run()
+        .thenCompose(_ -> runPendingPasses());
+  }
+
+  private int getMaxWorkerCount() {
+    long bytesPerWorker =
+        new DenseAggregator(context.layout, context.resources.arrays, 0, (int) keyCount, 1)
+            .getRequiredBytes();
+    return Math.clamp(context.resources.maxPassBytes / bytesPerWorker, 0, context.workerCount);
+  }
+}
