@@ -28,6 +28,8 @@ final class BacklogLane implements ChunkFetcher.Listener {
    */
   private static final long PREFETCH_TIMEOUT_MS = 750;
 
+  private static final int FRESH_BYTES_PER_GUARANTEED_BYTE = 10;
+
   private static final class Reader {
     final Delivery delivery;
     final long requestTimeMs;
@@ -51,6 +53,7 @@ final class BacklogLane implements ChunkFetcher.Listener {
   private long cachedBytes;
   private long capacityBytes;
   private long prefetchExpiryMs;
+  private long initialBalanceBytes;
   private boolean fetchScheduled;
 
   BacklogLane(MirrorContext context, FreshLane freshLane) {
@@ -92,6 +95,7 @@ final class BacklogLane implements ChunkFetcher.Listener {
     if (readersByNode.isEmpty()) {
       evictChunks(Coverage.EMPTY, 0);
       recentBatches.clear();
+      updateAllowance();
       return;
     }
     resumeFetching();
@@ -119,13 +123,8 @@ final class BacklogLane implements ChunkFetcher.Listener {
   }
 
   long getWindowBytes() {
-    long maxRoundTripMs = context.environment().settings().getMillis(MirrorSettings.MAX_ROUND_TRIP);
-    // A link that drops packets or queues per connection gives each lane half, whatever its queue.
-    // An increment needs a round trip plus its own transfer, hence the factor.
-    if (freshLane.getDelayMs() > 2 * maxRoundTripMs) {
-      return Math.min(BacklogPacer.MIN_WINDOW_BYTES, capacityBytes / 4);
-    }
-    return Math.min(pacer.getWindowBytes(context.getNowMs(), maxRoundTripMs), capacityBytes / 4);
+    return Math.min(
+        pacer.getWindowBytes(context.getNowMs(), getMaxRoundTripMs()), capacityBytes / 4);
   }
 
   @Override
@@ -160,9 +159,31 @@ final class BacklogLane implements ChunkFetcher.Listener {
     fetchScheduled = false;
     Coverage demand = getDemand();
     evictChunks(demand, capacityBytes / 2);
+    long allowanceBytes = updateAllowance();
     if (cachedBytes <= capacityBytes / 2 && context.getNowMs() < prefetchExpiryMs) {
-      fetcher.fetchBatches(demand.difference(freshLane.getUnfetched()), getWindowBytes());
+      fetcher.fetchBatches(
+          demand.difference(freshLane.getUnfetched()), Math.min(getWindowBytes(), allowanceBytes));
     }
+  }
+
+  /**
+   * Returns the bytes that the backlog may fetch before it exceeds its guaranteed share, which is
+   * its limit while fresh batches are late. The window alone does not suffice: a link that drops
+   * packets or queues per connection gives each lane half, however short its queue is.
+   */
+  private long updateAllowance() {
+    long balanceBytes =
+        freshLane.getFetchedBytes() / FRESH_BYTES_PER_GUARANTEED_BYTE - getFetchedBytes();
+    // An increment needs a round trip plus its own transfer.
+    if (freshLane.getDelayMs() <= 2 * getMaxRoundTripMs()) {
+      initialBalanceBytes = balanceBytes;
+      return Long.MAX_VALUE;
+    }
+    return balanceBytes - initialBalanceBytes;
+  }
+
+  private long getMaxRoundTripMs() {
+    return context.environment().settings().getMillis(MirrorSettings.MAX_ROUND_TRIP);
   }
 
   private void evictChunks(Coverage demand, long targetBytes) {

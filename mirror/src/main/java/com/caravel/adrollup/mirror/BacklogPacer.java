@@ -10,9 +10,7 @@ import java.util.Deque;
  * TCP alone would fill the link's queue, and fresh batches would wait behind it.
  */
 final class BacklogPacer {
-  /** The backlog's guaranteed share: this many bytes per round trip. */
-  static final long MIN_WINDOW_BYTES = 32 << 10;
-
+  private static final long MIN_WINDOW_BYTES = 32 << 10;
   private static final long INITIAL_WINDOW_BYTES = 64 << 10;
   private static final long MAX_WINDOW_BYTES = 64 << 20;
 

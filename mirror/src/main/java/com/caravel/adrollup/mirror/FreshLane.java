@@ -15,8 +15,11 @@ import org.jspecify.annotations.Nullable;
  * backlog lane. Event loop only.
  */
 final class FreshLane implements ChunkFetcher.Listener {
-  /** Batches that were unknown or unfetched for longer than this are backlog. */
-  private static final long MAX_FRESH_AGE_MS = 3_000;
+  /** What an inventory adds after a longer gap than this is backlog. */
+  private static final long MAX_INVENTORY_GAP_MS = 3_000;
+
+  /** Batches that stay unfetched for longer than this are backlog. */
+  private static final long MAX_INCREMENT_AGE_MS = 10_000;
 
   private static final long RETENTION_MS = 60_000;
 
@@ -49,7 +52,7 @@ final class FreshLane implements ChunkFetcher.Listener {
     Increment previous = previouslyKnown;
     previouslyKnown =
         new Increment(nowMs, previous == null ? known : previous.coverage().union(known));
-    if (previous != null && !isExpired(previous)) {
+    if (previous != null && !isOlderThan(previous, MAX_INVENTORY_GAP_MS)) {
       Coverage added = known.difference(previous.coverage());
       if (!added.isEmpty()) {
         increments.add(new Increment(nowMs, added));
@@ -60,7 +63,7 @@ final class FreshLane implements ChunkFetcher.Listener {
 
   void runMaintenance(long newCapacityBytes) {
     capacityBytes = newCapacityBytes;
-    increments.removeIf(this::isExpired);
+    increments.removeIf(increment -> isOlderThan(increment, MAX_INCREMENT_AGE_MS));
     evictEntries();
     resumeFetching();
   }
@@ -100,9 +103,12 @@ final class FreshLane implements ChunkFetcher.Listener {
 
   /** Returns how long the oldest incomplete increment has waited for the link, not for readers. */
   long getDelayMs() {
-    return increments.isEmpty()
-        ? 0
-        : context.getNowMs() - Math.max(lastBlockedMs, increments.getFirst().timeMs());
+    Coverage outstanding = fetcher.getOutstanding();
+    return increments.stream()
+        .filter(increment -> !increment.coverage().intersection(outstanding).isEmpty())
+        .findFirst()
+        .map(increment -> context.getNowMs() - Math.max(lastBlockedMs, increment.timeMs()))
+        .orElse(0L);
   }
 
   boolean isIdle() {
@@ -150,8 +156,8 @@ final class FreshLane implements ChunkFetcher.Listener {
     return increments.stream().map(Increment::coverage).reduce(Coverage.EMPTY, Coverage::union);
   }
 
-  private boolean isExpired(Increment increment) {
-    return context.getNowMs() - increment.timeMs() > context.scaleTimeoutMs(MAX_FRESH_AGE_MS);
+  private boolean isOlderThan(Increment increment, long ageMs) {
+    return context.getNowMs() - increment.timeMs() > context.scaleTimeoutMs(ageMs);
   }
 
   private void evictEntries() {

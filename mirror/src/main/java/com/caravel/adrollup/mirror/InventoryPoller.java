@@ -22,6 +22,11 @@ final class InventoryPoller {
   /** A node that is more rounds than this behind another node is paused or cut off. */
   private static final long MAX_MISSED_ROUNDS = 3;
 
+  /**
+   * Added to that limit, because repeating a delayed node's fetches adds to a link's congestion.
+   */
+  private static final long RETRANSMISSION_ROUND_TRIPS = 3;
+
   private record Response(long roundNumber, long receivedMs, Inventory inventory) {}
 
   private final class Round {
@@ -82,11 +87,16 @@ final class InventoryPoller {
   /** Returns the latest inventory of each node that currently answers, by node name. */
   Map<String, Inventory> getInventories() {
     long oldestMs = getNowMs() - scaleTimeoutMs(GROUP_TIMEOUT_MS);
+    long maxMissedRounds =
+        MAX_MISSED_ROUNDS
+            + RETRANSMISSION_ROUND_TRIPS
+                * roundTripMs
+                / MirrorSettings.getPollIntervalMs(environment.topology());
     Map<String, Inventory> inventories = new TreeMap<>();
     responsesByNode.forEach(
         (nodeName, response) -> {
           if (response.receivedMs() >= oldestMs
-              && newestAnsweredRound - response.roundNumber() <= MAX_MISSED_ROUNDS) {
+              && newestAnsweredRound - response.roundNumber() <= maxMissedRounds) {
             inventories.put(nodeName, response.inventory());
           }
         });

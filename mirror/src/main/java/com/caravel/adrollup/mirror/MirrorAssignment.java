@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * fewest.
  */
 public final class MirrorAssignment {
-  private static final int CANDIDATE_COUNT = 3;
+  private static final int CANDIDATE_COUNT = 16;
   private static final Hasher64 HASHER = Hashing.komihash5_0();
 
   private record Candidate(String nodeName, long hash) {}

@@ -11,11 +11,13 @@ import com.caravel.adrollup.transport.Empty;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.WorkerPool;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 
 /**
@@ -23,7 +25,8 @@ import java.util.stream.IntStream;
  */
 final class FileRepair extends Repair {
   private static final int CONCURRENT_FILE_COUNT = 4;
-  private static final int BLOCKS_IN_FLIGHT = 3;
+  private static final int BLOCKS_IN_FLIGHT = 4;
+  private static final long SYNC_INTERVAL_BYTES = 16 << 20;
 
   /** Whether the copy may lack batches of the local coverage. */
   private final boolean discardLocal;
@@ -104,6 +107,8 @@ final class FileRepair extends Repair {
     private final Deque<CompletableFuture<Message<Empty>>> reads = new ArrayDeque<>();
     private long readOffset;
     private long writeOffset;
+    private long syncedOffset;
+    private CompletableFuture<?> lastSync = CompletableFuture.allOf();
 
     FileCopy(FileEntry file, SnapshotImport target) {
       this.file = file;
@@ -121,20 +126,49 @@ final class FileRepair extends Repair {
       }
       long offset = writeOffset;
       writeOffset += ReplicaProtocol.FILE_BLOCK_BYTES;
+      boolean hasNext = writeOffset < file.sizeBytes();
+      // A failed sync may be reported only once, so the last block waits for its outcome.
       return reads
           .remove()
-          .thenCompose(
-              block -> {
-                recordProgress(block.payload().remaining());
-                return context
-                    .getLoop()
-                    .offload(
-                        WorkerPool.DISK,
-                        () -> {
-                          target.writeFile(file.name(), offset, block.payload());
-                          return offset + ReplicaProtocol.FILE_BLOCK_BYTES < file.sizeBytes();
-                        });
+          .thenCombine(
+              hasNext ? CompletableFuture.allOf() : lastSync, (block, _) -> block.payload())
+          .thenCompose(payload -> writeBlock(offset, payload))
+          .thenApply(
+              _ -> {
+                if (hasNext) {
+                  startSyncIfDue();
+                }
+                return hasNext;
               });
+    }
+
+    private CompletableFuture<Boolean> writeBlock(long offset, ByteBuffer payload) {
+      recordProgress(payload.remaining());
+      return context
+          .getLoop()
+          .offload(
+              WorkerPool.DISK,
+              () -> {
+                target.writeFile(file.name(), offset, payload);
+                return true;
+              });
+    }
+
+    /** Keeps the disk busy while further blocks arrive. */
+    private void startSyncIfDue() {
+      if (writeOffset - syncedOffset >= SYNC_INTERVAL_BYTES
+          && lastSync.state() == Future.State.SUCCESS) {
+        syncedOffset = writeOffset;
+        lastSync =
+            context
+                .getLoop()
+                .offload(
+                    WorkerPool.DISK,
+                    () -> {
+                      target.syncFile(file.name());
+                      return true;
+                    });
+      }
     }
   }
 }

@@ -9,6 +9,7 @@ import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Lane;
 import com.caravel.adrollup.transport.Message;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -29,6 +30,12 @@ final class MirrorSelector {
    */
   private static final int CONFIRMATION_ROUNDS = 2;
 
+  /**
+   * The number of live candidates that poll an unreachable site. If every node did, they would all
+   * connect when a cut ends, and many would mirror the same batches over the link.
+   */
+  private static final int LIVE_PROBE_COUNT = 3;
+
   private final ReplicaContext context;
   private final Stripe stripe;
   private List<String> candidates = List.of();
@@ -36,6 +43,7 @@ final class MirrorSelector {
   private String mirror = "";
   private String proposedMirror = "";
   private int confirmationCount;
+  private int silentCount;
   private long nextProbeMs;
   private long failureExpiryMs;
 
@@ -68,23 +76,23 @@ final class MirrorSelector {
       return;
     }
     nextProbeMs = context.getNowMs() + context.scaleTimeoutMs(PROBE_INTERVAL_MS);
-    List<String> probed =
-        connected ? candidates.subList(0, candidates.indexOf(mirror) + 1) : candidates;
+    int probeCount =
+        Math.max(candidates.indexOf(mirror) + 1, connected ? 0 : LIVE_PROBE_COUNT + silentCount);
+    List<String> probed = candidates.stream().limit(probeCount).toList();
     List<CompletableFuture<Optional<Connectivity>>> probes =
         probed.stream().map(this::probeCandidate).toList();
     context
         .getLoop()
         .haltOnFailure(
-            Futures.collectAll(probes)
-                .thenAccept(
-                    results ->
-                        results.stream()
-                            .flatMap(Optional::stream)
-                            .max(Comparator.naturalOrder())
-                            .ifPresent(
-                                best ->
-                                    proposeMirror(
-                                        probed.get(results.indexOf(Optional.of(best)))))));
+            Futures.collectAll(probes).thenAccept(results -> acceptProbes(probed, results)));
+  }
+
+  private void acceptProbes(List<String> probed, List<Optional<Connectivity>> results) {
+    silentCount = Collections.frequency(results, Optional.empty());
+    results.stream()
+        .flatMap(Optional::stream)
+        .max(Comparator.naturalOrder())
+        .ifPresent(best -> proposeMirror(probed.get(results.indexOf(Optional.of(best)))));
   }
 
   private CompletableFuture<Optional<Connectivity>> probeCandidate(String nodeName) {

@@ -107,6 +107,19 @@ class MirroringTest {
   }
 
   @Test
+  void pollsUnreachableSiteFromThreeLiveCandidatesOnly() {
+    var fixture =
+        new ReplicationFixture(
+            9, 3, Settings.DEFAULTS.with(MirrorSettings.STRIPE_MIN_SHARDS.key(), "100"));
+    fixture.simulation.getMachine(fixture.getCandidate(1)).kill();
+    fixture.setLinkCut(true);
+    fixture.simulation.runFor(10_000);
+    assertThat(fixture.listPollingNodes())
+        .containsExactlyInAnyOrder(
+            fixture.getCandidate(0), fixture.getCandidate(2), fixture.getCandidate(3));
+  }
+
+  @Test
   void releasesWithinShortMaxOutageWithOneReplicaDown() {
     var fixture =
         new ReplicationFixture(

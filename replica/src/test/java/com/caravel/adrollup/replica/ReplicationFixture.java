@@ -47,6 +47,7 @@ final class ReplicationFixture {
   private final Map<String, SiteLog> logs = new TreeMap<>();
   private final Map<String, Replica> replicas = new TreeMap<>();
   private final List<Mirror> mirrors = new ArrayList<>();
+  private final Map<String, Mirror> currentMirrorsByNode = new TreeMap<>();
   private final Set<String> pausedNodes = new TreeSet<>();
   private final List<SavedBatch> invisibleBatches = new ArrayList<>();
   private long maxFreshnessMs;
@@ -79,6 +80,7 @@ final class ReplicationFixture {
     } else {
       mirrors.add(new Mirror(environment));
       mirrors.getLast().start();
+      currentMirrorsByNode.put(nodeName, mirrors.getLast());
       replicas.put(nodeName, new Replica(environment));
       simulation.await(getReplica(nodeName).start());
     }
@@ -124,6 +126,14 @@ final class ReplicationFixture {
             .mapToLong(MirrorStatus.Traffic::getTotalBytes)
             .sum()
         / (double) savedBytes;
+  }
+
+  /** Returns the live central nodes that read the site's inventories. */
+  List<String> listPollingNodes() {
+    return currentMirrorsByNode.entrySet().stream()
+        .filter(entry -> isLive(entry.getKey()) && !entry.getValue().getStatus().groups().isEmpty())
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   long getSavedBytes() {

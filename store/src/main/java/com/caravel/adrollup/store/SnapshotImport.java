@@ -17,6 +17,13 @@ public interface SnapshotImport extends AutoCloseable {
    */
   void writeFile(String name, long offset, ByteBuffer contents) throws IOException;
 
+  /**
+   * Writes the bytes of name that were received so far to the disk, so that the sync after its last
+   * bytes has little left to do. Blocks. May run concurrently with {@link #writeFile}. After a
+   * failure, the import must be closed.
+   */
+  void syncFile(String name) throws IOException;
+
   /** Deletes the received files in the background, unless they were installed. Idempotent. */
   @Override
   void close();

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -77,6 +78,25 @@ class CorruptionAndTransferTest {
     target.await(target.getStore().compact());
     target.restartAfterPowerCut();
     target.assertContents(allEvents);
+  }
+
+  @Test
+  void dropsWaitingWatermarkWhenRepairReducesCoverage() throws IOException {
+    StoreFixture target =
+        new StoreFixture(2, SETTINGS.with(StoreSettings.MEMTABLE_ROWS.key(), "20"));
+    target.getMachine().getDisk().setTotalBytes(0);
+    target.foldEvents(1, generator.createEvents(100));
+    target.foldEvents(2, generator.createEvents(100));
+    var watermark = target.getStore().fold(List.of(), Coverage.EMPTY, Map.of("other", 1L));
+    target.getSimulation().runFor(100);
+    assertThat(watermark).isNotDone();
+
+    target.getMachine().getDisk().setTotalBytes(Long.MAX_VALUE);
+    target.getStore().reportCorruption("A row is doubled");
+    assertThat(installSource(target, true)).isTrue();
+    target.getSimulation().runFor(1000);
+    assertThat(watermark).isCompletedExceptionally();
+    assertThat(target.getStore().getWatermarksMs()).doesNotContainKey("other");
   }
 
   @Test

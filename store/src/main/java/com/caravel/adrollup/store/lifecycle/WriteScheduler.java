@@ -82,7 +82,12 @@ final class WriteScheduler {
   void startWork() {
     if (pause != null) {
       if (!folding && !flushing) {
-        pause.complete(true);
+        CompletableFuture<Boolean> paused = pause;
+        if (!state.isUsable()) {
+          // A repair can reduce the coverage, which a waiting fold's watermarks rely on.
+          failWaitingCalls(state.createFailure());
+        }
+        paused.complete(true);
       }
     } else if (!state.isUsable()) {
       failWaitingCalls(state.createFailure());

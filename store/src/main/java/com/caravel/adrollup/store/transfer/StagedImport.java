@@ -117,6 +117,14 @@ public final class StagedImport implements SnapshotImport {
     }
   }
 
+  @Override
+  public void syncFile(String name) throws IOException {
+    try (DiskFile file =
+        directory.getDisk().open(StoreDirectory.getPath(getLocalEntry(name).name()))) {
+      file.sync();
+    }
+  }
+
   /**
    * Takes the files over, so that {@link #close} keeps them. Returns false if it was called first.
    */

@@ -1,7 +1,6 @@
 package com.caravel.adrollup.testing.simulation.cluster;
 
 import com.caravel.adrollup.model.topology.NodeRole;
-import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.simulation.InjectedDiskException;
@@ -10,6 +9,8 @@ import com.caravel.adrollup.simulation.Simulation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -20,6 +21,7 @@ public final class SimulatedCluster {
   private final Simulation simulation;
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<Consumer<SimulatedNode>> taskListeners = new ArrayList<>();
+  private final Set<String> centralNodeNames = new TreeSet<>();
   private final List<String> trace = new ArrayList<>();
   private Topology topology;
 
@@ -78,10 +80,9 @@ public final class SimulatedCluster {
 
   /** Blocks or unblocks all traffic between a group and the central nodes. */
   public void setLinkCut(SiteGroup group, boolean cut) {
-    simulation
-        .getNetwork()
-        .setPartitioned(
-            group.nodes(), topology.getCentralNodes().stream().map(NodeSpec::name).toList(), cut);
+    // The name of a node that was removed during the cut can return, with a cancelled split.
+    topology.getCentralNodes().forEach(node -> centralNodeNames.add(node.name()));
+    simulation.getNetwork().setPartitioned(group.nodes(), centralNodeNames, cut);
   }
 
   /** Calls listener after every task of every node. */
