@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * replica to other coordinators. Create it on the event loop; its methods are thread-safe.
  */
 public final class QueryService {
+  private final NodeEnvironment environment;
+  private final Supplier<StoreSnapshot> snapshotSupplier;
   private final EventLoop loop;
   private final AdmissionController admission;
   private final SessionManager sessions;
@@ -51,6 +53,8 @@ public final class QueryService {
 
   public QueryService(
       NodeEnvironment environment, Supplier<StoreSnapshot> snapshotSupplier, ShardEngine engine) {
+    this.environment = environment;
+    this.snapshotSupplier = snapshotSupplier;
     loop = environment.loop();
     admission = new AdmissionController(environment);
     sessions = new SessionManager(environment, snapshotSupplier, admission);
@@ -94,6 +98,17 @@ public final class QueryService {
    */
   public void serveHomeReplica(Supplier<@Nullable StoreSnapshot> homeSupplier) {
     loop.execute(() -> sessions.setHomeSupplier(homeSupplier));
+  }
+
+  /**
+   * Runs reports on this node's replica for some seconds, while coordinators prefer its peers.
+   * Completes with their number.
+   */
+  public CompletableFuture<Integer> warmUpEngine() {
+    return CompletableFuture.runAsync(() -> admission.setWarmingUp(true), loop)
+        .thenComposeAsync(
+            _ -> QueryWarmup.runQueries(environment, getEngine(), snapshotSupplier), loop)
+        .whenCompleteAsync((_, _) -> admission.setWarmingUp(false), loop);
   }
 
   public ShardEngine getEngine() {

@@ -76,12 +76,15 @@ final class FaultScenarios {
     long startMs = System.currentTimeMillis();
     restoreNodes(load);
     TimeWindow rebuild = new TimeWindow(startMs, System.currentTimeMillis());
+    load.runPhase();
+    TimeWindow afterwards = new TimeWindow(rebuild.endMs(), load.runPhase().endMs());
     return () ->
-        "ready %.1f s after its start; %s%n  while it was down: %s"
+        "ready %.1f s after its start; %s%n  while it was down: %s%n  for two phases afterwards: %s"
             .formatted(
                 (rebuild.endMs() - startMs) / 1e3,
                 load.getLatencies(rebuild),
-                load.getLatencies(outage));
+                load.getLatencies(outage),
+                load.getLatencies(afterwards));
   }
 
   /** Sends signal to one site node and one central node, while clients use the others. */

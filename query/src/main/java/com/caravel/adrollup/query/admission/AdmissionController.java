@@ -20,12 +20,15 @@ public final class AdmissionController {
   private static final long ALL_ADVERTISERS = -1;
   private static final long MAX_BACKGROUND_DELAY_MS = 600_000;
 
+  private static final long WARM_UP_LOAD_MS = 1_000;
+
   private final NodeEnvironment environment;
   private final AdmissionQueue planningQueue;
   private final AdmissionQueue smallQueue;
   private final AdmissionQueue largeQueue;
   private final AdmissionQueue archiveQueue;
   private final AdmissionQueue backgroundQueue;
+  private boolean warmingUp;
 
   public AdmissionController(NodeEnvironment environment) {
     this.environment = environment;
@@ -94,7 +97,13 @@ public final class AdmissionController {
     long costMicros =
         smallQueue.estimateCompetingCostMicros(maxCostMicros)
             + largeQueue.estimateCompetingCostMicros(maxCostMicros);
-    return costMicros / 1_000 / environment.loop().getParallelism(WorkerPool.QUERY);
+    return costMicros / 1_000 / environment.loop().getParallelism(WorkerPool.QUERY)
+        + (warmingUp ? WARM_UP_LOAD_MS : 0);
+  }
+
+  /** While set, the load estimate makes coordinators prefer other replicas. Nothing is refused. */
+  public void setWarmingUp(boolean warmingUp) {
+    this.warmingUp = warmingUp;
   }
 
   private long getLargeCostMicros() {

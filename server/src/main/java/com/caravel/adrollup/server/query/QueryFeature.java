@@ -7,16 +7,26 @@ import com.caravel.adrollup.query.QuerySettings;
 import com.caravel.adrollup.query.QueryStatus;
 import com.caravel.adrollup.replica.HomeReplica;
 import com.caravel.adrollup.replica.Replica;
+import com.caravel.adrollup.replica.ReplicaStatus;
 import com.caravel.adrollup.server.metrics.MetricSink;
 import com.caravel.adrollup.server.node.Feature;
 import com.caravel.adrollup.server.node.NodeContext;
+import com.caravel.adrollup.transport.EventLoop;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Interactive reports on central nodes. Adds the components QueryService and {@link
  * ResponseMemory}.
  */
 public final class QueryFeature implements Feature {
+  private static final Logger LOGGER = LoggerFactory.getLogger(QueryFeature.class);
+  private static final long WARM_UP_POLL_INTERVAL_MS = 50;
+
+  /** Even interpreted code scans a smaller replica quickly. */
+  private static final long MIN_WARM_UP_EVENT_COUNT = 500_000;
+
   @Override
   public List<Setting<?>> getSettings() {
     return QuerySettings.ALL;
@@ -36,6 +46,27 @@ public final class QueryFeature implements Feature {
     new QueryRoutes(service, responseMemory).addRoutes(node.getRouter());
     node.addStatusSection("query", () -> service.fetchStatus().join());
     node.getMetrics().addSource(sink -> addMetrics(service.fetchStatus().join(), sink));
+    scheduleWarmUp(node.getEnvironment().loop(), node.getComponent(Replica.class), service);
+  }
+
+  private static void scheduleWarmUp(EventLoop loop, Replica replica, QueryService service) {
+    loop.schedule(
+        WARM_UP_POLL_INTERVAL_MS,
+        () -> {
+          ReplicaStatus status = replica.getStatus();
+          if (!status.answering()) {
+            scheduleWarmUp(loop, replica, service);
+          } else if (status.getStoredEventCount() >= MIN_WARM_UP_EVENT_COUNT) {
+            var _ =
+                service
+                    .warmUpEngine()
+                    .whenComplete(
+                        (count, failure) ->
+                            LOGGER.info(
+                                "The engine's warm-up ended after {}",
+                                failure == null ? count + " queries" : failure.toString()));
+          }
+        });
   }
 
   private static void addMetrics(QueryStatus status, MetricSink sink) {
