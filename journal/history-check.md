@@ -47,6 +47,11 @@ the latter, the check began to pause replicas. A replica that lacks deleted batc
 both peers are paused, and the queries were refused with `watermark_not_reached`. This cause is inferred
 from the nodes' logs. A very short `log_retention` thus makes restarts under load slow.
 
+The check was wrong, not the system: no promise covers a lagging replica whose peers are both down, and
+it refused rather than answer short. Waiting for equal event counts was the first guess, but a replica can
+have every event and still lack a batch of repeats. The check now waits until each replica's own watermark
+is final, within the same time limit as before, and then reads as it did.
+
 ## The public contract
 
 A separate script made 185 assertions on formats, limits, error codes, scopes, conflict order, 64-bit

@@ -17,11 +17,29 @@ A row repair stops as soon as mirrors have supplied its coverage. Its trigger wa
 first: on a machine with a load average above 30, one timed-out read started a repair of 77,800
 rows, which added load. The mirror's problem must now last 2 s too.
 
-Not built: swapping single partitions' files, and resuming a file copy. Both need files that mean
-the same on two replicas, and dictionary codes are local to a store.
+Not built: resuming a file copy from another peer. That needs files that mean the same on two
+replicas, and dictionary codes are local to a store.
 
 ## Corrupt stores
 
 Requiring that the peer's snapshot contains the local coverage can block forever: the corrupt
 replica may be the only one that folded an unacknowledged batch whose writer's disk has died. When
 both peers are ready, the local store is treated as an empty disk instead.
+
+### Copying only the damaged days
+
+One flipped bit used to cause a copy of the whole store: by estimate 2.8 TB for a production shard, and twice
+the disk space.
+
+| Option | Verdict |
+|---|---|
+| Copy the same file from a peer | Impossible: replicas flush and compact independently. |
+| Drop the day, then repair rows by digest | Not built. The last 48 hours always differ, so it folds 7 billion rows, which is slower than copying every file. |
+| Take the peer's files of that day, with their dictionaries | Chosen. It copies about a 35th. |
+
+The store keeps its own durable coverage, because the other days hold no more than that. The peer's day may hold
+further events, which later count as duplicates.
+
+One of 15,000 simulator seeds then found an overstated watermark. A fold that carried only a watermark had waited
+behind a full memtable, and ran after the repair had reduced the coverage. Discarding a corrupt store had always had
+this fault, but 100,000 seeds had not hit it. A repair now fails all waiting folds.

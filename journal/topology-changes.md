@@ -33,3 +33,16 @@ query must judge completeness by the topology under which it pinned its snapshot
 
 Adding a group in one version makes its site `partial` until someone has started the machines.
 Hence the `provisioning` state, which answers ignore.
+
+## A chosen version that no node had
+
+Simulator seeds 1272 and 2447 never finished a change. In both, the node that published a version lost its disk
+within 200 ms, before any other node had fetched the version. The votes survived, but the operator refused to plan
+from an older version than its own, so nobody started another round. The real command had the same fault, and would
+have failed forever. It now publishes its stored version again, which the voters must choose again.
+
+Having voters finish an open round by themselves was rejected: a command that reported a failure would then take
+effect later, with no operator present.
+
+Seeds 5563 and 6418 of the next 8,000 were the simulator's fault. It ended a link cut only for the central nodes of
+the current topology. Nodes that a cancelled split had removed, and a repeated one added again, stayed cut off.
