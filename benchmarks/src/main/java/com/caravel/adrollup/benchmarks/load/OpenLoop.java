@@ -19,12 +19,12 @@ import org.jspecify.annotations.Nullable;
  * <p>At most maxConcurrency operations run at once. The schedule does not slip at that bound, so
  * the delay counts toward the latency of the operations that wait.
  */
-final class OpenLoop implements AutoCloseable {
+public final class OpenLoop implements AutoCloseable {
   private static final long MAX_PARK_NANOS = 10_000_000;
   // Embedded databases plan queries on the calling thread and expect a native-sized stack.
   private static final long STACK_BYTES = 16 << 20;
 
-  interface Operation {
+  public interface Operation {
     void execute(long index, long scheduledNanos) throws InterruptedException;
   }
 
@@ -36,7 +36,7 @@ final class OpenLoop implements AutoCloseable {
   private volatile double ratePerSecond;
 
   /** Creates a loop whose rate is zero. */
-  OpenLoop(String name, int maxConcurrency, Operation operation) {
+  public OpenLoop(String name, int maxConcurrency, Operation operation) {
     this.operation = operation;
     permits = new Semaphore(maxConcurrency);
     workers = Executors.newCachedThreadPool(createThreadFactory(name));
@@ -47,12 +47,12 @@ final class OpenLoop implements AutoCloseable {
     return Thread.ofPlatform().daemon().stackSize(STACK_BYTES).name(name + "-", 0).factory();
   }
 
-  void setRate(double operationsPerSecond) {
+  public void setRate(double operationsPerSecond) {
     ratePerSecond = operationsPerSecond;
   }
 
   /** Starts no more operations, and waits for those that are running. */
-  void drainOperations(Duration timeout) throws InterruptedException, TimeoutException {
+  public void drainOperations(Duration timeout) throws InterruptedException, TimeoutException {
     scheduler.interrupt();
     scheduler.join();
     workers.shutdown();

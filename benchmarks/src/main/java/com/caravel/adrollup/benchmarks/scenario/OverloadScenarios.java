@@ -6,7 +6,6 @@ import com.caravel.adrollup.benchmarks.load.TimeWindow;
 import com.caravel.adrollup.benchmarks.load.Timing;
 import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.model.topology.NodeRole;
-import com.caravel.adrollup.workload.DeliveryPlan;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -23,12 +22,11 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
-/** More queries, events and connections than the cluster can serve. */
+/** More queries and connections than the cluster can serve. */
 final class OverloadScenarios {
-  private static final int OVERLOAD_FACTOR = 5;
+  static final int OVERLOAD_FACTOR = 5;
   private static final int SATURATING_THREAD_COUNT = 2 * Runtime.getRuntime().availableProcessors();
   private static final int STALLED_CONNECTIONS_PER_NODE = 100;
-  private static final int REPEATED_BATCH_SIZE = 5_000;
 
   /** The successes per second of a closed loop, and the timings of its refusals. */
   private record Throughput(double successRate, List<Timing> refusals) {}
@@ -78,28 +76,6 @@ final class OverloadScenarios {
             Timing.getPercentileMs(answers.stream(), 99),
             samples.size() - answers.size() - refusals.size(),
             describeRefusals(refusals));
-  }
-
-  /**
-   * Repeats a batch of the history from enough clients to saturate the sites, then five times as
-   * many.
-   */
-  static Supplier<String> overloadIngest(ScenarioLoad load)
-      throws IOException, InterruptedException, TimeoutException {
-    byte[] batch = new DeliveryPlan(load.history, REPEATED_BATCH_SIZE).toNdjson(0);
-    ClosedLoop.Operation operation =
-        index -> load.getClient().sendBackfill((int) (index % DeliveryPlan.SITES.size()), batch);
-    load.setLoad(0, 1);
-    Throughput capacity = runClosedLoop(load, SATURATING_THREAD_COUNT, operation);
-    Throughput overload = runClosedLoop(load, OVERLOAD_FACTOR * SATURATING_THREAD_COUNT, operation);
-    load.waitForWatermark();
-    load.setLoad(1, 1);
-    return () ->
-        "accepted %,.0f events/s at capacity and %,.0f overloaded; %s"
-            .formatted(
-                capacity.successRate() * REPEATED_BATCH_SIZE,
-                overload.successRate() * REPEATED_BATCH_SIZE,
-                describeRefusals(overload.refusals()));
   }
 
   /** Holds connections to every node that have sent only the start of a request body. */
@@ -156,7 +132,7 @@ final class OverloadScenarios {
         List.copyOf(refusals));
   }
 
-  private static String describeRefusals(List<Timing> refusals) {
+  static String describeRefusals(List<Timing> refusals) {
     return "%,d refusals, p50 %.0f and p99 %.0f ms"
         .formatted(
             refusals.size(),

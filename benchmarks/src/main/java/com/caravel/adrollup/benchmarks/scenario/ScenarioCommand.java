@@ -54,7 +54,7 @@ public final class ScenarioCommand implements Callable<Integer> {
               Map.entry("query-flood", SkewScenarios::floodQueries),
               Map.entry("late-burst", (load, _) -> SkewScenarios.sendLateBurst(load)),
               Map.entry("query-overload", (load, _) -> OverloadScenarios.overloadQueries(load)),
-              Map.entry("ingest-overload", (load, _) -> OverloadScenarios.overloadIngest(load)),
+              Map.entry("ingest-overload", new IngestOverloadScenario()),
               Map.entry("slow-clients", (load, _) -> OverloadScenarios.stallClients(load))));
 
   private record Outcome(

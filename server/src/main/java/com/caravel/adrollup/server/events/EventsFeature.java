@@ -18,7 +18,7 @@ public final class EventsFeature implements Feature {
       Setting.ofDuration(
           "ingest_max_queue_delay",
           "2s",
-          "Wait for a parser thread above which a site node refuses further requests with 429.");
+          "Predicted wait for a parser thread above which a site node refuses further requests with 429.");
 
   private static final long MAX_BUFFERED_BYTES = 2L << 30;
 

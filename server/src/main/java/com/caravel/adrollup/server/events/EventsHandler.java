@@ -92,7 +92,7 @@ final class EventsHandler implements RouteHandler {
         admission.getReservedBytes());
     sink.addGauge(
         "adrollup_ingest_queue_delay_seconds",
-        "How long the oldest queued request has waited for a parser.",
+        "Predicted wait of a new request for a parser.",
         admission.getQueueDelayMs() / 1e3);
   }
 

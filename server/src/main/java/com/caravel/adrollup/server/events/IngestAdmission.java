@@ -4,6 +4,7 @@ import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.transport.Clock;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 
@@ -16,12 +17,17 @@ import java.util.SequencedSet;
  */
 final class IngestAdmission {
   private static final long RETRY_AFTER_MS = 1_000;
+  private static final int AVERAGED_REQUEST_COUNT = 128;
 
   private final Clock clock;
   private final long maxBytes;
   private final SequencedSet<Permit> permits = new LinkedHashSet<>();
   private final SequencedMap<Permit, Long> queueTimesMs = new LinkedHashMap<>();
   private long reservedBytes;
+  private long lastStartMs = Long.MIN_VALUE;
+
+  /** A moving average of the time for which a request is at the head of the parser queue. */
+  private double meanIntervalMs;
 
   /** The share of one admitted request. */
   final class Permit implements AutoCloseable {
@@ -46,14 +52,18 @@ final class IngestAdmission {
 
     void leaveQueue() {
       synchronized (IngestAdmission.this) {
-        queueTimesMs.remove(this);
+        long nowMs = clock.getMonotonicMs();
+        long intervalMs =
+            nowMs - Math.max(lastStartMs, Objects.requireNonNull(queueTimesMs.remove(this)));
+        meanIntervalMs += (intervalMs - meanIntervalMs) / AVERAGED_REQUEST_COUNT;
+        lastStartMs = nowMs;
       }
     }
 
     @Override
     public void close() {
       synchronized (IngestAdmission.this) {
-        leaveQueue();
+        queueTimesMs.remove(this);
         if (permits.remove(this)) {
           reservedBytes -= ownBytes;
         }
@@ -71,7 +81,7 @@ final class IngestAdmission {
     long queueDelayMs = getQueueDelayMs();
     if (queueDelayMs > maxQueueDelayMs) {
       throw createRefusal(
-          "Requests have waited %d ms for a parser, above ingest_max_queue_delay=%dms"
+          "A request would wait %d ms for a parser, above ingest_max_queue_delay=%dms"
               .formatted(queueDelayMs, maxQueueDelayMs));
     }
     if (!permits.isEmpty()) {
@@ -86,11 +96,16 @@ final class IngestAdmission {
     return reservedBytes;
   }
 
-  /** Returns how long the request at the head of the parser queue has waited. */
+  /**
+   * Returns the predicted wait of a new request. The oldest request's wait is only a lower bound,
+   * because under overload the queue grows faster than it ages.
+   */
   synchronized long getQueueDelayMs() {
     return queueTimesMs.isEmpty()
         ? 0
-        : clock.getMonotonicMs() - queueTimesMs.sequencedValues().getFirst();
+        : Math.max(
+            (long) (queueTimesMs.size() * meanIntervalMs),
+            clock.getMonotonicMs() - queueTimesMs.sequencedValues().getFirst());
   }
 
   private void checkMemory(long additionalBytes) {

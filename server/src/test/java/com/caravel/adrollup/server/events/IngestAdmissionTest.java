@@ -36,4 +36,20 @@ class IngestAdmissionTest {
       admission.admitRequest(1, 5).close();
     }
   }
+
+  @Test
+  void refusesABurstBeforeItsRequestsHaveWaited() throws InterruptedException {
+    try (IngestAdmission.Permit slow = admission.admitRequest(1, 60_000)) {
+      slow.enterQueue();
+      Thread.sleep(130);
+      slow.leaveQueue();
+    }
+    assertThatThrownBy(
+            () -> {
+              for (int index = 0; index < 70_000; index++) {
+                admission.admitRequest(1, 60_000).enterQueue();
+              }
+            })
+        .hasMessageContaining("would wait");
+  }
 }
