@@ -17,7 +17,8 @@ resumes after a failure, and uploads only the last chunks of a growing dictionar
 would need a lock between garbage collection and writers; a directory per node needs none.
 
 Four S3 operations suffice, so the client is aws-lightweight-client-java instead of the AWS SDK. The
-cost is the lack of instance roles. The test runs it against S3Proxy with signature checks.
+cost is the lack of instance roles. The test runs it against S3Proxy, its authors' own build from Maven
+Central, with signature checks. The [archive's drill](archive.md#drill) used SeaweedFS.
 
 ## Failures that shaped the design
 
@@ -27,6 +28,8 @@ cost is the lack of instance roles. The test runs it against S3Proxy with signat
 - Delaying releases until a backup would turn a storage outage into refused writes after `max_outage`.
   Sites get a separate report instead, which only delays deletion. It is kept in memory, because
   forgetting it retains more.
+- Each backup read its predecessor's manifest, so one corrupt manifest stopped them all. Now the newest
+  intact one is the predecessor. Any other read error still fails, or an outage would disable the first check.
 - Sites cannot replay statements, so a new statement brings the next backup forward.
 
 ## Retention
@@ -40,8 +43,10 @@ drops the old events that it has yet to fold, and keeps smaller rollups forever.
 events first, and the floor is published with the coverage that a replica must hold before it applies
 it. A replica without that coverage cannot use a peer's rows either, so it copies the peer's files.
 
-The same analysis showed that a split would lose the rollups before the raw floor, so it is refused.
-Giving those partitions to one child would lift the limit.
+The same analysis showed that a split would lose the rollups before the raw floor, so at first it was
+refused. Now the first child imports them. The second child must also take the parent's floor before it
+folds anything: sites may still have expired events, which it would add to those that its sibling has. The
+topology lists such shards, so that a replica that is rebuilt after the parent is gone obeys the same rule.
 
 ## Drill on real processes
 
@@ -51,7 +56,15 @@ restoring one node, the report was complete with 10,000 clicks for each remainin
 full reconciliation found no difference. Both empty replicas tried to copy rows, were refused by the
 check above, and copied files.
 
-## Not built
+## Purging dictionaries
 
-Moving old raw partitions to object storage. The store maps every segment, and deduplication reads them
-while folding, so it needs a remote block source and a cache first.
+A purge used to leave the advertiser's ids, and the publishers that only it used, in the dictionary.
+
+| Option | Verdict |
+|---|---|
+| Recode every row into a new dictionary | Sections are sorted by advertiser code, so every file and rollup is sorted and built again. |
+| Overwrite unused tuples in the active dictionary's file | Wrong: a new event can reuse the code in memory, and has another value after a restart. |
+| Start a generation, mark the old one's used codes, and copy it with placeholders | Chosen. No other file changes. Each purge costs one more generation and one more scan. |
+
+Replayed batches would bring the advertiser into each new generation and so start the next, at every
+flush. Folds therefore drop purged rows before they look tuples up.

@@ -33,6 +33,11 @@ provider's keys are a setting, not a URL, so that no request depends on another 
 The `monitor` scope exists so that Prometheus holds no `admin` token. The store's status lists recent
 conflicts with their event bodies; `/v1/status` removes them.
 
+A site node sees every token that is sent to it. `site`, `status` and `correct` sent it one that could read
+reports. Binding tokens to one node by audience would not help an operator who has only a token, and no
+key. So the two site operations have the scope `site`, which `admin` does not imply, and the commands
+check a token's claims before they send it to a site node.
+
 ## Fuzzing
 
 The targets for batches, log records, manifests and shard results repair the checksum of each input,
@@ -42,4 +47,17 @@ shard results trusted its counts, so a valid checksum could make it read past th
 Jazzer then ran for 25 s each on `batch` (1,488,069 inputs), `events` (124,875), `log-record` (297,812)
 and `partial-result` (31,557), and found nothing. `manifest`, `message` and `query` exceeded the limit for
 one input while their classes were still loading on an overloaded machine, so the seeds now run before
-that limit applies. Those three and `segment` have so far passed only the seeded mutations.
+that limit applies.
+
+`bin/fuzz 30` then ran all eight, and found nothing: `batch` 238,363 inputs, `events` 4,994, `log-record`
+693,607, `manifest` 548,861, `message` 48,958, `partial-result` 1,153,768, `query` 325,626 and `segment`
+214,832. The machine was busy, and the counts of `events` and `message` are too low to show much.
+
+## Installation
+
+`deploy/install-cluster` ran against OpenSSH and sudo on loopback, in a private mount namespace. With
+sudo's umask at 077, as on hardened hosts, the release was unreadable for the user `adrollup`, and the
+script still reported success. It now sets the umask, and runs the program as that user before it starts a
+node. Six nodes then became ready over TLS, and the script could be repeated. `systemd-analyze verify`
+accepts the unit, but a stand-in started its command, so the unit's sandbox options have never been in
+effect.

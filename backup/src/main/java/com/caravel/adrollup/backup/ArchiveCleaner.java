@@ -5,6 +5,7 @@ import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.replica.HomeReplica;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.replica.ReplicaStatus;
 import com.caravel.adrollup.store.archive.ArchiveId;
@@ -18,6 +19,7 @@ import com.caravel.adrollup.transport.Lane;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -46,6 +48,7 @@ public final class ArchiveCleaner implements AutoCloseable {
 
   private final NodeEnvironment environment;
   private final Replica replica;
+  private final HomeReplica homeReplica;
   private final Thread thread;
 
   /** The monotonic time since which each segment was unreferenced in every sweep. */
@@ -53,7 +56,8 @@ public final class ArchiveCleaner implements AutoCloseable {
 
   private volatile boolean closed;
 
-  public ArchiveCleaner(NodeEnvironment environment, Replica replica) {
+  public ArchiveCleaner(NodeEnvironment environment, Replica replica, HomeReplica homeReplica) {
+    this.homeReplica = homeReplica;
     this.environment = environment;
     this.replica = replica;
     thread = Thread.ofPlatform().daemon().name("archive-cleaner").unstarted(this::runSchedule);
@@ -82,8 +86,9 @@ public final class ArchiveCleaner implements AutoCloseable {
           "node=%s may yet copy references from a peer".formatted(environment.nodeName()),
           MAX_POLL_INTERVAL_MS);
     }
-    return new References(
-        environment.topology().version(), replica.getStore().listArchiveReferences());
+    List<ArchiveId> ids = new ArrayList<>(replica.getStore().listArchiveReferences());
+    ids.addAll(homeReplica.listArchiveReferences());
+    return new References(environment.topology().version(), ids);
   }
 
   private void runSchedule() {

@@ -28,6 +28,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
@@ -106,6 +107,8 @@ public final class Main {
           reportFailure(Objects.requireNonNull(wrapper.getCause()), errorOutput);
       case NoSuchFileException missing ->
           errorOutput.println("adrollup: no such file: " + missing.getMessage());
+      case FileAlreadyExistsException existing ->
+          errorOutput.println("adrollup: a file already exists at " + existing.getMessage());
       case FileSystemException other -> errorOutput.println("adrollup: " + other);
       case Throwable cause when isExpected(cause) ->
           errorOutput.println("adrollup: " + cause.getMessage());

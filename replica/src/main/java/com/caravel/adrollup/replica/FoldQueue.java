@@ -7,6 +7,7 @@ import com.caravel.adrollup.model.batch.CorruptBatchException;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.OffsetRange;
+import com.caravel.adrollup.store.archive.Archive;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Lane;
 import com.caravel.adrollup.transport.WorkerPool;
@@ -20,6 +21,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Decodes received batches in parallel and folds them. Each lane has its own queue and its own
@@ -211,7 +213,10 @@ final class FoldQueue {
       addTasks(queue, task.run(), task.batches(), 1);
     } else {
       // The batches stay outside the coverage, so they hold the watermark and are requested again.
-      LOGGER.warn("Folding {} failed: {}", coverage, Futures.unwrap(failure).toString());
+      // The archive logs its own failures, once for all batches.
+      LOGGER
+          .atLevel(Archive.isArchiveFailure(failure) ? Level.DEBUG : Level.WARN)
+          .log("Folding {} failed: {}", coverage, Futures.unwrap(failure).toString());
       undecodable = corruptBatch ? undecodable.union(coverage) : undecodable;
       context.getLoop().schedule(RETRY_DELAY_MS, () -> queued = queued.difference(coverage));
     }

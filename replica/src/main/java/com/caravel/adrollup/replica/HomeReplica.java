@@ -8,10 +8,12 @@ import com.caravel.adrollup.store.CorruptStoreException;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.store.StoreSnapshot;
+import com.caravel.adrollup.store.archive.ArchiveId;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -94,6 +96,11 @@ public final class HomeReplica {
     return status;
   }
 
+  /** Returns the archived segments that the store uses. */
+  public List<ArchiveId> listArchiveReferences() {
+    return store == null ? List.of() : store.getContext().store().listArchiveReferences();
+  }
+
   private boolean isCurrent(ReplicaContext home) {
     Map<String, Long> watermarksMs = home.store().getWatermarksMs();
     long maxLagMs = home.scaleTimeoutMs(MAX_LAG_MS);
@@ -141,7 +148,9 @@ public final class HomeReplica {
         .offload(WorkerPool.DISK, () -> directory.selectStore(range, reusesStore, newName))
         .thenCompose(
             marker ->
-                ShardStore.open(environment.withDisk(directory.getStoreDisk(marker.name())))
+                ShardStore.open(
+                        environment.withDisk(directory.getStoreDisk(marker.name())),
+                        replica.getStorageFactory())
                     .thenApply(opened -> new ReplicaContext(environment, shard.id(), range, opened))
                     .thenAccept(context -> acceptStore(new HomeStore(context, marker))));
   }

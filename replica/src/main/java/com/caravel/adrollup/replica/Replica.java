@@ -92,6 +92,10 @@ public final class Replica {
     return current == null ? status : status.withStore(current.getContext().store().getStatus());
   }
 
+  ObjectStorage.Factory getStorageFactory() {
+    return storageFactory;
+  }
+
   private ReplicaNode getNode() {
     ReplicaNode current = node;
     if (current == null) {

@@ -10,6 +10,7 @@ import com.caravel.adrollup.store.ExportRequest;
 import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.RowExport;
 import com.caravel.adrollup.store.StoreSnapshot;
+import com.caravel.adrollup.transport.WorkerPool;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -64,6 +65,13 @@ final class RowPager implements SnapshotServer.Source {
 
   OpenRowsResponse describeSnapshot() {
     return new OpenRowsResponse(snapshot.getCoverage(), estimatedRowCount, snapshot.getRetention());
+  }
+
+  /** Returns the pool for {@link #readPage}, which must not make folds wait for the archive. */
+  WorkerPool getWorkerPool() {
+    return snapshot.hasArchivedRows(Long.MIN_VALUE, Long.MAX_VALUE)
+        ? WorkerPool.ARCHIVE
+        : WorkerPool.FOLD;
   }
 
   /** Returns the next encoded batch, or an empty buffer after the last. Blocks. */

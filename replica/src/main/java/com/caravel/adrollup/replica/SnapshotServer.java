@@ -132,7 +132,10 @@ final class SnapshotServer {
               .thenCompose(_ -> session.source)
               .thenCompose(
                   source ->
-                      context.getLoop().offload(WorkerPool.FOLD, ((RowPager) source)::readPage));
+                      context
+                          .getLoop()
+                          .offload(
+                              ((RowPager) source).getWorkerPool(), ((RowPager) source)::readPage));
     } else if (request.pageIndex() != session.latestPageIndex) {
       throw ServiceException.invalidRequest(
           "stale_page",

@@ -20,6 +20,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
@@ -27,6 +28,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
@@ -206,6 +208,37 @@ class AccessControlTest {
         .allMatch(name -> name.startsWith("log."));
     assertThat(cluster.getContext("east-2").getEnvironment().rpc().getEndpointNames())
         .contains("log.release");
+  }
+
+  @Test
+  void adminListsAndCancelsAnotherClientsQuery() throws Exception {
+    String admin = tokensByScope.get(Scope.ADMIN);
+    String query =
+        "{\"from\":\"2021-01-01\",\"to\":\"2021-01-02\",\"min_watermark\":%d}"
+            .formatted(System.currentTimeMillis() + 20_000);
+    FutureTask<String> outcome =
+        new FutureTask<>(
+            () ->
+                TestCluster.getOutcome(
+                    sendRequest(
+                        "central-1",
+                        "POST",
+                        "/v1/query",
+                        tokensByScope.get(Scope.BILLING),
+                        query)));
+    Thread.startVirtualThread(outcome);
+    List<String> ids = new ArrayList<>();
+    TestCluster.waitUntil(
+        () ->
+            outcome.isDone()
+                || ids.addAll(
+                    Json.MAPPER
+                        .readTree(sendRequest("central-1", "GET", "/v1/queries", admin, "").body())
+                        .findValuesAsText("id")));
+    for (String id : ids) {
+      sendRequest("central-1", "DELETE", "/v1/queries/" + id, admin, "");
+    }
+    assertThat(outcome.get()).isEqualTo("409 query_cancelled");
   }
 
   @Test

@@ -90,7 +90,7 @@ final class Diagnosis {
         .ifPresent(
             error ->
                 problems.add(
-                    "%s cannot use the archive, so reports and writes of archived days wait: %s"
+                    "%s failed to use the archive within the last minute, which delays reports and corrections of archived days: %s"
                         .formatted(node.name(), error)));
     node.findReplica()
         .map(ReplicaStatus::repair)

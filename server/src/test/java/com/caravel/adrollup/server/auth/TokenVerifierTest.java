@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.Date;
 import java.util.List;
 import java.util.function.Function;
@@ -80,6 +81,14 @@ class TokenVerifierTest {
     assertThat(getOutcome(other)).isEqualTo("[ingest]");
     clockOffsetMs = Duration.ofHours(1).toMillis();
     assertThat(getOutcome(other)).isEqualTo("token_expired");
+  }
+
+  @Test
+  void recognizesTheTokensThatSiteNodesMustNotReceive() {
+    assertThat(
+            Arrays.stream(Scope.values())
+                .filter(scope -> TokenIssuer.mayReadReports(cluster.createToken(scope))))
+        .containsExactly(Scope.REPORT, Scope.BILLING, Scope.ADMIN);
   }
 
   @Test

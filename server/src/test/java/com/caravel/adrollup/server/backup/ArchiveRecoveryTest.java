@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.caravel.adrollup.backup.BackupId;
 import com.caravel.adrollup.backup.BackupRepository;
 import com.caravel.adrollup.backup.storage.ObjectStorages;
+import com.caravel.adrollup.log.SiteLog;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.server.TestCluster;
 import com.caravel.adrollup.server.auth.Scope;
@@ -62,6 +63,12 @@ class ArchiveRecoveryTest {
       BackupRepository backups = BackupRepository.open(storage.toString());
       List<ArchiveId> backedUpIds = backups.readManifest(backup).archiveIds();
 
+      // Otherwise an empty replica could fold the rows from the site again, and need no archive.
+      for (String nodeName : List.of("east-1", "east-2", "east-3")) {
+        SiteLog log = cluster.nodes.getContext(nodeName).getComponent(SiteLog.class);
+        TestCluster.waitUntil(() -> log.getStatus().storedBatchCount() == 0);
+      }
+
       // Restoring and rebuilding need no archived row.
       destroyCentralNodes(cluster);
       Files.move(archive, storage.resolve("unmounted"));
@@ -81,6 +88,8 @@ class ArchiveRecoveryTest {
               CENTRAL_NODES.stream()
                   .allMatch(
                       name -> getStore(cluster, name).getStatus().eventCount() == EVENT_COUNT + 1));
+      assertThat(CENTRAL_NODES)
+          .allMatch(name -> getStore(cluster, name).getArchiveStatus().archivedBytes() > 0);
       // No rollup cell ends at this time, so the report needs raw rows.
       Map<String, Object> query =
           new HashMap<>(
@@ -93,7 +102,7 @@ class ArchiveRecoveryTest {
                   List.of("clicks", "cost_micros")));
       HttpResponse<String> refusal =
           cluster.sendRequest("central-1", Scope.ADMIN, "/v1/query", query);
-      assertThat(refusal.statusCode()).isEqualTo(503);
+      assertThat(refusal.statusCode()).as(refusal.body()).isEqualTo(503);
       assertThat(refusal.body()).contains("archive").doesNotContain(storage.toString());
 
       Files.move(storage.resolve("unmounted"), archive);

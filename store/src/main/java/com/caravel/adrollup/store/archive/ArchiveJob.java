@@ -68,17 +68,20 @@ public record ArchiveJob(StoreDirectory directory, Partition input, Retention re
   private Segment archiveSegment(Segment segment) throws IOException {
     MemorySegment body = segment.getFile().getBody();
     long blockBytes = segment.getRowBlockBytes();
-    ArchivedRange range = directory.archive().writeRange(body.asSlice(0, blockBytes));
     try (DataFileWriter file = new DataFileWriter(directory, Segment.EXTENSION)) {
+      // This comes first, so that a full disk does not cause one useless upload after another.
       file.writeBytes(body.asSlice(blockBytes));
-      // Otherwise the new checksums would hide any damage to the original from scrubs.
-      segment.getFile().verifyMapping();
-      return Segment.open(
-          directory,
-          file.finishFile(segment.getMetadata().withArchivedRows(range)),
-          segment.getDictionary());
-    } finally {
-      directory.archive().removeReference(range.id());
+      ArchivedRange range = directory.archive().writeRange(body.asSlice(0, blockBytes));
+      try {
+        // Otherwise the new checksums would hide any damage to the original from scrubs.
+        segment.getFile().verifyMapping();
+        return Segment.open(
+            directory,
+            file.finishFile(segment.getMetadata().withArchivedRows(range)),
+            segment.getDictionary());
+      } finally {
+        directory.archive().removeReference(range.id());
+      }
     }
   }
 }

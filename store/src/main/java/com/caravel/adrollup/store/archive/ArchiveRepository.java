@@ -7,6 +7,7 @@ import com.caravel.adrollup.transport.ObjectStorage;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -43,7 +44,11 @@ public record ArchiveRepository(ObjectStorage storage, String clusterId) {
 
   /** Throws unless the storage answers. */
   void checkReachable() throws IOException {
-    storage.listNames(getKey("probe"));
+    try {
+      storage.getRange(getKey("probe"), 0, 1);
+    } catch (NoSuchFileException _) {
+      // The key never exists. Only a range request has short timeouts.
+    }
   }
 
   /** Uploads bytes, and reads them back, because the caller will delete the original. */
