@@ -77,7 +77,8 @@ final class Block {
   /**
    * Loads the block that the index entry at newEntryOffset names, unless it is loaded already.
    *
-   * @param adjacentCount the number of the column's blocks that directly follow it in the source
+   * @param adjacentCount the number of the column's blocks that directly follow it and may be read
+   *     ahead
    */
   void load(
       ByteSource newSource,
@@ -97,7 +98,8 @@ final class Block {
       throw newSource.reportCorruption("block index entry", newEntryOffset);
     }
     if (!sequential || offset < windowOffset || offset + length > windowOffset + windowLength) {
-      int readAheadBytes = sequential ? Math.min(4 * windowLength, MAX_WINDOW_BYTES) : 0;
+      int readAheadBytes =
+          sequential && adjacentCount > 0 ? Math.min(4 * windowLength, MAX_WINDOW_BYTES) : 0;
       prefetchedEnd = sequential ? prefetchedEnd : 0;
       if (readAheadBytes >= MIN_PREFETCHING_WINDOW_BYTES && offset >= prefetchedEnd) {
         long lastEntry =

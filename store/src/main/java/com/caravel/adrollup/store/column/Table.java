@@ -57,7 +57,7 @@ public final class Table {
   }
 
   public long getValue(BlockCache cache, int column, int row) {
-    return loadBlock(cache, column, row).getValue(row % Block.ROW_COUNT);
+    return loadBlock(cache, column, row, false).getValue(row % Block.ROW_COUNT);
   }
 
   /**
@@ -68,7 +68,7 @@ public final class Table {
     for (int readCount = 0; readCount < count; ) {
       int start = (startRow + readCount) % Block.ROW_COUNT;
       int length = Math.min(count - readCount, Block.ROW_COUNT - start);
-      Block block = loadBlock(cache, column, startRow + readCount);
+      Block block = loadBlock(cache, column, startRow + readCount, true);
       block.readLongs(start, length, target, readCount, cache);
       magnitudeBits = Math.max(magnitudeBits, block.getMagnitudeBits());
       readCount += length;
@@ -81,7 +81,8 @@ public final class Table {
     for (int readCount = 0; readCount < count; ) {
       int start = (startRow + readCount) % Block.ROW_COUNT;
       int length = Math.min(count - readCount, Block.ROW_COUNT - start);
-      loadBlock(cache, column, startRow + readCount).readInts(start, length, target, readCount);
+      loadBlock(cache, column, startRow + readCount, true)
+          .readInts(start, length, target, readCount);
       readCount += length;
     }
   }
@@ -135,15 +136,17 @@ public final class Table {
     return findRow(cache, low, high, key);
   }
 
-  private Block loadBlock(BlockCache cache, int column, int row) {
+  private Block loadBlock(BlockCache cache, int column, int row, boolean readsAhead) {
     int blockIndex = Objects.checkIndex(row, rowCount) / Block.ROW_COUNT;
+    int lastStripeBlock =
+        Math.min(blockCount - 1, blockIndex | (TableWriter.STRIPE_BLOCK_COUNT - 1));
     Block block = cache.getBlock(firstSlot + column);
     block.load(
         source,
         offset,
         indexOffset + ((long) column * blockCount + blockIndex) * Long.BYTES,
         Math.min(Block.ROW_COUNT, rowCount - blockIndex * Block.ROW_COUNT),
-        Math.min(blockCount - 1, blockIndex | (TableWriter.STRIPE_BLOCK_COUNT - 1)) - blockIndex);
+        readsAhead ? lastStripeBlock - blockIndex : 0);
     return block;
   }
 }

@@ -95,6 +95,11 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows) {
         : Optional.empty();
   }
 
+  /** Returns the size from which a dense segment is not rewritten. */
+  public int getLargeSegmentRows() {
+    return Math.ceilDiv(maxSegmentRows, LARGE_SEGMENT_DIVISOR);
+  }
+
   public boolean needsRollups(Partition partition) {
     return partition.rollups() == null && partition.getRowCount() >= minRollupRows;
   }
@@ -150,8 +155,7 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows) {
 
   private boolean isLarge(Partition partition) {
     return 2 * partition.getRowCount() >= maxSegmentRows
-        || (isDense(partition)
-            && getMeanSegmentRows(partition) >= maxSegmentRows / LARGE_SEGMENT_DIVISOR);
+        || (isDense(partition) && getMeanSegmentRows(partition) >= getLargeSegmentRows());
   }
 
   private static long getMeanSegmentRows(Partition partition) {
@@ -173,8 +177,7 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows) {
     long spanSumMs =
         Partition.listSegments(day).stream()
             .map(Segment::getMetadata)
-            .filter(
-                metadata -> metadata.rows().rowCount() >= maxSegmentRows / LARGE_SEGMENT_DIVISOR)
+            .filter(metadata -> metadata.rows().rowCount() >= getLargeSegmentRows())
             .mapToLong(metadata -> metadata.maxTimeMs() - metadata.minTimeMs())
             .sum();
     return spanSumMs > MAX_OVERLAP * (Partition.findMaxTimeMs(day) - Partition.findMinTimeMs(day));

@@ -32,8 +32,8 @@ import org.slf4j.LoggerFactory;
 final class Flusher {
   private static final Logger LOG = LoggerFactory.getLogger(Flusher.class);
 
-  /** Each further task adds a segment that compaction must merge. */
-  private static final int MAX_TASK_COUNT = 3;
+  /** The first task also has the late rows, and its dense segment must still be large. */
+  private static final double TASK_SIZE_MARGIN = 1.1;
 
   private final StoreState state;
   private final Consumer<List<Partition>> flushListener;
@@ -67,21 +67,24 @@ final class Flusher {
   }
 
   /**
-   * Flushes the frozen memtable.
+   * Flushes the frozen memtable. One that has grown behind a slow flush is written by several
+   * cores, but never in segments so small that they would be merged.
    *
-   * @param lagging whether folds had to wait for this flush, so that it should use several cores
    * @return false if its segments cannot be written, as on a full disk, so that it must be tried
    *     again
    */
-  CompletableFuture<Boolean> flushMemtable(MemtableView memtable, boolean lagging) {
+  CompletableFuture<Boolean> flushMemtable(MemtableView memtable) {
     if (memtable.getRowCount() == 0) {
       return commitFlush(memtable, List.of());
     }
     // The retention of the previous flush was in force for all rows of this one.
     int purgedCount = state.getView().getDurableRetention().purgedAdvertisers().size();
     EventLoop loop = state.getLoop();
+    double minTaskRows =
+        TASK_SIZE_MARGIN * state.getLimits().compactionPolicy().getLargeSegmentRows();
     int taskCount =
-        lagging ? Math.clamp(loop.getParallelism(WorkerPool.FOLD) - 1L, 1, MAX_TASK_COUNT) : 1;
+        Math.clamp(
+            (long) (memtable.getRowCount() / minTaskRows), 1, loop.getParallelism(WorkerPool.FOLD));
     List<Partition> partitions = new ArrayList<>();
     return loop.offload(WorkerPool.FOLD, () -> planTasks(memtable, taskCount, purgedCount))
         .thenCompose(

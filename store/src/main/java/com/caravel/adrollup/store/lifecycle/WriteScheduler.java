@@ -39,7 +39,7 @@ final class WriteScheduler {
   private boolean folding;
   private boolean flushing;
   private boolean flushDue;
-  private boolean lagging;
+
   private boolean awaitingCompaction;
   private @Nullable Timer flushTimer;
   private @Nullable CompletableFuture<Boolean> pause;
@@ -98,7 +98,10 @@ final class WriteScheduler {
       if (!awaitingCompaction && compactor.isOverloaded()) {
         waitForCompaction();
       }
-      if (!folding && !awaitingCompaction && !pendingFolds.isEmpty() && !isMemtableFull()) {
+      if (!folding
+          && !awaitingCompaction
+          && !pendingFolds.isEmpty()
+          && !isMemtableFull(state.getLimits().maxMemtableRows())) {
         startFold();
       }
     }
@@ -117,8 +120,12 @@ final class WriteScheduler {
   }
 
   private boolean isMemtableFull() {
+    return isMemtableFull(state.getLimits().memtableRows());
+  }
+
+  private boolean isMemtableFull(int maxRowCount) {
     MemtableView active = state.getView().active();
-    return active.getMemtable().isFull(state.getLimits().memtableRows())
+    return active.getMemtable().isFull(maxRowCount)
         || (active.getRowCount() > 0
             && active.getDictionary().getMemoryBytes() > state.getLimits().dictionaryBytes());
   }
@@ -201,7 +208,7 @@ final class WriteScheduler {
           .getLoop()
           .haltOnFailure(
               flusher
-                  .flushMemtable(frozen, lagging)
+                  .flushMemtable(frozen)
                   .thenAccept(
                       succeeded ->
                           state
@@ -210,7 +217,7 @@ final class WriteScheduler {
                                   succeeded ? 0 : FLUSH_RETRY_DELAY_MS,
                                   () -> {
                                     flushing = false;
-                                    lagging = !folding && isMemtableFull();
+
                                     startWork();
                                   })));
     }

@@ -49,6 +49,7 @@ final class CellAggregator {
 
   private int slotBits;
   private long[] groups = new long[0];
+  private long[] spareGroups = new long[0];
   private int groupCount;
   private long maxGroupCount;
   private @Nullable GroupingKey groupingKey;
@@ -146,10 +147,26 @@ final class CellAggregator {
       order[group] = group;
     }
     KeySorter.sortRows(keys, order, 0, groupCount);
-    long[] unsorted = Arrays.copyOf(groups, groupCount * GROUP_WORDS);
-    for (int group = 0; group < groupCount; group++) {
+    if (spareGroups.length < groupCount * GROUP_WORDS) {
+      spareGroups = new long[groupCount * GROUP_WORDS + groupCount];
+    }
+    for (int start = 0; start < groupCount; start += BATCH_ROWS) {
+      gatherGroups(order, start, Math.min(groupCount, start + BATCH_ROWS));
+    }
+    System.arraycopy(spareGroups, 0, groups, 0, groupCount * GROUP_WORDS);
+  }
+
+  /**
+   * Copies the groups order[start, end) to spareGroups. The first loop overlaps the cache misses.
+   */
+  private void gatherGroups(int[] order, int start, int end) {
+    for (int index = start; index < end; index++) {
+      batchLongs[index - start] =
+          getKey(order[index]) ^ groups[(order[index] + 1) * GROUP_WORDS - 1];
+    }
+    for (int index = start; index < end; index++) {
       System.arraycopy(
-          unsorted, order[group] * GROUP_WORDS, groups, group * GROUP_WORDS, GROUP_WORDS);
+          groups, order[index] * GROUP_WORDS, spareGroups, index * GROUP_WORDS, GROUP_WORDS);
     }
   }
 
