@@ -6,12 +6,12 @@ import com.caravel.adrollup.model.batch.BatchSplitter;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.StreamId;
-import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.store.BodyProbes;
 import com.caravel.adrollup.store.RowHashes;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,8 +22,13 @@ import java.util.Map;
  */
 final class AuditWindow {
   /** An event takes up to 40 bytes, so this is at most an eighth of the heap. */
-  private static final long MAX_EVENT_COUNT =
-      Math.min(Runtime.getRuntime().maxMemory() / 320, 1 << 24);
+  private static final long MAX_EVENT_COUNT = Runtime.getRuntime().maxMemory() / 320;
+
+  /**
+   * Enough for long runs of rows. Each young collection copies the window, which lengthens its
+   * pause.
+   */
+  private static final long MAX_EVENTS_PER_SHARD = 1 << 21;
 
   /** The heap of a list or a batch position, as a number of events. */
   private static final int OVERHEAD_EVENT_COUNT = 8;
@@ -32,6 +37,23 @@ final class AuditWindow {
   private static final int REQUEST_PROBE_COUNT = 1 << 15;
 
   private record BatchPosition(StreamId stream, long offset) {}
+
+  private static final class HashedBatch {
+    final long offset;
+    final long[] advertisers;
+    final long[] timesMs;
+    final long[] routingHashes;
+    final long[] bodyHashes;
+
+    HashedBatch(LogRecord logRecord) {
+      EventBatch batch = BatchCodec.decode(logRecord.getBatch());
+      offset = logRecord.getOffset();
+      advertisers = batch.getAdvertisers();
+      timesMs = batch.getEventTimesMs();
+      routingHashes = BatchSplitter.getRoutingHashes(batch);
+      bodyHashes = RowHashes.computeBodyHashes(batch);
+    }
+  }
 
   private record ShardProbes(
       Shard shard, List<ProbeList> lists, Map<Long, ProbeList> lastListsByAdvertiser) {
@@ -52,6 +74,7 @@ final class AuditWindow {
   }
 
   private final List<ShardProbes> shardProbes;
+  private final long[] rangeEnds;
   private final List<BatchPosition> positions = new ArrayList<>();
   private Coverage coverage = Coverage.EMPTY;
   private long eventCount;
@@ -59,8 +82,10 @@ final class AuditWindow {
   AuditWindow(List<Shard> shards) {
     shardProbes =
         shards.stream()
+            .sorted(Comparator.comparingLong(shard -> shard.range().end()))
             .map(shard -> new ShardProbes(shard, new ArrayList<>(), new HashMap<>()))
             .toList();
+    rangeEnds = shardProbes.stream().mapToLong(probes -> probes.shard().range().end()).toArray();
   }
 
   Coverage getCoverage() {
@@ -74,16 +99,16 @@ final class AuditWindow {
   boolean isFull() {
     long objectCount =
         positions.size() + shardProbes.stream().mapToLong(probes -> probes.lists().size()).sum();
-    return eventCount + OVERHEAD_EVENT_COUNT * objectCount >= MAX_EVENT_COUNT;
+    return eventCount + OVERHEAD_EVENT_COUNT * objectCount
+        >= Math.min(MAX_EVENT_COUNT, MAX_EVENTS_PER_SHARD * shardProbes.size());
   }
 
   void addChunk(LogMerger.Chunk chunk) {
-    for (LogRecord logRecord : chunk.records()) {
-      EventBatch batch = BatchCodec.decode(logRecord.getBatch());
-      long[] bodyHashes = RowHashes.computeBodyHashes(batch);
-      shardProbes.forEach(probes -> addRows(batch, bodyHashes, probes));
-      positions.add(new BatchPosition(chunk.stream(), logRecord.getOffset()));
-      eventCount += batch.getRowCount();
+    // Decoding all batches first keeps the ends of the lists in the cache while rows are appended.
+    for (HashedBatch batch : chunk.records().stream().map(HashedBatch::new).toList()) {
+      addRows(batch);
+      positions.add(new BatchPosition(chunk.stream(), batch.offset));
+      eventCount += batch.bodyHashes.length;
     }
     coverage = coverage.union(chunk.getCoverage());
   }
@@ -124,17 +149,16 @@ final class AuditWindow {
     return batches;
   }
 
-  private void addRows(EventBatch batch, long[] bodyHashes, ShardProbes target) {
-    HashRange range = target.shard().range();
-    long[] routingHashes = BatchSplitter.getRoutingHashes(batch);
-    long[] advertisers = batch.getAdvertisers();
-    long[] timesMs = batch.getEventTimesMs();
-    for (int row = 0; row < bodyHashes.length; row++) {
-      if (range.contains(routingHashes[row])) {
-        target
-            .getOpenList(advertisers[row])
-            .addProbe(timesMs[row], bodyHashes[row], positions.size());
+  private void addRows(HashedBatch batch) {
+    for (int row = 0; row < batch.bodyHashes.length; row++) {
+      int shardIndex = 0;
+      for (long rangeEnd : rangeEnds) {
+        shardIndex += (batch.routingHashes[row] >>> Integer.SIZE) >= rangeEnd ? 1 : 0;
       }
+      shardProbes
+          .get(shardIndex)
+          .getOpenList(batch.advertisers[row])
+          .addProbe(batch.timesMs[row], batch.bodyHashes[row], positions.size());
     }
   }
 }

@@ -9,6 +9,7 @@ import com.caravel.adrollup.model.settings.Setting;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.system.LowPriorityThreadFactory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -20,6 +21,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,6 +33,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class Reconciler implements AutoCloseable {
   public static final TimeRange ALL_TIME = new TimeRange(0, Long.MAX_VALUE);
+
+  static final ThreadFactory THREAD_FACTORY =
+      new LowPriorityThreadFactory(Thread.ofPlatform().daemon().name("reconcile").factory());
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Reconciler.class);
   private static final String DOCUMENT_KIND = "reconciliation";
@@ -83,13 +88,11 @@ public final class Reconciler implements AutoCloseable {
     publishStatus(run);
     localRun = run;
     Thread worker =
-        Thread.ofPlatform()
-            .daemon()
-            .name("reconcile-run")
-            .start(
-                () ->
-                    new ReconciliationRun(environment, replica, documents, run)
-                        .reconcileRange(range, scheduled, full));
+        THREAD_FACTORY.newThread(
+            () ->
+                new ReconciliationRun(environment, replica, documents, run)
+                    .reconcileRange(range, scheduled, full));
+    worker.start();
     Thread.ofVirtual().name("reconcile-status").start(() -> publishUntilFinished(worker));
     return run.getStatus();
   }

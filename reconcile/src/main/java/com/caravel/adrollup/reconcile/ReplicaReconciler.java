@@ -35,7 +35,12 @@ final class ReplicaReconciler implements AutoCloseable {
   private final Replica replica;
   private final RecountSchedule schedule = new RecountSchedule();
   private final ExecutorService passExecutor =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("reconcile").factory());
+      Executors.newSingleThreadExecutor(Reconciler.THREAD_FACTORY);
+
+  /** Its queue has at most one request of each run's coordinator. */
+  private final ExecutorService lookupExecutor =
+      Executors.newSingleThreadExecutor(Reconciler.THREAD_FACTORY);
+
   // For the event loop only.
   private final Map<Long, AtomicReference<Supplier<ReconcileProtocol.PassStatus>>> passesById =
       new LinkedHashMap<>();
@@ -59,12 +64,8 @@ final class ReplicaReconciler implements AutoCloseable {
     rpc.register(
         ReconcileProtocol.FIND_ABSENT,
         (_, request) ->
-            readSnapshot(
-                snapshot -> {
-                  ReconcileProtocol.checkCoverage(
-                      snapshot.getCoverage(), request.body().requiredCoverage());
-                  return snapshot.findAbsentBodies(ProbeCodec.decodeProbes(request.payload()));
-                }));
+            CompletableFuture.supplyAsync(() -> findAbsentBodies(request), lookupExecutor)
+                .thenApplyAsync(Message::of, environment.loop()));
     rpc.register(
         ReconcileProtocol.IS_RECONCILED,
         (_, request) -> readSnapshot(snapshot -> verified.containsRange(snapshot, request.body())));
@@ -84,6 +85,14 @@ final class ReplicaReconciler implements AutoCloseable {
   @Override
   public void close() {
     passExecutor.shutdown();
+    lookupExecutor.shutdown();
+  }
+
+  private long[] findAbsentBodies(Message<ReconcileProtocol.CoveredRequest> request) {
+    try (StoreSnapshot snapshot = replica.pinSnapshot()) {
+      ReconcileProtocol.checkCoverage(snapshot.getCoverage(), request.body().requiredCoverage());
+      return snapshot.findAbsentBodies(ProbeCodec.decodeProbes(request.payload()));
+    }
   }
 
   private <T> CompletableFuture<Message<T>> readSnapshot(Function<StoreSnapshot, T> reader) {

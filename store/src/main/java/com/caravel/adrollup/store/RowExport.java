@@ -13,10 +13,4 @@ public interface RowExport {
    * {@link RowFilter}, a call examines a bounded number of rows, so a batch may be empty.
    */
   @Nullable EventBatch readBatch(int maxRowCount);
-
-  /**
-   * Hashes the next rows into target, whatever the hash range and filter; returns false after the
-   * last row.
-   */
-  boolean readHashes(RowHashes target);
 }

@@ -6,6 +6,7 @@ import com.caravel.adrollup.model.error.ServiceException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,12 @@ public interface StoreSnapshot extends AutoCloseable {
    * has dropped the rows. Call it on a worker.
    */
   long[] findAbsentBodies(List<BodyProbes> probes);
+
+  /**
+   * Passes the hashes of the winning bodies in [fromMs, toMs) to visitor, one advertiser's day
+   * after another. Call it on a worker.
+   */
+  void visitHashes(long fromMs, long toMs, Consumer<RowHashes> visitor);
 
   /**
    * Lists the rollups of one UTC day whose raw rows have not expired, except those in skippedFiles.

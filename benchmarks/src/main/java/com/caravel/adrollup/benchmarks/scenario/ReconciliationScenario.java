@@ -29,7 +29,8 @@ import java.util.function.Supplier;
  * statement.
  */
 final class ReconciliationScenario implements Scenario {
-  private static final int ROUND_COUNT = 6;
+  private static final int ROUND_COUNT = 2;
+  private static final long IDLE_SAMPLE_MS = 3_000;
 
   @Override
   public Map<String, String> getSettings() {
@@ -102,7 +103,7 @@ final class ReconciliationScenario implements Scenario {
             timings.size());
   }
 
-  /** Measures all nodes during one run, and then for the same time without one. */
+  /** Measures all nodes during one run, and then without one. */
   private static String measureCpu(ScenarioLoad load, ApiClient central)
       throws IOException, InterruptedException {
     long startMs = System.currentTimeMillis();
@@ -110,8 +111,8 @@ final class ReconciliationScenario implements Scenario {
     RunStatus run = reconcileAll(central);
     double endSeconds = load.readCpuSeconds();
     long durationMs = System.currentTimeMillis() - startMs;
-    Thread.sleep(durationMs);
-    double idleSeconds = load.readCpuSeconds() - endSeconds;
+    Thread.sleep(IDLE_SAMPLE_MS);
+    double idleSeconds = (load.readCpuSeconds() - endSeconds) * durationMs / IDLE_SAMPLE_MS;
     long eventCount = run.rowCount() / Topology.REPLICATION_FACTOR;
     return "%,d stored and %,d log events in %d ms and %.1f CPU s, less %.1f s when idle: %.2f microseconds an event"
         .formatted(

@@ -9,6 +9,7 @@ import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.RollupSet;
 import com.caravel.adrollup.store.RowExport;
 import com.caravel.adrollup.store.RowFilter;
+import com.caravel.adrollup.store.RowHashes;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.ScanRequest;
 import com.caravel.adrollup.store.StoreSnapshot;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +76,11 @@ public final class PinnedSnapshot implements StoreSnapshot {
     return digests.getDigests().stream()
         .filter(digest -> digest.hourStartMs() >= startMs && digest.hourStartMs() < toMs)
         .toList();
+  }
+
+  @Override
+  public void visitHashes(long fromMs, long toMs, Consumer<RowHashes> visitor) {
+    ViewExport.visitHashes(view, ExportRequest.ofTimeRange(fromMs, toMs), visitor);
   }
 
   @Override

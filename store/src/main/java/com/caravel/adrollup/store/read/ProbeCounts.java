@@ -15,6 +15,7 @@ final class ProbeCounts {
   private final long[] keys;
 
   private final int[] rowCounts;
+  private int absentCount;
 
   ProbeCounts(BodyProbes probes) {
     this.probes = probes;
@@ -22,7 +23,9 @@ final class ProbeCounts {
     keys = new long[Integer.highestOneBit(6 * timesMs.length)];
     rowCounts = new int[keys.length];
     for (long hash : probes.bodyHashes()) {
-      keys[findSlot(hash)] = hash | 1;
+      int slot = findSlot(hash);
+      absentCount += keys[slot] == 0 ? 1 : 0;
+      keys[slot] = hash | 1;
     }
   }
 
@@ -61,11 +64,16 @@ final class ProbeCounts {
     return low;
   }
 
-  /** Adds weight for each row. A row without a probe counts in a free slot, which is never read. */
+  /** Adds weight to the count of each row that has a probe. */
   void countRows(RowHashes rows, int weight) {
     long[] hashes = rows.getBodyHashes();
     for (int row = 0; row < rows.getRowCount(); row++) {
-      rowCounts[findSlot(hashes[row])] += weight;
+      int slot = findSlot(hashes[row]);
+      if (keys[slot] != 0) {
+        int oldCount = rowCounts[slot];
+        rowCounts[slot] = oldCount + weight;
+        absentCount += (oldCount > 0 ? 1 : 0) - (oldCount + weight > 0 ? 1 : 0);
+      }
     }
   }
 
@@ -73,7 +81,7 @@ final class ProbeCounts {
   LongStream streamAbsentHashes(long fromMs) {
     LongStream.Builder absentHashes = LongStream.builder();
     long[] hashes = probes.bodyHashes();
-    for (int probe = findProbe(0, fromMs); probe < hashes.length; probe++) {
+    for (int probe = findProbe(0, fromMs); absentCount > 0 && probe < hashes.length; probe++) {
       if (rowCounts[findSlot(hashes[probe])] <= 0) {
         absentHashes.add(hashes[probe]);
       }

@@ -21,10 +21,14 @@ import com.caravel.adrollup.store.version.Partition;
 import com.caravel.adrollup.store.version.StoreView;
 import com.caravel.adrollup.store.version.Version;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Exports the winning rows of a view by merging its segments and memtables, one day at a time. */
@@ -40,7 +44,7 @@ final class ViewExport implements RowExport {
   private final EventBatchBuilder builder = new EventBatchBuilder();
 
   /** The current day's runs of the advertisers that are not started yet. */
-  private final NavigableMap<Long, List<RowRun>> runsByAdvertiser = new TreeMap<>();
+  private final SequencedMap<Long, List<RowRun>> runsByAdvertiser;
 
   private long nextDayFromMs;
   private @Nullable AdvertiserRows current;
@@ -50,6 +54,15 @@ final class ViewExport implements RowExport {
       long advertiser, Dictionary dictionary, RowDifference rows, RowBuffer block) {}
 
   ViewExport(StoreView view, ExportRequest request, @Nullable RowFilter filter) {
+    this(view, request, filter, new TreeMap<>());
+  }
+
+  private ViewExport(
+      StoreView view,
+      ExportRequest request,
+      @Nullable RowFilter filter,
+      SequencedMap<Long, List<RowRun>> runsByAdvertiser) {
+    this.runsByAdvertiser = runsByAdvertiser;
     this.filter = filter;
     this.request = request;
     version = view.version();
@@ -81,13 +94,16 @@ final class ViewExport implements RowExport {
     return builder.getRowCount() == 0 ? null : builder.build();
   }
 
-  @Override
-  public boolean readHashes(RowHashes target) {
-    AdvertiserRows source = readBlock(Table.BLOCK_ROW_COUNT);
-    if (source != null) {
-      target.hashRows(source.block(), source.advertiser(), source.dictionary());
+  /** Visits advertisers in the order of their sections, so that every file is read sequentially. */
+  static void visitHashes(StoreView view, ExportRequest request, Consumer<RowHashes> visitor) {
+    ViewExport export = new ViewExport(view, request, null, new LinkedHashMap<>());
+    RowHashes hashes = new RowHashes();
+    for (AdvertiserRows source = export.readBlock(Table.BLOCK_ROW_COUNT);
+        source != null;
+        source = export.readBlock(Table.BLOCK_ROW_COUNT)) {
+      hashes.hashRows(source.block(), source.advertiser(), source.dictionary());
+      visitor.accept(hashes);
     }
-    return source != null;
   }
 
   /** Reads the next rows into the block of the result, which is null after the last row. */
@@ -162,6 +178,7 @@ final class ViewExport implements RowExport {
     version
         .findSegments(fromMs, nextDayFromMs)
         .forEach(segment -> runs.addAll(segment.createRuns(request.advertiser())));
+    runs.sort(Comparator.comparingInt(RowRun::sectionId));
     for (RowRun run : RowRun.sliceRuns(runs, fromMs, nextDayFromMs)) {
       runsByAdvertiser.computeIfAbsent(run.getAdvertiser(), _ -> new ArrayList<>()).add(run);
     }

@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
  * Creates threads with a positive nice value on Linux, where the JVM ignores {@link
  * Thread#setPriority}. Elsewhere they have the normal priority.
  */
-record LowPriorityThreadFactory(ThreadFactory delegate) implements ThreadFactory {
+public record LowPriorityThreadFactory(ThreadFactory delegate) implements ThreadFactory {
   private static final Logger LOGGER = LoggerFactory.getLogger(LowPriorityThreadFactory.class);
   private static final int PRIO_PROCESS = 0;
   private static final int CALLING_THREAD = 0;
