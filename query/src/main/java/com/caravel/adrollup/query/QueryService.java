@@ -73,6 +73,12 @@ public final class QueryService {
     return runQuery(query, kind, attempt -> composer.composeReport(query, attempt));
   }
 
+  /** Like {@link #execute}, but never from a home replica, which reconciliation does not check. */
+  public CompletableFuture<Report> executeOnShards(ReportQuery query) {
+    return runQuery(
+        query, QueryKind.MULTIPLE_CALLS, attempt -> composer.composeReport(query, attempt));
+  }
+
   /**
    * Runs {@code body} on the event loop with a session over all shards, and again with a new
    * session if a snapshot is lost. Cancelling the result stops the query on every node.

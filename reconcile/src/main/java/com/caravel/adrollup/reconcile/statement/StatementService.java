@@ -148,7 +148,7 @@ public final class StatementService {
       TimeRange range, @Nullable Long advertiser, CompletenessRequirement requirement)
       throws InterruptedException {
     return Futures.await(
-        queries.execute(
+        queries.executeOnShards(
             ReportQuery.builder(range.fromMs(), range.toMs())
                 .advertiser(advertiser)
                 .groupBy(
