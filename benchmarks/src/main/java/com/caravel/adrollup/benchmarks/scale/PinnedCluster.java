@@ -17,16 +17,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * A local cluster of six sites in which each central node has one CPU of its own. The site nodes,
- * the link proxy and this process share the other CPUs. It needs Linux and {@code taskset}.
+ * the link proxy and this process share the other CPUs. So do the central nodes' JIT compiler
+ * threads, which would take a third of the CPU for the first minutes. It needs Linux and {@code
+ * taskset}.
  */
 final class PinnedCluster implements AutoCloseable {
-  private static final String CENTRAL_OPTIONS = "-XX:ActiveProcessorCount=1 -Xms1280m -Xmx1280m";
+  private static final String CENTRAL_OPTIONS =
+      "-XX:ActiveProcessorCount=1 -Xms1280m -Xmx1280m -XX:+AlwaysPreTouch";
   private static final String SITE_OPTIONS = "-XX:ActiveProcessorCount=2";
+  private static final int USER_TIME_FIELD_INDEX = 12;
+  private static final double TICKS_PER_SECOND = 100;
   private static final String CPU_LIST_FIELD = "Cpus_allowed_list:";
 
   private final LocalCluster cluster;
@@ -73,6 +79,19 @@ final class PinnedCluster implements AutoCloseable {
     }
   }
 
+  /** Returns the CPU time of each central node, without that of its JIT compiler. */
+  double[] readCentralCpuSeconds() throws IOException {
+    DoubleStream.Builder result = DoubleStream.builder();
+    for (long pid : listCentralPids()) {
+      double seconds = readCpuSeconds(Path.of("/proc/" + pid));
+      for (Path thread : listCompilerThreads(pid)) {
+        seconds -= readCpuSeconds(thread);
+      }
+      result.add(seconds);
+    }
+    return result.build().toArray();
+  }
+
   /** Returns the bytes that all site links have carried, in both directions and with TLS. */
   long fetchLinkBytes() throws IOException {
     return cluster.getLinks().fetchByteCounts().values().stream().mapToLong(Long::longValue).sum();
@@ -109,6 +128,11 @@ final class PinnedCluster implements AutoCloseable {
           Objects.requireNonNull(node.pid()),
           node.role() == NodeRole.CENTRAL ? List.of(centralCpus.next()) : sharedCpus);
     }
+    for (long pid : listCentralPids()) {
+      for (Path thread : listCompilerThreads(pid)) {
+        runProcess(createTaskset("-pc", sharedCpus, thread.getFileName().toString()));
+      }
+    }
     pinProcess(
         cluster.getProcess(LocalCluster.PROXY_NAME).findRunning().orElseThrow().pid(), sharedCpus);
     pinProcess(ProcessHandle.current().pid(), sharedCpus);
@@ -116,14 +140,53 @@ final class PinnedCluster implements AutoCloseable {
 
   private static void pinProcess(long pid, List<Integer> allowedCpus)
       throws IOException, InterruptedException {
-    String cpuList = allowedCpus.stream().map(String::valueOf).collect(Collectors.joining(","));
-    ProcessBuilder builder = new ProcessBuilder("taskset", "-apc", cpuList, Long.toString(pid));
+    ProcessBuilder builder = createTaskset("-apc", allowedCpus, Long.toString(pid));
     try {
       runProcess(builder);
     } catch (IOException _) {
       // taskset fails if a thread ends while it runs.
       runProcess(builder);
     }
+  }
+
+  private static ProcessBuilder createTaskset(
+      String options, List<Integer> allowedCpus, String id) {
+    return new ProcessBuilder(
+        "taskset",
+        options,
+        allowedCpus.stream().map(String::valueOf).collect(Collectors.joining(",")),
+        id);
+  }
+
+  private List<Long> listCentralPids() throws IOException {
+    return cluster.readClusterFile().getNodes(NodeRole.CENTRAL).stream()
+        .map(node -> Objects.requireNonNull(node.pid()))
+        .toList();
+  }
+
+  private static List<Path> listCompilerThreads(long pid) throws IOException {
+    try (Stream<Path> threads = Files.list(Path.of("/proc/" + pid, "task"))) {
+      return threads.filter(PinnedCluster::isCompilerThread).toList();
+    }
+  }
+
+  private static boolean isCompilerThread(Path thread) {
+    try {
+      return Files.readString(thread.resolve("comm")).contains("CompilerThre");
+    } catch (IOException _) {
+      // The thread has ended.
+      return false;
+    }
+  }
+
+  private static double readCpuSeconds(Path task) throws IOException {
+    String status = Files.readString(task.resolve("stat"));
+    return Stream.of(status.substring(status.lastIndexOf(')')).split(" ", -1))
+            .skip(USER_TIME_FIELD_INDEX)
+            .limit(2)
+            .mapToLong(Long::parseLong)
+            .sum()
+        / TICKS_PER_SECOND;
   }
 
   private static void runProcess(ProcessBuilder builder) throws IOException, InterruptedException {

@@ -82,11 +82,9 @@ record PlacementRun(
     rowCount.reset();
     double[] before = cluster.getCpuSecondsByNode();
     double queryCount = (double) loop.runFor(duration).operationCount();
-    double[] after = cluster.getCpuSecondsByNode();
+
     DoubleSummaryStatistics cpuSeconds =
-        IntStream.range(0, after.length)
-            .mapToDouble(node -> after[node] - before[node])
-            .summaryStatistics();
+        ResultTable.summarizeIncrease(before, cluster.getCpuSecondsByNode());
     column.addValue(
         load.getLabel() + ", per CPU second of the busiest node", queryCount / cpuSeconds.getMax());
     column.addValue(load.getLabel() + ", CPU ms each", 1e3 * cpuSeconds.getSum() / queryCount);

@@ -4,10 +4,12 @@ import com.caravel.adrollup.cli.query.TextTable;
 import com.caravel.adrollup.model.Json;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.PrintWriter;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** A table with one column for each configuration, and its rows in order of first use. */
 final class ResultTable {
@@ -41,6 +43,13 @@ final class ResultTable {
       addValue(label, rate);
       addValue(label + ", % of linear", 100 * rate / shardCount / firstRate);
     }
+  }
+
+  /** Summarizes the increase of one counter on each node. */
+  static DoubleSummaryStatistics summarizeIncrease(double[] before, double[] after) {
+    return IntStream.range(0, after.length)
+        .mapToDouble(node -> after[node] - before[node])
+        .summaryStatistics();
   }
 
   Column addColumn(String name, int shardCount) {

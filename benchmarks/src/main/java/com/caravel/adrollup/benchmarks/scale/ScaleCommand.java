@@ -1,7 +1,11 @@
 package com.caravel.adrollup.benchmarks.scale;
 
 import com.caravel.adrollup.benchmarks.load.ClusterClient;
+import com.caravel.adrollup.model.batch.BatchCodec;
+import com.caravel.adrollup.model.batch.EventBatch;
+import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.workload.Catalog;
+import com.caravel.adrollup.workload.EventGenerator;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -37,7 +41,7 @@ public final class ScaleCommand implements Callable<Integer> {
 
   @Option(
       names = "--events-per-shard",
-      description = "Half of them are the warm-up (default: ${DEFAULT-VALUE}).")
+      description = "The data grows with the cluster (default: ${DEFAULT-VALUE}).")
   private long eventsPerShard = 6_000_000;
 
   @Option(
@@ -54,6 +58,9 @@ public final class ScaleCommand implements Callable<Integer> {
       description = "Pins no process, to try the command on a small machine.")
   private boolean sharedCpus;
 
+  @Option(names = "--dashboards", description = "Also times dashboard queries.")
+  private boolean timesDashboards;
+
   @Override
   public Integer call() throws IOException, InterruptedException, TimeoutException {
     ResultTable table = new ResultTable();
@@ -64,17 +71,34 @@ public final class ScaleCommand implements Callable<Integer> {
       Path directory =
           Files.createTempDirectory(
               Files.createDirectories(outputDirectory), shardCount + "-shards-");
+      ResultTable.Column column = table.addColumn("shards=" + shardCount, shardCount);
+      column.addThroughput(
+          "Independent threads, batches/s",
+          measureMachine(Topology.REPLICATION_FACTOR * shardCount));
       try (PinnedCluster cluster = new PinnedCluster(directory)) {
         cluster.startNodes(shardCount, settings, !sharedCpus);
         try (ClusterClient client = cluster.createClient()) {
-          ResultTable.Column column = table.addColumn("shards=" + shardCount, shardCount);
+
           new ScaleRun(cluster, client, column, new Catalog(seed), shardCount * eventsPerShard)
-              .measureCluster(Duration.ofSeconds(durationSeconds));
+              .measureCluster(Duration.ofSeconds(durationSeconds), timesDashboards);
         }
       }
       output.printf(Locale.ROOT, "%nseed %d, %,d events per shard%n", seed, eventsPerShard);
       table.printRows(output);
     }
     return 0;
+  }
+
+  /**
+   * Returns the rate at which threads that share nothing encode and decode batches. CPUs that share
+   * cores or caches scale less than linearly under any program.
+   */
+  private double measureMachine(int threadCount) throws IOException, InterruptedException {
+    long nowMs = System.currentTimeMillis();
+    EventBatch batch =
+        EventBatch.of(new EventGenerator(seed, 5_000, nowMs, nowMs).getEvents(0, 5_000));
+    TimedLoop loop = new TimedLoop(threadCount, _ -> BatchCodec.decode(BatchCodec.encode(batch)));
+    loop.runFor(Duration.ofSeconds(2));
+    return loop.runFor(Duration.ofSeconds(1)).getRate();
   }
 }

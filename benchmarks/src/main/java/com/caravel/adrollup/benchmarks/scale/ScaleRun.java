@@ -6,6 +6,7 @@ import com.caravel.adrollup.benchmarks.load.ClusterMetrics;
 import com.caravel.adrollup.client.ApiException;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.workload.Catalog;
 import com.caravel.adrollup.workload.DeliveryPlan;
 import com.caravel.adrollup.workload.EventGenerator;
@@ -13,12 +14,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongFunction;
-import java.util.stream.IntStream;
 
 /** The measurements of one cluster size. */
 final class ScaleRun {
@@ -27,13 +28,21 @@ final class ScaleRun {
   private static final Duration IDLE_DURATION = Duration.ofSeconds(5);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final int MAX_ATTEMPTS = 500;
+  private static final String SENT_BYTES_METRIC = "adrollup_rpc_sent_bytes_total";
   private static final int BATCH_SIZE = 5_000;
   private static final int SCAN_CLIENT_COUNT = 18;
   private static final int DASHBOARD_CLIENTS_PER_NODE = 4;
   private static final int CHECKED_DASHBOARD_COUNT = 10;
-  private static final String CPU_METRIC = "process_cpu_seconds_total";
+
+  /** The timed part of a replay. Before it, connections open and code is compiled. */
+  private static final double START_FRACTION = 0.4;
+
+  private static final double END_FRACTION = 0.9;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(400);
   private static final List<ScanShape> SHAPES =
       List.of(ScanShape.FEW_GROUPS, ScanShape.MANY_GROUPS, ScanShape.UNSELECTIVE, ScanShape.TOP_N);
+
+  private record Progress(long timeNanos, double eventCount) {}
 
   private final PinnedCluster cluster;
   private final ClusterClient client;
@@ -57,15 +66,14 @@ final class ScaleRun {
     plan = new DeliveryPlan(history, BATCH_SIZE);
   }
 
-  void measureCluster(Duration queryDuration)
+  void measureCluster(Duration queryDuration, boolean timesDashboards)
       throws IOException, InterruptedException, TimeoutException {
-    long warmupBatchCount = plan.getBatchCount() / 2;
-    client.sendHistory(plan, 0, warmupBatchCount, TIMEOUT);
-    client.waitUntilCompacted(TIMEOUT);
-    measureIngest(warmupBatchCount);
+    measureIngest();
     measureScans(queryDuration);
-    measureDashboards(DashboardLoad.ALL, queryDuration);
-    measureDashboards(DashboardLoad.SMALL, queryDuration);
+    if (timesDashboards) {
+      measureDashboards(DashboardLoad.ALL, queryDuration);
+      measureDashboards(DashboardLoad.SMALL, queryDuration);
+    }
     column.addValue("Refused and repeated queries", refusalCount.doubleValue());
     column.addValue("Distinct answers checked", answers.checkAnswers(history));
     measureIdleTraffic();
@@ -75,26 +83,47 @@ final class ScaleRun {
    * Times the replay of events that the sites saved while their links were cut. With live writes,
    * the CPUs that are left for the sites would set the rate.
    */
-  private void measureIngest(long firstBatchIndex)
-      throws IOException, InterruptedException, TimeoutException {
-    double eventCount = (double) history.getEventCount() - firstBatchIndex * BATCH_SIZE;
+  private void measureIngest() throws IOException, InterruptedException, TimeoutException {
+    double eventCount = (double) history.getEventCount();
     cluster.setLinksCut(true);
-    client.sendHistory(plan, firstBatchIndex, plan.getBatchCount(), TIMEOUT);
+    client.sendHistory(plan, 0, plan.getBatchCount(), TIMEOUT);
     long linkBytes = cluster.fetchLinkBytes();
-    ClusterMetrics before = client.readMetrics(NodeRole.CENTRAL);
+    double[] before = cluster.readCentralCpuSeconds();
     long startNanos = System.nanoTime();
     cluster.setLinksCut(false);
+    Progress start = waitUntilFolded(START_FRACTION * eventCount);
+    Progress end = waitUntilFolded(END_FRACTION * eventCount);
     client.waitUntilVisible(TIMEOUT);
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     linkBytes = cluster.fetchLinkBytes() - linkBytes;
     client.waitUntilCompacted(TIMEOUT);
-    DoubleSummaryStatistics cpuSeconds = measureIncrease(CPU_METRIC, before);
-    column.addThroughput("Events/s until visible on every replica", eventCount / seconds);
+    DoubleSummaryStatistics cpuSeconds =
+        ResultTable.summarizeIncrease(before, cluster.readCentralCpuSeconds());
+    column.addThroughput(
+        "Ingest, events/s",
+        (end.eventCount() - start.eventCount()) * 1e9 / (end.timeNanos() - start.timeNanos()));
+    column.addValue("Seconds until all events are on every replica", seconds);
     column.addThroughput(
         "Events per CPU second of the busiest node, compacted", eventCount / cpuSeconds.getMax());
     column.addValue("Central CPU microseconds per event", cpuSeconds.getSum() * 1e6 / eventCount);
     column.addValue("Busiest node's CPU / mean", cpuSeconds.getMax() / cpuSeconds.getAverage());
     column.addValue("Link bytes per event", linkBytes / eventCount);
+  }
+
+  /** Waits until the replicas together hold three copies of minEventCount events. */
+  private Progress waitUntilFolded(double minEventCount)
+      throws IOException, InterruptedException, TimeoutException {
+    for (long poll = 0; poll < TIMEOUT.dividedBy(POLL_INTERVAL); poll++) {
+      Thread.sleep(POLL_INTERVAL);
+      long startNanos = System.nanoTime();
+      double eventCount =
+          Arrays.stream(readNodeValues("adrollup_stored_events")).sum()
+              / Topology.REPLICATION_FACTOR;
+      if (eventCount >= minEventCount) {
+        return new Progress(startNanos + (System.nanoTime() - startNanos) / 2, eventCount);
+      }
+    }
+    throw new TimeoutException("The replicas lack minEventCount=" + minEventCount);
   }
 
   /** Times raw scans of all of the large advertiser's events, and checks every answer. */
@@ -114,10 +143,13 @@ final class ScaleRun {
               answers.addAnswer(request, executeWithRetries(request));
             });
     loop.runFor(duration.multipliedBy(2));
-    ClusterMetrics before = client.readMetrics(NodeRole.CENTRAL);
+    double[] before = cluster.readCentralCpuSeconds();
     TimedLoop.Result result = loop.runFor(duration);
-    DoubleSummaryStatistics cpuSeconds = measureIncrease(CPU_METRIC, before);
+    DoubleSummaryStatistics cpuSeconds =
+        ResultTable.summarizeIncrease(before, cluster.readCentralCpuSeconds());
     column.addThroughput("Large queries, million rows/s", result.getRate() * rowCount / 1e6);
+    column.addValue(
+        "Central CPU use during them, %", 100 * cpuSeconds.getAverage() / result.seconds());
     column.addValue(
         "Central CPU nanoseconds per row",
         cpuSeconds.getSum() * 1e9 / result.operationCount() / rowCount);
@@ -161,25 +193,18 @@ final class ScaleRun {
 
   private void measureIdleTraffic() throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
-    ClusterMetrics before = client.readMetrics(NodeRole.CENTRAL);
+    double[] before = readNodeValues(SENT_BYTES_METRIC);
     Thread.sleep(IDLE_DURATION);
     double seconds = (System.nanoTime() - startNanos) / 1e9;
-    DoubleSummaryStatistics sentBytes = measureIncrease("adrollup_rpc_sent_bytes_total", before);
+    DoubleSummaryStatistics sentBytes =
+        ResultTable.summarizeIncrease(before, readNodeValues(SENT_BYTES_METRIC));
     column.addValue("Idle bytes/s per central node, mean", sentBytes.getAverage() / seconds);
     column.addValue("Idle bytes/s per central node, maximum", sentBytes.getMax() / seconds);
   }
 
-  /** Summarizes, over the central nodes, the increase of a counter since before was read. */
-  private DoubleSummaryStatistics measureIncrease(String series, ClusterMetrics before)
-      throws IOException, InterruptedException {
-    ClusterMetrics after = client.readMetrics(NodeRole.CENTRAL);
-    return IntStream.range(0, after.pages().size())
-        .mapToDouble(
-            index -> getNodeValue(after, index, series) - getNodeValue(before, index, series))
-        .summaryStatistics();
-  }
-
-  private static double getNodeValue(ClusterMetrics metrics, int nodeIndex, String series) {
-    return new ClusterMetrics(List.of(metrics.pages().get(nodeIndex))).getSum(series);
+  private double[] readNodeValues(String series) throws IOException, InterruptedException {
+    return client.readMetrics(NodeRole.CENTRAL).pages().stream()
+        .mapToDouble(page -> new ClusterMetrics(List.of(page)).getSum(series))
+        .toArray();
   }
 }

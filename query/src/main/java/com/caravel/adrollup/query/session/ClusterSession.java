@@ -34,13 +34,15 @@ public final class ClusterSession {
         shardCount <= maxFanOut
             ? shardCount
             : Math.min(maxFanOut, (int) Math.ceil(Math.sqrt(shardCount)));
+    int rotation = manager.getSelector().selectRotation(options.advertiser());
     for (int index = 0; index < targetCount; index++) {
       targets.add(
           new SessionTarget(
               manager,
               shards.subList(
                   shardCount * index / targetCount, shardCount * (index + 1) / targetCount),
-              options));
+              options,
+              rotation));
     }
   }
 

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class NodeMonitor {
   static final long PROBE_INTERVAL_MS = 25;
 
+  private static final long MAX_PROBE_INTERVAL_MS = 200;
   private static final long PROBE_TIMEOUT_MS = 4_000;
   private static final long MIN_SILENCE_LIMIT_MS = 50;
   private static final long REFRESH_INTERVAL_MS = 500;
@@ -35,6 +37,7 @@ final class NodeMonitor {
 
   private final NodeEnvironment environment;
   private final String name;
+  private final LongConsumer busyFlowListener;
   private final Set<ReplicaSession> sessions = new LinkedHashSet<>();
   private CompletableFuture<?> lastProbe = CompletableFuture.completedFuture(null);
   private @Nullable Map<String, Long> watermarkMsByGroup;
@@ -43,11 +46,13 @@ final class NodeMonitor {
   private long loadMs;
   private long probeSentMs = NEVER_MS;
   private long stateReceivedMs = NEVER_MS;
+  private long responseReceivedMs = NEVER_MS;
   private long failureTimeMs = NEVER_MS;
   private double smoothedRoundTripMs;
   private boolean timerScheduled;
 
-  NodeMonitor(NodeEnvironment environment, String name) {
+  NodeMonitor(NodeEnvironment environment, String name, LongConsumer busyFlowListener) {
+    this.busyFlowListener = busyFlowListener;
     this.environment = environment;
     this.name = name;
   }
@@ -83,6 +88,10 @@ final class NodeMonitor {
   /** Returns whether the node's home replica answers, and has not excluded {@code advertiser}. */
   boolean isHomeOf(long advertiser) {
     return homeExclusions != null && !homeExclusions.contains(advertiser);
+  }
+
+  void recordCallResponse() {
+    responseReceivedMs = environment.clock().getMonotonicMs();
   }
 
   void recordFailure() {
@@ -137,13 +146,18 @@ final class NodeMonitor {
             () -> {
               timerScheduled = false;
               if (!sessions.isEmpty()) {
-                sendProbe(
-                    sessions.stream().allMatch(ReplicaSession::isLarge)
-                        ? 4 * PROBE_INTERVAL_MS
-                        : 0);
+                sendProbe(sessions.stream().anyMatch(this::needsProbe) ? 0 : MAX_PROBE_INTERVAL_MS);
               }
               scheduleTimer();
             });
+  }
+
+  /**
+   * Any response shows that the node is alive, and a session tolerates a silence of half its age.
+   */
+  private boolean needsProbe(ReplicaSession session) {
+    long ageMs = getAgeMs(session.getStartTimeMs());
+    return Math.min(ageMs, getAgeMs(responseReceivedMs)) >= Math.max(PROBE_INTERVAL_MS, ageMs / 2);
   }
 
   private boolean sendProbe(long minIntervalMs) {
@@ -174,6 +188,8 @@ final class NodeMonitor {
     loadMs = response.loadMs();
     homeExclusions = response.homeExclusions();
     stateReceivedMs = environment.clock().getMonotonicMs();
+    responseReceivedMs = stateReceivedMs;
+    response.busyFlows().forEach(busyFlowListener::accept);
     // The cap keeps one long pause from hiding the next.
     smoothedRoundTripMs +=
         ((double) Math.min(getAgeMs(probeSentMs), 4 * MIN_SILENCE_LIMIT_MS) - smoothedRoundTripMs)

@@ -2,6 +2,8 @@ package com.caravel.adrollup.query.session;
 
 import com.caravel.adrollup.model.topology.HomePlacement;
 import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.query.admission.AdmissionController;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Orders a shard's replicas for a query: healthy before unhealthy, fresh before stale, and idle
- * before busy. Among equals an advertiser always gets the same one, so that each replica caches a
- * third of the advertisers. Confined to the event loop.
+ * before busy. Among equals an advertiser that is not busy always gets the same one, so that each
+ * replica caches a third of the advertisers. Confined to the event loop.
  */
 final class ReplicaSelector {
   private static final long MAX_LAG_MS = 1_500;
@@ -46,17 +48,33 @@ final class ReplicaSelector {
 
   private final NodeEnvironment environment;
   private final Map<String, NodeMonitor> monitorsByNode = new HashMap<>();
+  private final BusyFlows busyFlows;
+  private int nextRotation;
   private double hedgeBudget = MAX_HEDGE_BURST;
 
   ReplicaSelector(NodeEnvironment environment) {
     this.environment = environment;
+    busyFlows = new BusyFlows(environment.clock());
+  }
+
+  /**
+   * Returns the rotation of every shard's replicas for one query. Load reports are too old to
+   * spread a busy advertiser's queries, which many coordinators send, so these take the replicas in
+   * turn. With one rotation for all shards, a query waits behind the same queries on each.
+   */
+  int selectRotation(@Nullable Long advertiser) {
+    long flowKey = AdmissionController.getFlowKey(advertiser);
+    return busyFlows.listFlows().contains(flowKey)
+        ? nextRotation++
+        : new SplittableRandom(flowKey).nextInt(Topology.REPLICATION_FACTOR);
   }
 
   /**
    * Returns the replicas of {@code shard}, best first. After an idle period it probes them first.
    * For a home session it returns the home node, or none if that is unhealthy, stale or busy.
    */
-  CompletableFuture<List<NodeMonitor>> rankReplicas(Shard shard, SessionOptions options) {
+  CompletableFuture<List<NodeMonitor>> rankReplicas(
+      Shard shard, SessionOptions options, int rotation) {
     Long advertiser = options.advertiser();
     hedgeBudget = Math.min(MAX_HEDGE_BURST, hedgeBudget + HEDGE_RATIO);
     List<NodeMonitor> replicas = new ArrayList<>();
@@ -68,9 +86,7 @@ final class ReplicaSelector {
         probes.add(probe);
       }
     }
-    Collections.rotate(
-        replicas,
-        new SplittableRandom(Objects.requireNonNullElse(advertiser, -1L)).nextInt(replicas.size()));
+    Collections.rotate(replicas, rotation);
     CompletableFuture<@Nullable Void> refreshed =
         CompletableFuture.allOf(probes.toArray(CompletableFuture<?>[]::new));
     if (!refreshed.isDone()) {
@@ -106,7 +122,8 @@ final class ReplicaSelector {
   }
 
   private NodeMonitor getMonitor(String nodeName) {
-    return monitorsByNode.computeIfAbsent(nodeName, name -> new NodeMonitor(environment, name));
+    return monitorsByNode.computeIfAbsent(
+        nodeName, name -> new NodeMonitor(environment, name, busyFlows::addFlow));
   }
 
   private static List<Candidate> describeReplicas(

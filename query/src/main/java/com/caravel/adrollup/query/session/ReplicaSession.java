@@ -34,6 +34,7 @@ final class ReplicaSession {
   private final List<Shard> shards;
   private final SessionOptions options;
   private final long sessionId;
+  private final long startTimeMs;
   private final Map<Integer, CompletableFuture<?>> pendingCalls = new TreeMap<>();
   private int nextCallNumber;
   private SnapshotInfo snapshot = new SnapshotInfo(ShardProtocol.NEW_SNAPSHOT, List.of());
@@ -55,6 +56,7 @@ final class ReplicaSession {
     this.shards = shards;
     this.options = options;
     sessionId = environment.random().nextLong();
+    startTimeMs = environment.clock().getMonotonicMs();
   }
 
   <P, R> CompletableFuture<R> callOperation(
@@ -84,8 +86,13 @@ final class ReplicaSession {
                     openOnNode &= !SessionErrors.hasCategory(failure, ErrorCategory.OVERLOADED);
                     call.completeExceptionally(Futures.unwrap(failure));
                   } else {
+                    node.recordCallResponse();
                     snapshot = result.snapshot();
                     openOnNode = result.sessionOpen();
+                    if (!openOnNode && pendingCalls.isEmpty()) {
+                      // It has no lease to renew while the query waits for other shards.
+                      node.removeSession(this);
+                    }
                     call.complete(result.value());
                   }
                 });
@@ -141,6 +148,10 @@ final class ReplicaSession {
 
   boolean hasPendingCalls() {
     return !pendingCalls.isEmpty();
+  }
+
+  long getStartTimeMs() {
+    return startTimeMs;
   }
 
   long getSessionId() {

@@ -14,13 +14,15 @@ final class SessionTarget {
   private final SessionManager manager;
   private final List<Shard> shards;
   private final SessionOptions options;
+  private final int rotation;
   private final CompletableFuture<ReplicaSession> selectedSession = new CompletableFuture<>();
   private boolean started;
 
-  SessionTarget(SessionManager manager, List<Shard> shards, SessionOptions options) {
+  SessionTarget(SessionManager manager, List<Shard> shards, SessionOptions options, int rotation) {
     this.manager = manager;
     this.shards = List.copyOf(shards);
     this.options = options;
+    this.rotation = rotation;
   }
 
   <P, R> CompletableFuture<R> callOperation(
@@ -57,7 +59,7 @@ final class SessionTarget {
     var _ =
         manager
             .getSelector()
-            .rankReplicas(shards.getFirst(), options)
+            .rankReplicas(shards.getFirst(), options, rotation)
             .thenAccept(
                 replicas ->
                     new HedgedCall<>(manager, shards, options, replicas, call, winner).start())

@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 /** Serves {@link ShardProtocol} on a central node. Confined to the event loop. */
 final class ShardServer {
   private static final int MAX_SESSIONS = 16_384;
+  private static final int BUSY_SESSION_COUNT = 3;
   private static final long EXPIRY_INTERVAL_MS = 1_000;
 
   private final NodeEnvironment environment;
@@ -45,6 +46,8 @@ final class ShardServer {
   private final Map<String, ShardOperation<?, ?>> operationsByName = new HashMap<>();
   private final Map<Long, ShardSession> sessionsById = new LinkedHashMap<>();
   private Supplier<@Nullable StoreSnapshot> homeSupplier = () -> null;
+  private final Map<Long, Integer> sessionCountByFlow = new HashMap<>();
+  private final BusyFlows busyFlows;
   private boolean expiryScheduled;
 
   ShardServer(
@@ -56,6 +59,7 @@ final class ShardServer {
     this.snapshotSupplier = snapshotSupplier;
     this.admission = admission;
     this.subtreeFactory = subtreeFactory;
+    busyFlows = new BusyFlows(environment.clock());
     Rpc rpc = environment.rpc();
     rpc.register(
         ShardProtocol.CALL,
@@ -107,6 +111,8 @@ final class ShardServer {
 
   private void closeSession(ShardSession session) {
     if (sessionsById.remove(session.getSessionId(), session)) {
+      sessionCountByFlow.computeIfPresent(
+          session.getFlowKey(), (_, count) -> count == 1 ? null : count - 1);
       session.getSource().close();
     }
   }
@@ -186,9 +192,10 @@ final class ShardServer {
           snapshot.getWatermarksMs(),
           admission.estimateLoadMs(),
           activities,
-          home == null ? null : List.copyOf(home.getRetention().purgedAdvertisers()));
+          home == null ? null : List.copyOf(home.getRetention().purgedAdvertisers()),
+          busyFlows.listFlows());
     } catch (ServiceException | CorruptStoreException e) {
-      return new ProbeResponse(null, admission.estimateLoadMs(), activities, null);
+      return new ProbeResponse(null, admission.estimateLoadMs(), activities, null, List.of());
     }
   }
 
@@ -201,14 +208,20 @@ final class ShardServer {
           "node=" + environment.nodeName() + " serves " + MAX_SESSIONS + " queries", 0);
     }
     scheduleExpiry();
-    return sessionsById.computeIfAbsent(
-        request.sessionId(),
-        _ ->
-            new ShardSession(
-                request,
-                environment.random().nextLong() | 1,
-                createSource(request),
-                environment.clock().getMonotonicMs()));
+    return sessionsById.computeIfAbsent(request.sessionId(), _ -> createSession(request));
+  }
+
+  private ShardSession createSession(CallRequest request) {
+    ShardSession session =
+        new ShardSession(
+            request,
+            environment.random().nextLong() | 1,
+            createSource(request),
+            environment.clock().getMonotonicMs());
+    if (sessionCountByFlow.merge(session.getFlowKey(), 1, Integer::sum) >= BUSY_SESSION_COUNT) {
+      busyFlows.addFlow(session.getFlowKey());
+    }
+    return session;
   }
 
   private SessionSource createSource(CallRequest request) {

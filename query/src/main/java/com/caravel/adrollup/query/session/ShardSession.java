@@ -1,5 +1,6 @@
 package com.caravel.adrollup.query.session;
 
+import com.caravel.adrollup.query.admission.AdmissionController;
 import com.caravel.adrollup.query.session.ShardProtocol.Activity;
 import com.caravel.adrollup.query.session.ShardProtocol.CallRequest;
 import com.caravel.adrollup.query.session.ShardProtocol.SnapshotInfo;
@@ -30,6 +31,10 @@ final class ShardSession {
 
   long getSessionId() {
     return firstRequest.sessionId();
+  }
+
+  long getFlowKey() {
+    return AdmissionController.getFlowKey(firstRequest.options().advertiser());
   }
 
   long getSnapshotId() {
