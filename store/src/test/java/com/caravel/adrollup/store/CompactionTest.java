@@ -83,6 +83,17 @@ class CompactionTest {
   }
 
   @Test
+  void flushesGrownMemtableInLargeSegments() {
+    StoreFixture fixture =
+        new StoreFixture(1, Settings.DEFAULTS.with(StoreSettings.SEGMENT_ROWS.key(), "2400"));
+    List<Event> events = createEvents(0, 500, 1);
+    fixture.foldEvents(0, events);
+
+    assertThat(fixture.await(fixture.getStore().compact()).segmentCount()).isEqualTo(2);
+    fixture.assertContents(events);
+  }
+
+  @Test
   void delaysFoldsWhileCompactionIsBehind() {
     CompletableFuture<Boolean> backgroundStart = new CompletableFuture<>();
     StoreFixture fixture =

@@ -2,6 +2,7 @@ package com.caravel.adrollup.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.Event;
@@ -40,6 +41,26 @@ class ShardStoreTest {
     assertThat(fixture.getStore().getStatus().eventCount()).isZero();
     assertThat(fixture.getStore().getStatus().recentConflicts())
         .containsExactly(new Conflict(cheaper, EVENT));
+  }
+
+  @Test
+  void findsReplayedRowsAmongManyOfOneMillisecond() {
+    List<Event> events =
+        LongStream.range(0, 20_000)
+            .mapToObj(
+                index ->
+                    Event.builder(
+                            "id" + index,
+                            EVENT.eventTimeMs() + index % 3,
+                            EventType.CLICK,
+                            index % 2)
+                        .build())
+            .toList();
+    fixture.await(
+        fixture.getStore().fold(List.of(EventBatch.of(events)), Coverage.EMPTY, Map.of()));
+    fixture.await(fixture.getStore().flush());
+
+    assertThat(fixture.foldEvents(0, events.reversed())).isEqualTo(new FoldResult(0, 20_000, 0, 0));
   }
 
   @Test

@@ -97,6 +97,8 @@ public final class StoreBenchmark {
     long replayCount = Math.min(eventCount / 10, 1_000_000);
     foldEvents(eventCount / 2, eventCount / 2 + replayCount);
     meter.printCpuTime("replay of flushed events", replayCount);
+    foldEvents(eventCount / 4, eventCount / 4 + replayCount);
+    meter.printCpuTime("second replay, with compiled code", replayCount);
     if (store.getStatus().eventCount() != eventCount) {
       throw new IllegalStateException(
           "eventCount=%d, expected %d".formatted(store.getStatus().eventCount(), eventCount));

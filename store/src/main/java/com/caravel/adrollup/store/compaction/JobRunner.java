@@ -20,12 +20,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 
-/** Writes the outputs of compaction jobs, on a worker. */
+/**
+ * Writes the outputs of compaction jobs, on a worker.
+ *
+ * @param cancellationCheck throws if the job should end. A rollup build can take many minutes
+ */
 public record JobRunner(
     StoreDirectory directory,
     CompactionPolicy policy,
     long rollupMemoryBytes,
-    Retention retention) {
+    Retention retention,
+    Runnable cancellationCheck) {
   /**
    * Returns the outputs, with one reference to each file. The inputs must stay pinned meanwhile.
    */
@@ -133,7 +138,8 @@ public record JobRunner(
         Partition.findMinTimeMs(inputs),
         Partition.findMaxTimeMs(inputs),
         policy.minRollupRows(),
-        rollupMemoryBytes);
+        rollupMemoryBytes,
+        cancellationCheck);
   }
 
   private static List<RollupInput> createRollupInputs(

@@ -152,7 +152,8 @@ final class Compactor {
             state.getDirectory(),
             limits.compactionPolicy(),
             limits.rollupMemoryBytes(),
-            state.getView().getDurableRetention());
+            state.getView().getDurableRetention(),
+            state::checkUsable);
     return state
         .runPinned(_ -> state.getLoop().offload(WorkerPool.BACKGROUND, () -> runner.runJob(job)))
         .thenCompose(

@@ -84,9 +84,7 @@ final class StoreState {
 
   /** Returns the current view with one reference to its version, or throws unless usable. */
   synchronized StoreView pinView() {
-    if (!isUsable()) {
-      throw createFailure();
-    }
+    checkUsable();
     view.version().retain();
     return view;
   }
@@ -142,6 +140,13 @@ final class StoreState {
 
   boolean isUsable() {
     return !closed && corruption == null;
+  }
+
+  /** Throws unless the store is usable. Thread-safe. */
+  void checkUsable() {
+    if (!isUsable()) {
+      throw createFailure();
+    }
   }
 
   /** Returns the exception for an operation on a store that is not usable. */

@@ -57,6 +57,7 @@ public final class RollupWriter implements Closeable {
   private final long maxTimeMs;
   private final int minParentRows;
   private final long memoryBytes;
+  private final Runnable cancellationCheck;
   private final DataFileWriter file;
   private final ReadBuffers buffers = new ReadBuffers();
   private final TableWriter table = new TableWriter(Columns.ROLLUP_COLUMN_COUNT, Integer.MAX_VALUE);
@@ -77,6 +78,7 @@ public final class RollupWriter implements Closeable {
    *
    * @param minParentRows the size of a parent below which it is not rolled up further
    * @param memoryBytes the heap limit of each of: one time cell, one table, and the cached parents
+   * @param cancellationCheck runs before each time cell, and throws to end the build
    */
   public RollupWriter(
       StoreDirectory directory,
@@ -84,8 +86,10 @@ public final class RollupWriter implements Closeable {
       long minTimeMs,
       long maxTimeMs,
       int minParentRows,
-      long memoryBytes)
+      long memoryBytes,
+      Runnable cancellationCheck)
       throws IOException {
+    this.cancellationCheck = cancellationCheck;
     this.directory = directory;
     this.dictionary = dictionary;
     this.minTimeMs = minTimeMs;
@@ -289,6 +293,7 @@ public final class RollupWriter implements Closeable {
 
   private boolean writeCell(CellCursor cell, GroupingKey key, int adTupleCode, long maxRowCount)
       throws IOException {
+    cancellationCheck.run();
     long maxGroupCount = memoryBytes / BYTES_PER_CELL_GROUP;
     if (key.isSorted()) {
       var limits =
