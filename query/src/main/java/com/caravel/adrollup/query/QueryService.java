@@ -88,7 +88,7 @@ public final class QueryService {
   public <T> CompletableFuture<T> runQuery(
       ReportQuery query, QueryKind kind, Function<QueryAttempt, CompletableFuture<T>> body) {
     CompletableFuture<T> result = new CompletableFuture<>();
-    loop.execute(() -> coordinator.startQuery(query, kind, body, result));
+    coordinator.submitQuery(query, kind, body, result);
     return result;
   }
 

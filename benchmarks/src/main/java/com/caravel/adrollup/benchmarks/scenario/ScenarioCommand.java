@@ -84,11 +84,13 @@ public final class ScenarioCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException, TimeoutException {
     // Only the query scenarios leave no state behind.
-List<String> statefulNames = names.stream().filter(name -> !name.startsWith("query-")).toList();
-if (!SCENARIOS.keySet().containsAll(names) || new HashSet<>(statefulNames).size() < statefulNames.size()) {
+    List<String> statefulNames = names.stream().filter(name -> !name.startsWith("query-")).toList();
+    if (!SCENARIOS.keySet().containsAll(names)
+        || new HashSet<>(statefulNames).size() < statefulNames.size()) {
       throw new ParameterException(
           command.commandLine(),
-          "%s must be elements of %s, and only query scenarios may repeat".formatted(names, SCENARIOS.keySet()));
+          "%s must be elements of %s, and only query scenarios may repeat"
+              .formatted(names, SCENARIOS.keySet()));
     }
     List<String> sites = DeliveryPlan.SITES.stream().limit(siteCount).toList();
     Map<String, String> settings = new TreeMap<>(Map.of("log_retention", "10s"));

@@ -104,20 +104,8 @@ final class PackedSums {
     }
   }
 
-  /** Loads four rows before storing, because a load after a store to a computed index is slow. */
   private static void addEvents(long[] words, int[] indexes, long[] amounts, int count) {
-    int row = 0;
-    for (; row < count - 3; row += 4) {
-      int first = indexes[row];
-      int second = indexes[row + 1];
-      int third = indexes[row + 2];
-      int fourth = indexes[row + 3];
-      words[first] += ONE_EVENT + amounts[row];
-      words[second] += ONE_EVENT + amounts[row + 1];
-      words[third] += ONE_EVENT + amounts[row + 2];
-      words[fourth] += ONE_EVENT + amounts[row + 3];
-    }
-    for (; row < count; row++) {
+    for (int row = 0; row < count; row++) {
       words[indexes[row]] += ONE_EVENT + amounts[row];
     }
   }

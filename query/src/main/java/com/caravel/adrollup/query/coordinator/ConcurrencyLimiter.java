@@ -7,59 +7,77 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the queries that one coordinator runs, in total and per advertiser. When the replicas
- * refuse an advertiser's query, that advertiser's limit briefly drops to the number that it has
- * running, so that the rest of a flood is refused without any message. Confined to the event loop.
+ * Bounds the queries that one coordinator runs, in total and per advertiser. It decides on the
+ * request's thread, because an overloaded event loop would be an unbounded queue ahead of
+ * admission. Thread-safe.
  */
 final class ConcurrencyLimiter {
   private static final int MAX_QUERIES = 4_096;
   private static final int MAX_QUERIES_PER_ADVERTISER = 1_024;
-  private static final long REDUCED_LIMIT_DURATION_MS = 100;
+  private static final int MIN_ADVERTISER_LIMIT = 8;
+  private static final int MIN_NODE_LIMIT = 16;
+
+  /** An older query is a large one, which has its own queue and must not displace small ones. */
+  private static final long MAX_FIRST_QUERY_AGE_MS = 1_000;
+
+  /** A running query. */
+  record Permit(long id, long flowKey) {}
 
   private static final class AdvertiserState {
+    final AdaptiveLimit limit = new AdaptiveLimit(MIN_ADVERTISER_LIMIT);
     int runningCount;
-    int reducedLimit;
-    long reducedUntilMs = Long.MIN_VALUE;
   }
 
   private final Clock clock;
   private final Map<Long, AdvertiserState> statesByFlow = new HashMap<>();
+
+  /** Counts only queries whose advertiser had no other, so that no single flood can reach it. */
+  private final AdaptiveLimit nodeLimit = new AdaptiveLimit(MIN_NODE_LIMIT);
+
   private int runningCount;
+  private long nextId;
 
   ConcurrencyLimiter(Clock clock) {
     this.clock = clock;
   }
 
-  /** Counts a query of {@code advertiser} as running, or returns false. */
-  boolean tryAcquire(@Nullable Long advertiser) {
-    if (runningCount >= MAX_QUERIES) {
-      return false;
+  /**
+   * Counts a query of {@code advertiser} as running, or returns null.
+   *
+   * @param mayIdle whether the query may be slow without load, as when it waits for a watermark
+   */
+  synchronized @Nullable Permit tryAcquire(@Nullable Long advertiser, boolean mayIdle) {
+    long nowMs = clock.getMonotonicMs();
+    nodeLimit.removeQueriesBefore(nowMs - MAX_FIRST_QUERY_AGE_MS);
+    if (runningCount >= MAX_QUERIES || !nodeLimit.admitsQuery(nowMs)) {
+      return null;
     }
+    Permit permit = new Permit(nextId++, AdmissionController.getFlowKey(advertiser));
     AdvertiserState state =
-        statesByFlow.computeIfAbsent(
-            AdmissionController.getFlowKey(advertiser), _ -> new AdvertiserState());
-    if (state.runningCount
-        >= (clock.getMonotonicMs() < state.reducedUntilMs
-            ? state.reducedLimit
-            : MAX_QUERIES_PER_ADVERTISER)) {
-      return false;
+        statesByFlow.computeIfAbsent(permit.flowKey(), _ -> new AdvertiserState());
+    if (state.runningCount >= MAX_QUERIES_PER_ADVERTISER || !state.limit.admitsQuery(nowMs)) {
+      return null;
+    }
+    if (!mayIdle) {
+      state.limit.addQuery(permit.id(), nowMs);
+      if (state.runningCount == 0) {
+        nodeLimit.addQuery(permit.id(), nowMs);
+      }
     }
     state.runningCount++;
     runningCount++;
-    return true;
+    return permit;
   }
 
-  void release(@Nullable Long advertiser, boolean refusedByReplicas) {
+  synchronized void release(Permit permit, boolean answered) {
+    long nowMs = clock.getMonotonicMs();
     runningCount--;
+    nodeLimit.removeQuery(permit.id(), nowMs, answered);
     statesByFlow.computeIfPresent(
-        AdmissionController.getFlowKey(advertiser),
+        permit.flowKey(),
         (_, state) -> {
-          state.runningCount--;
-          if (refusedByReplicas) {
-            state.reducedLimit = state.runningCount;
-            state.reducedUntilMs = clock.getMonotonicMs() + REDUCED_LIMIT_DURATION_MS;
-          }
-          return state.runningCount == 0 ? null : state;
+          state.limit.removeQuery(permit.id(), nowMs, answered);
+          return --state.runningCount == 0 ? null : state;
         });
   }
 }

@@ -14,11 +14,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Tracks the queries that this node coordinates. Confined to the event loop. */
+/**
+ * Tracks the queries that this node coordinates. Confined to the event loop, except for {@link
+ * #submitQuery}.
+ */
 public final class QueryCoordinator {
   private static final Logger SLOW_QUERY_LOGGER = LoggerFactory.getLogger("adrollup.slow_query");
   private static final int MAX_LOGGED_QUERY_LENGTH = 2_000;
@@ -27,7 +31,7 @@ public final class QueryCoordinator {
   private final SessionManager sessions;
   private final ConcurrencyLimiter limiter;
   private final Map<String, RunningQuery<?>> queriesById = new LinkedHashMap<>();
-  private final Map<QueryOutcome, Long> countsByOutcome = new EnumMap<>(QueryOutcome.class);
+  private final Map<QueryOutcome, Long> countsByOutcome = new ConcurrentSkipListMap<>();
 
   public QueryCoordinator(NodeEnvironment environment, SessionManager sessions) {
     this.environment = environment;
@@ -39,23 +43,36 @@ public final class QueryCoordinator {
   }
 
   /**
-   * Runs {@code body} and completes {@code result}. Completing {@code result} earlier stops the
-   * query.
+   * Runs {@code body} on the event loop and completes {@code result}. Completing {@code result}
+   * earlier stops the query.
    */
-  public <T> void startQuery(
+  public <T> void submitQuery(
       ReportQuery query,
       QueryKind kind,
       Function<QueryAttempt, CompletableFuture<T>> body,
       CompletableFuture<T> result) {
-    if (!limiter.tryAcquire(query.advertiser())) {
+    ConcurrencyLimiter.Permit permit =
+        limiter.tryAcquire(
+            query.advertiser(),
+            kind == QueryKind.BACKGROUND || query.options().requirement().minWatermarkMs() != null);
+    if (permit == null) {
       countsByOutcome.merge(QueryOutcome.REFUSED, 1L, Long::sum);
       result.completeExceptionally(
           AdmissionQueue.createOverloadError("too many queries are running", 0));
       return;
     }
+    var _ = result.whenComplete((_, failure) -> limiter.release(permit, failure == null));
+    environment
+        .loop()
+        .execute(
+            () ->
+                startQuery(
+                    new RunningQuery<>(environment, sessions, query, kind, body, result), result));
+  }
+
+  private void startQuery(RunningQuery<?> runningQuery, CompletableFuture<?> result) {
     String queryId = HexFormat.of().toHexDigits(environment.random().nextLong());
-    RunningQuery<T> runningQuery =
-        new RunningQuery<>(environment, sessions, query, kind, body, result);
+
     queriesById.put(queryId, runningQuery);
     runningQuery.start();
     environment
@@ -94,7 +111,7 @@ public final class QueryCoordinator {
   private void finishQuery(String queryId, RunningQuery<?> query, QueryOutcome outcome) {
     query.releaseResources();
     queriesById.remove(queryId);
-    limiter.release(query.getQuery().advertiser(), outcome == QueryOutcome.REFUSED);
+
     countsByOutcome.merge(outcome, 1L, Long::sum);
     if (query.getElapsedMs()
         >= environment.settings().getMillis(QuerySettings.SLOW_QUERY_THRESHOLD)) {

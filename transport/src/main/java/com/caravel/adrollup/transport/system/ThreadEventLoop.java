@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
@@ -26,6 +27,7 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
 
   private final ScheduledThreadPoolExecutor loopExecutor;
   private final Map<WorkerPool, WorkerThreads> workers = new EnumMap<>(WorkerPool.class);
+  private final Executor lowPriorityExecutor;
   private final Consumer<Throwable> haltAction;
   private final AtomicBoolean stopped = new AtomicBoolean();
 
@@ -44,6 +46,10 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
     for (WorkerPool pool : WorkerPool.values()) {
       workers.put(pool, new WorkerThreads(getParallelism(pool), createWorkerFactory(pool)));
     }
+    lowPriorityExecutor =
+        new IdleCoreExecutor(
+            getWorkers(WorkerPool.LOW_PRIORITY_QUERY),
+            getParallelism(WorkerPool.LOW_PRIORITY_QUERY));
   }
 
   @Override
@@ -62,8 +68,9 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
   public <T extends @Nullable Object> CompletableFuture<T> offload(
       WorkerPool pool, Callable<T> task) {
     CompletableFuture<T> result = new CompletableFuture<>();
-    Objects.requireNonNull(workers.get(pool))
-        .execute(() -> runOrHalt(() -> execute(Futures.callDeferred(task, result))));
+    Executor executor =
+        pool == WorkerPool.LOW_PRIORITY_QUERY ? lowPriorityExecutor : getWorkers(pool);
+    executor.execute(() -> runOrHalt(() -> execute(Futures.callDeferred(task, result))));
     return result;
   }
 
@@ -92,6 +99,10 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
     stopped.set(true);
     loopExecutor.shutdown();
     workers.values().forEach(WorkerThreads::shutDown);
+  }
+
+  private Executor getWorkers(WorkerPool pool) {
+    return Objects.requireNonNull(workers.get(pool));
   }
 
   private void runOrHalt(Runnable task) {
