@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  * to each. Value i is {@code base + ((slope * i) >> 8) + packed[i]}, unless an exception replaces
  * it.
  *
+ * <p>A short header ends at offset 10, with an unsigned 16-bit base and no slope.
+ *
  * <p>A block with a negative number -n of exceptions has a palette of n values instead. They are
  * stored like exceptions, without indexes, and value i is {@code palette[packed[i]]}.
  *
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * 4       int8   width of the packed values
  * 5       int8   number of exceptions
  * 6       int8   width of the exceptions
- * 7       int8   bit width of the largest magnitude
+ * 7       int8   bit width of the largest magnitude, plus 128 if the header is short
  * 8       int64  base
  * 16      int32  slope
  * 20      the packed values; then the exceptions' ascending indexes, packed in 9 bits each; then
@@ -35,6 +37,8 @@ final class Block {
   static final int BASE_OFFSET = 8;
   static final int SLOPE_OFFSET = 16;
   static final int HEADER_BYTES = 20;
+  static final int SHORT_HEADER_BYTES = 10;
+  static final int SHORT_HEADER_FLAG = 0x80;
   static final int SLOPE_FRACTION_BITS = 8;
   static final int MAX_PALETTE_SIZE = 128;
   static final int MAX_BYTES = HEADER_BYTES + ROW_COUNT * Long.BYTES;
@@ -54,6 +58,7 @@ final class Block {
   private int blockStart;
   private @Nullable ByteSource source;
   private long entryOffset;
+  private int valuesOffset;
   private int width;
   private long base;
   private long slope;
@@ -94,7 +99,7 @@ final class Block {
     long entry = newSource.getBytes().get(LittleEndian.LONG_LAYOUT, newEntryOffset);
     long offset = tableOffset + (entry >>> Character.SIZE);
     int length = (char) entry;
-    if (length < HEADER_BYTES || length > MAX_BYTES || offset + length > newEntryOffset) {
+    if (length < SHORT_HEADER_BYTES || length > MAX_BYTES || offset + length > newEntryOffset) {
       throw newSource.reportCorruption("block index entry", newEntryOffset);
     }
     if (!sequential || offset < windowOffset || offset + length > windowOffset + windowLength) {
@@ -120,12 +125,14 @@ final class Block {
       throw newSource.reportCorruption("block checksum", offset);
     }
     width = bytes[blockStart + WIDTH_OFFSET];
-    base = LittleEndian.getLong(bytes, blockStart + BASE_OFFSET);
-    slope = LittleEndian.getInt(bytes, blockStart + SLOPE_OFFSET);
+    boolean shortHeader = (bytes[blockStart + MAGNITUDE_OFFSET] & SHORT_HEADER_FLAG) != 0;
+    base = LittleEndian.getLong(bytes, blockStart + BASE_OFFSET) & (shortHeader ? 0xFFFF : -1L);
+    slope = shortHeader ? 0 : LittleEndian.getInt(bytes, blockStart + SLOPE_OFFSET);
+    valuesOffset = blockStart + (shortHeader ? SHORT_HEADER_BYTES : HEADER_BYTES);
     exceptionCount = Math.max(0, bytes[blockStart + EXCEPTION_COUNT_OFFSET]);
     paletteSize = Math.max(0, -bytes[blockStart + EXCEPTION_COUNT_OFFSET]);
     hasPaletteValues = false;
-    exceptionIndexOffset = blockStart + HEADER_BYTES + BitPacking.getPackedBytes(valueCount, width);
+    exceptionIndexOffset = valuesOffset + BitPacking.getPackedBytes(valueCount, width);
     exceptionValueOffset =
         exceptionIndexOffset + BitPacking.getPackedBytes(exceptionCount, ROW_COUNT_BITS);
     source = newSource;
@@ -145,13 +152,12 @@ final class Block {
   }
 
   int getMagnitudeBits() {
-    return bytes[blockStart + MAGNITUDE_OFFSET];
+    return bytes[blockStart + MAGNITUDE_OFFSET] & (SHORT_HEADER_FLAG - 1);
   }
 
   long getValue(int index) {
     if (paletteSize > 0) {
-      return getExceptionValue(
-          (int) BitPacking.unpackValue(bytes, blockStart + HEADER_BYTES, width, index));
+      return getExceptionValue((int) BitPacking.unpackValue(bytes, valuesOffset, width, index));
     }
     if (exceptionCount > 0) {
       if (!hasExceptionNumbers) {
@@ -163,7 +169,7 @@ final class Block {
     }
     return base
         + ((slope * index) >> SLOPE_FRACTION_BITS)
-        + BitPacking.unpackValue(bytes, blockStart + HEADER_BYTES, width, index);
+        + BitPacking.unpackValue(bytes, valuesOffset, width, index);
   }
 
   /** Reads count values from start. Overwrites the scratch array of cache. */
@@ -176,12 +182,10 @@ final class Block {
       }
     } else if (BitPacking.isVectorized(width, count)) {
       int[] differences = cache.getScratch();
-      BitPacking.unpackInts(
-          bytes, blockStart + HEADER_BYTES, width, 0, start, count, differences, 0);
+      BitPacking.unpackInts(bytes, valuesOffset, width, 0, start, count, differences, 0);
       VectorUnpacker.widenInts(differences, base, count, target, targetStart);
     } else {
-      BitPacking.unpackLongs(
-          bytes, blockStart + HEADER_BYTES, width, base, start, count, target, targetStart);
+      BitPacking.unpackLongs(bytes, valuesOffset, width, base, start, count, target, targetStart);
     }
     if (slope != 0) {
       long trend = slope * start;
@@ -204,7 +208,7 @@ final class Block {
       return;
     }
     BitPacking.unpackInts(
-        bytes, blockStart + HEADER_BYTES, width, (int) base, start, count, target, targetStart);
+        bytes, valuesOffset, width, (int) base, start, count, target, targetStart);
     for (int exception = 0; exception < exceptionCount; exception++) {
       int index = getExceptionIndex(exception) - start;
       if (index >= 0 && index < count) {
@@ -227,8 +231,7 @@ final class Block {
           0);
       hasPaletteValues = true;
     }
-    BitPacking.unpackInts(
-        bytes, blockStart + HEADER_BYTES, width, 0, start, count, target, targetStart);
+    BitPacking.unpackInts(bytes, valuesOffset, width, 0, start, count, target, targetStart);
     for (int index = targetStart; index < targetStart + count; index++) {
       target[index] = addend + palette[target[index]];
     }

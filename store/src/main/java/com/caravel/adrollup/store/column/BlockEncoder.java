@@ -43,10 +43,12 @@ final class BlockEncoder {
     byte[] target =
         output.reserveBytes(Block.HEADER_BYTES + count * Long.BYTES + BitPacking.PADDING_BYTES);
     int start = output.getLength();
+    boolean shortHeader = slope == 0 && minimum == (char) minimum;
     target[start + Block.WIDTH_OFFSET] = (byte) width;
     target[start + Block.EXCEPTION_COUNT_OFFSET] = (byte) (exceptionCount - paletteSize);
     target[start + Block.EXCEPTION_WIDTH_OFFSET] = (byte) fullWidth;
-    target[start + Block.MAGNITUDE_OFFSET] = (byte) magnitudeBits;
+    target[start + Block.MAGNITUDE_OFFSET] =
+        (byte) (magnitudeBits | (shortHeader ? Block.SHORT_HEADER_FLAG : 0));
     LittleEndian.setLong(target, start + Block.BASE_OFFSET, minimum);
     LittleEndian.setInt(target, start + Block.SLOPE_OFFSET, slope);
     int end =
@@ -56,7 +58,7 @@ final class BlockEncoder {
             paletteSize > 0 ? 0 : minimum,
             width,
             target,
-            start + Block.HEADER_BYTES);
+            start + (shortHeader ? Block.SHORT_HEADER_BYTES : Block.HEADER_BYTES));
     end =
         BitPacking.packValues(
             exceptionIndexes, exceptionCount, 0, Block.ROW_COUNT_BITS, target, end);
