@@ -28,6 +28,11 @@
     </dependency>
     <dependency>
       <groupId>com.caravel.adrollup</groupId>
+      <artifactId>adrollup-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.caravel.adrollup</groupId>
       <artifactId>adrollup-dashboard</artifactId>
       <version>${project.version}</version>
     </dependency>

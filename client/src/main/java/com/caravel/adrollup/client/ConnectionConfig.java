@@ -1,22 +1,13 @@
 package com.caravel.adrollup.client;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,7 +56,10 @@ public record ConnectionConfig(
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
             .connectTimeout(CONNECT_TIMEOUT);
-    return (trustFile == null ? builder : builder.sslContext(createTlsContext(trustFile))).build();
+    if (trustFile != null) {
+      builder.sslContext(CertificateFiles.createClientContext(trustFile));
+    }
+    return builder.build();
   }
 
   HttpRequest.Builder createRequestBuilder(URI url, String pathAndQuery, Duration timeout) {
@@ -81,28 +75,5 @@ public record ConnectionConfig(
                 (base.endsWith("/") ? base.substring(0, base.length() - 1) : base) + pathAndQuery))
         .timeout(timeout)
         .header("Authorization", "Bearer " + token);
-  }
-
-  private static SSLContext createTlsContext(Path trustFile) throws IOException {
-    try (InputStream input = Files.newInputStream(trustFile)) {
-      KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
-      trustStore.load(null, null);
-      for (Certificate certificate :
-          CertificateFactory.getInstance("X.509").generateCertificates(input)) {
-        trustStore.setCertificateEntry("certificate-" + trustStore.size(), certificate);
-      }
-      if (trustStore.size() == 0) {
-        throw new CertificateException("it is empty");
-      }
-      TrustManagerFactory factory =
-          TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-      factory.init(trustStore);
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, factory.getTrustManagers(), null);
-      return context;
-    } catch (GeneralSecurityException e) {
-      throw new IOException(
-          "The trust file " + trustFile + " does not hold PEM certificates: " + e.getMessage(), e);
-    }
   }
 }

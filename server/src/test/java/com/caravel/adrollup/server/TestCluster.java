@@ -2,13 +2,13 @@ package com.caravel.adrollup.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.caravel.adrollup.client.CertificateFiles;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.config.NodeConfig;
-import com.caravel.adrollup.server.config.TlsContexts;
 import com.caravel.adrollup.server.node.Feature;
 import com.caravel.adrollup.server.node.Node;
 import com.caravel.adrollup.server.node.NodeContext;
@@ -76,7 +76,7 @@ public final class TestCluster implements AutoCloseable {
     client =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
-            .sslContext(TlsContexts.createClientContext(directory.getCaFile()))
+            .sslContext(CertificateFiles.createClientContext(directory.getCaFile()))
             .build();
   }
 

@@ -5,7 +5,6 @@ import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.transport.Futures;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,7 +35,6 @@ public final class Simulation {
   private final Scheduler scheduler = new Scheduler(START_TIME_MS);
   private final SimulatedNetwork network;
   private final Map<String, SimulatedMachine> machines = new TreeMap<>();
-  private final List<Runnable> invariants = new ArrayList<>();
 
   public Simulation(long seed, Topology topology) {
     this.seed = seed;
@@ -97,11 +95,6 @@ public final class Simulation {
     return scheduler.getTimeMs();
   }
 
-  /** Runs invariant, which throws on a violation, after every task. */
-  public void addInvariant(Runnable invariant) {
-    invariants.add(invariant);
-  }
-
   public void runFor(long durationMs) {
     long deadlineMs = getTimeMs() + durationMs;
     boolean taskRan = true;
@@ -141,9 +134,7 @@ public final class Simulation {
 
   private boolean runStep(long deadlineMs) {
     try {
-      boolean taskRan = scheduler.runNextTask(deadlineMs);
-      invariants.forEach(Runnable::run);
-      return taskRan;
+      return scheduler.runNextTask(deadlineMs);
     } catch (RuntimeException | AssertionError e) {
       throw new AssertionError(
           "seed=%d failed at elapsedMs=%d: %s".formatted(seed, getTimeMs() - START_TIME_MS, e), e);

@@ -43,10 +43,6 @@ public final class RowHashes {
     return voidCount;
   }
 
-  public long[] getTimesMs() {
-    return timesMs;
-  }
-
   public long[] getIdentityHashes() {
     return identityHashes;
   }

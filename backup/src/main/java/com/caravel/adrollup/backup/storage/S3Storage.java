@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Stores objects in an S3-compatible bucket, with path-style requests. */
 final class S3Storage implements ObjectStorage {
@@ -23,6 +25,8 @@ final class S3Storage implements ObjectStorage {
   private static final int RANGE_ATTEMPT_COUNT = 2;
   private static final int NOT_FOUND = 404;
   private static final int RANGE_NOT_SATISFIABLE = 416;
+  private static final Pattern REGIONAL_ENDPOINT =
+      Pattern.compile("s3(?:-fips)?(?:\\.dualstack)?\\.([a-z0-9-]+)\\.amazonaws\\.com(?:\\.cn)?");
 
   private final Client client;
   private final String bucketUrl;
@@ -38,7 +42,7 @@ final class S3Storage implements ObjectStorage {
     }
     client =
         Client.s3()
-            .region(variables.getOrDefault("AWS_REGION", "us-east-1"))
+            .region(selectRegion(url, variables))
             .credentials(
                 sessionToken == null
                     ? Credentials.of(accessKey, secretKey)
@@ -48,6 +52,12 @@ final class S3Storage implements ObjectStorage {
     int bucketEnd = path.indexOf('/', 1);
     bucketUrl = url.resolve(path.substring(0, bucketEnd)).toString();
     keyPrefix = path.substring(bucketEnd + 1);
+  }
+
+  /** Amazon's regional endpoints refuse a signature for any region but their own. */
+  static String selectRegion(URI url, Map<String, String> variables) {
+    Matcher matcher = REGIONAL_ENDPOINT.matcher(url.getHost());
+    return matcher.matches() ? matcher.group(1) : variables.getOrDefault("AWS_REGION", "us-east-1");
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -45,6 +46,17 @@ class ObjectStorageTest {
       assertThatThrownBy(() -> CommonSettings.BACKUP_URL.parseValue(url))
           .hasMessageContaining("Invalid setting backup_url");
     }
+  }
+
+  @Test
+  void signsForTheRegionOfAnAmazonEndpoint() {
+    Map<String, String> variables = Map.of("AWS_REGION", "ap-south-1");
+    URI regionalUrl = URI.create("https://s3.eu-west-1.amazonaws.com/bucket");
+    URI otherUrl = URI.create("https://127.0.0.1/bucket");
+
+    assertThat(S3Storage.selectRegion(regionalUrl, variables)).isEqualTo("eu-west-1");
+    assertThat(S3Storage.selectRegion(otherUrl, variables)).isEqualTo("ap-south-1");
+    assertThat(S3Storage.selectRegion(otherUrl, Map.of())).isEqualTo("us-east-1");
   }
 
   @Test

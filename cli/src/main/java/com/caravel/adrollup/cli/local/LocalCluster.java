@@ -2,9 +2,9 @@ package com.caravel.adrollup.cli.local;
 
 import com.caravel.adrollup.cli.local.link.FileLocks;
 import com.caravel.adrollup.cli.local.link.LinkControl;
+import com.caravel.adrollup.client.CertificateFiles;
 import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Topology;
-import com.caravel.adrollup.server.config.TlsContexts;
 import com.caravel.adrollup.server.setup.ClusterDirectory;
 import com.caravel.adrollup.transport.system.LocalDisk;
 import java.io.IOException;
@@ -98,7 +98,7 @@ public final class LocalCluster {
     try (HttpClient client =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
-            .sslContext(TlsContexts.createClientContext(directory.getCaFile()))
+            .sslContext(CertificateFiles.createClientContext(directory.getCaFile()))
             .build()) {
       List<ClusterFile.Node> nodes = readClusterFile().nodes();
       for (ClusterFile.Node node : nodes) {

@@ -1,9 +1,9 @@
 package com.caravel.adrollup.server.config;
 
+import com.caravel.adrollup.client.CertificateFiles;
 import com.caravel.adrollup.transport.netty.NodeTls;
 import com.caravel.adrollup.transport.netty.PeerDirectory;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -14,7 +14,6 @@ import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.Signature;
 import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
@@ -24,7 +23,6 @@ import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
-import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +38,8 @@ public final class TlsContexts {
    */
   public static NodeTls createNodeContext(NodeConfig config) {
     X509TrustManager trustManager =
-        ConfigFiles.parseValue("ca_file", config.caFile(), TlsContexts::readTrustManager);
+        ConfigFiles.parseValue(
+            "ca_file", config.caFile(), file -> CertificateFiles.readTrustManager(Path.of(file)));
     X509Certificate[] chain =
         ConfigFiles.parseValue(
             "node_tls.certificate_file",
@@ -75,33 +74,16 @@ public final class TlsContexts {
         "http_tls.key_file", files.keyFile(), file -> createContext(readKeyManagers(file, chain)));
   }
 
-  /** Returns a context for a client that trusts only the authorities in caFile. */
-  public static SSLContext createClientContext(Path caFile) {
-    return ConfigFiles.parseValue(
-        "ca_file",
-        caFile.toString(),
-        file -> createContext(new KeyManager[0], readTrustManager(file)));
-  }
-
   /** Returns the one or more certificates of a PEM file, in order. */
   public static X509Certificate[] readCertificates(String file)
       throws IOException, CertificateException {
-    try (InputStream input = Files.newInputStream(Path.of(file))) {
-      X509Certificate[] certificates =
-          CertificateFactory.getInstance("X.509").generateCertificates(input).stream()
-              .map(X509Certificate.class::cast)
-              .toArray(X509Certificate[]::new);
-      if (certificates.length == 0) {
-        throw new CertificateException("the file contains no certificate");
-      }
-      return certificates;
-    }
+    return CertificateFiles.readCertificates(Path.of(file));
   }
 
-  private static SSLContext createContext(KeyManager[] keyManagers, TrustManager... trustManagers)
+  private static SSLContext createContext(KeyManager[] keyManagers)
       throws GeneralSecurityException {
     SSLContext context = SSLContext.getInstance("TLS");
-    context.init(keyManagers, trustManagers, null);
+    context.init(keyManagers, new TrustManager[0], null);
     return context;
   }
 
@@ -120,7 +102,9 @@ public final class TlsContexts {
   private static KeyManager[] readKeyManagers(String keyFile, X509Certificate[] chain)
       throws IOException, GeneralSecurityException {
     char[] password = new char[0];
-    KeyStore store = createKeyStore();
+    // The store never leaves memory. PKCS #12 would spend start-up time on password derivation.
+    KeyStore store = KeyStore.getInstance("JKS");
+    store.load(null, null);
     PrivateKey key = readPrivateKey(keyFile, chain[0]);
     checkKeyPair(key, chain[0].getPublicKey());
     store.setKeyEntry("node", key, password, chain);
@@ -145,24 +129,5 @@ public final class TlsContexts {
     if (!signature.verify(signed)) {
       throw new InvalidKeyException("the key does not belong to the certificate");
     }
-  }
-
-  private static X509TrustManager readTrustManager(String caFile)
-      throws IOException, GeneralSecurityException {
-    KeyStore store = createKeyStore();
-    for (X509Certificate certificate : readCertificates(caFile)) {
-      store.setCertificateEntry("ca-" + store.size(), certificate);
-    }
-    TrustManagerFactory factory =
-        TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-    factory.init(store);
-    return (X509TrustManager) factory.getTrustManagers()[0];
-  }
-
-  /** The store never leaves memory. PKCS #12 would spend start-up time on password derivation. */
-  private static KeyStore createKeyStore() throws IOException, GeneralSecurityException {
-    KeyStore store = KeyStore.getInstance("JKS");
-    store.load(null, null);
-    return store;
   }
 }

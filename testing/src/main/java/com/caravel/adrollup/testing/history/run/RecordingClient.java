@@ -1,7 +1,7 @@
 package com.caravel.adrollup.testing.history.run;
 
 import com.caravel.adrollup.cli.local.ClusterFile;
-import com.caravel.adrollup.server.config.TlsContexts;
+import com.caravel.adrollup.client.CertificateFiles;
 import com.caravel.adrollup.testing.history.record.HistoryEntry;
 import com.caravel.adrollup.testing.history.record.HistoryFile;
 import com.caravel.adrollup.testing.history.record.Part;
@@ -43,7 +43,7 @@ final class RecordingClient implements AutoCloseable {
     this.tokens = cluster.tokens();
     this.nextWriteId = new AtomicLong(firstWriteId);
     if (cluster.caFile() != null) {
-      builder.sslContext(TlsContexts.createClientContext(Path.of(cluster.caFile())));
+      builder.sslContext(CertificateFiles.createClientContext(Path.of(cluster.caFile())));
     }
   }
 
