@@ -210,7 +210,9 @@ final class GroupMirror {
     // Otherwise the checkpoint travels with the batches that it names, which halves the responses.
     if (freshLane.isIdle()
         && context.getNowMs() - lastUpdateMs
-            >= MirrorSettings.getMinUpdateIntervalMs(environment.topology())) {
+            >= Math.max(
+                MirrorSettings.getMinUpdateIntervalMs(environment.topology()),
+                groupIdle ? MirrorSettings.getIdleSilenceMs(environment.topology(), stripe) : 0)) {
       notifyReaders();
     }
   }

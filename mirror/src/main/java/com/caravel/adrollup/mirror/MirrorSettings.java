@@ -36,6 +36,7 @@ public final class MirrorSettings {
 
   private static final long MIN_POLL_INTERVAL_MS = 10;
   private static final int MAX_IDLE_POLL_FACTOR = 5;
+  private static final int SILENT_IDLE_POLL_COUNT = 3;
   private static final int MIN_POLLS_PER_MAX_LAG = 8;
   private static final long MIN_TIMEOUT_UNIT_MS = 250;
   private static final long MAX_UPDATE_INTERVAL_MS = 1_000;
@@ -56,9 +57,20 @@ public final class MirrorSettings {
   }
 
   /** Returns the longest time for which a live mirror leaves a read unanswered. */
-  public static long getMaxResponseDelayMs(Topology topology, boolean groupIdle) {
+  public static long getMaxResponseDelayMs(Topology topology, Stripe stripe, boolean groupIdle) {
     return getHeartbeatIntervalMs(topology)
-        + (groupIdle ? getIdlePollIntervalMs(topology) : getPollIntervalMs(topology));
+        + (groupIdle
+            ? getIdlePollIntervalMs(topology) + getIdleSilenceMs(topology, stripe)
+            : getPollIntervalMs(topology));
+  }
+
+  /**
+   * Returns how long the mirror of an idle stripe withholds checkpoints, which stripe 0 supplies.
+   */
+  static long getIdleSilenceMs(Topology topology, Stripe stripe) {
+    return stripe.index() == 0
+        ? 0
+        : SILENT_IDLE_POLL_COUNT * getIdlePollIntervalMs(topology) + getPollIntervalMs(topology);
   }
 
   /** Returns the poll interval for a group without recent writes. */

@@ -43,10 +43,10 @@ final class HomeCopy {
     Collections.shuffle(remainingShards, context.environment().random());
   }
 
-  /** Returns false if a split has removed a shard that is not copied yet. */
+  /** Returns false if a split has removed the next shard to copy. */
   boolean isPossible() {
-    return remainingShards.stream()
-        .allMatch(shard -> context.environment().topology().findShard(shard.id()) != null);
+    return remainingShards.isEmpty()
+        || context.environment().topology().findShard(remainingShards.getLast().id()) != null;
   }
 
   /**

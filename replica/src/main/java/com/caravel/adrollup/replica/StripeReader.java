@@ -238,7 +238,7 @@ final class StripeReader {
   }
 
   private long getTimeoutMs(long marginMs) {
-    return MirrorSettings.getMaxResponseDelayMs(context.environment().topology(), groupIdle)
+    return MirrorSettings.getMaxResponseDelayMs(context.environment().topology(), stripe, groupIdle)
         + marginMs;
   }
 }
