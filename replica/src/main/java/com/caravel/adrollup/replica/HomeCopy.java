@@ -83,7 +83,7 @@ final class HomeCopy {
             shard.range(),
             context.range(),
             target.getHomeExclusions(),
-            target.getRequiredRetention().rawFloorMs());
+            target.getFloorMs());
     return callNode(source, ReplicaProtocol.GET_STATE, new StateRequest(0), STATE_TIMEOUT_MS)
         .thenCompose(
             state ->

@@ -57,6 +57,14 @@ final class HomeStore implements Subscriber {
     return marker.name();
   }
 
+  /**
+   * Returns the first time that the store keeps. Unlike the required floor, it follows no clock
+   * jump.
+   */
+  long getFloorMs() {
+    return retention.rawFloorMs();
+  }
+
   /** Returns whether the copy from the shards is complete. */
   boolean isCopied() {
     return audit != null;

@@ -7,6 +7,7 @@ import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.simulation.MemoryStorage;
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.store.archive.Archive;
 import com.caravel.adrollup.store.archive.ArchiveSettings;
@@ -44,13 +45,13 @@ class ArchiveTest {
     for (int step = 0; step < 25; step++) {
       batches.add(generator.createEvents(1 + random.nextInt(150)));
       var _ = fixture.startFold(step, batches.getLast());
-      storage.reachable = random.nextInt(5) > 0;
+      storage.setReachable(random.nextInt(5) > 0);
       fixture.getSimulation().runFor(random.nextInt(4 << random.nextInt(12)));
       if (random.nextInt(6) == 0) {
         fixture.restartAfterPowerCut();
       }
     }
-    storage.reachable = true;
+    storage.setReachable(true);
     settleStore();
     for (int offset = 0; offset < batches.size(); offset++) {
       events.addAll(batches.get(offset));
@@ -68,7 +69,7 @@ class ArchiveTest {
   @Test
   void outageDelaysOnlyWhatNeedsArchivedRows() {
     startArchivedStore(1);
-    storage.reachable = false;
+    storage.setReachable(false);
     List<Event> mixed =
         List.of(
             events.getFirst().toBuilder().setRevision(Event.MAX_REVISION).setCostMicros(5).build(),
@@ -83,7 +84,7 @@ class ArchiveTest {
     assertThat(fixture.getStore().getCoverage().contains(StoreFixture.STREAM, blockedOffset))
         .isFalse();
 
-    storage.reachable = true;
+    storage.setReachable(true);
     fixture.getSimulation().runFor(1_500);
     foldEvents(mixed);
     fixture.assertContents(events);
@@ -92,16 +93,16 @@ class ArchiveTest {
   @Test
   void damagedObjectsFailReadsWithoutCorruptingTheStore() {
     startArchivedStore(2);
-    storage.objects.values().forEach(contents -> contents[contents.length / 2] ^= 1);
+    storage.getObjects().values().forEach(contents -> contents[contents.length / 2] ^= 1);
     assertUnavailable(() -> fixture.assertContents(events));
-    storage.objects.clear();
+    storage.getObjects().clear();
     assertUnavailable(() -> fixture.foldEvents(nextOffset, events));
     assertThat(fixture.getStore().getCorruption()).isNull();
 
     // This storage is evidently the wrong one, so no further rows move to it.
     foldEvents(List.of(createRecentEvent("later")));
     settleStore();
-    assertThat(storage.objects).isEmpty();
+    assertThat(storage.getObjects()).isEmpty();
   }
 
   @ParameterizedTest
@@ -183,12 +184,12 @@ class ArchiveTest {
   }
 
   private void applyRetentionDuringOutage(Retention retention) {
-    storage.reachable = false;
+    storage.setReachable(false);
     fixture.await(fixture.getStore().flush());
     fixture.restartAfterPowerCut();
     fixture.await(fixture.getStore().applyRetention(retention));
     settleStore();
-    storage.reachable = true;
+    storage.setReachable(true);
     settleStore();
   }
 

@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.settings.Settings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -59,6 +62,32 @@ class RetentionTest {
             .isInstanceOf(ServiceException.class)
             .hasMessageContaining("expired");
       }
+    }
+  }
+
+  @Test
+  void hidesUnflushedRowsAndRetractionsOfAPurgedAdvertiser() {
+    StoreFixture fixture = new StoreFixture(1, Settings.DEFAULTS);
+    Event original =
+        Event.builder("a", RAW_FLOOR_MS, EventType.CLICK, PURGED_ADVERTISER)
+            .setCostMicros(7)
+            .build();
+    fixture.foldEvents(0, List.of(original));
+    fixture.await(fixture.getStore().flush());
+    fixture.foldEvents(1, List.of(original.toBuilder().setRevision(1).setCostMicros(2).build()));
+
+    fixture.getMachine().setDiskStalled(true);
+    var _ =
+        fixture
+            .getStore()
+            .applyRetention(
+                new Retention(Long.MIN_VALUE, Long.MIN_VALUE, Set.of(PURGED_ADVERTISER)));
+    fixture.getSimulation().runFor(100);
+
+    try (StoreSnapshot snapshot = fixture.getStore().pinSnapshot()) {
+      assertThat(snapshot.getRetention().isPurged(PURGED_ADVERTISER)).isTrue();
+      assertThat(StoreModel.aggregateScans(snapshot, createRequest(RAW_FLOOR_MS))).isEmpty();
+      assertThat(StoreModel.exportEvents(snapshot, ExportRequest.ALL)).isEmpty();
     }
   }
 

@@ -54,6 +54,9 @@ public final class QueryAttempt {
 
   public ReportStats createStats(ScanStats scanStats) {
     return new ReportStats(
-        elapsedMs.getAsLong(), scanStats.rawRowCount(), scanStats.rollupRowCount());
+        elapsedMs.getAsLong(),
+        scanStats.rawRowCount(),
+        scanStats.rollupRowCount(),
+        session.getShardCount());
   }
 }

@@ -22,6 +22,7 @@ public final class ClusterSession {
   private final Cancellation cancellation = new Cancellation();
   private final ResultMemory resultMemory;
   private final boolean background;
+  private final int shardCount;
   private @Nullable Throwable closeCause;
   private int pendingCallCount;
 
@@ -29,7 +30,7 @@ public final class ClusterSession {
     resultMemory = manager.getResultMemory();
     background = options.background();
     int maxFanOut = Math.max(2, manager.getEnvironment().settings().get(QuerySettings.MAX_FAN_OUT));
-    int shardCount = shards.size();
+    shardCount = shards.size();
     int targetCount =
         shardCount <= maxFanOut
             ? shardCount
@@ -44,6 +45,10 @@ public final class ClusterSession {
               options,
               rotation));
     }
+  }
+
+  public int getShardCount() {
+    return shardCount;
   }
 
   public int getTargetCount() {

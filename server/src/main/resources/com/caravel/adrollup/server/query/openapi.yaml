@@ -178,7 +178,7 @@ components:
         stats: {$ref: "#/components/schemas/ReportStats"}
     ReportStats:
       type: object
-      required: [elapsed_ms, raw_rows_scanned, rollup_rows_scanned]
+      required: [elapsed_ms, raw_rows_scanned, rollup_rows_scanned, stores_scanned]
       additionalProperties: {type: integer}
     Completeness:
       type: object

@@ -41,6 +41,8 @@ final class ScanPlanner {
     planner.checkRetention();
     view.version().getDays(request.fromMs(), request.toMs()).forEach(planner::addDay);
     view.listMemtables().forEach(memtable -> memtable.planScans(request, planner.scans));
+    // A memtable keeps a purged advertiser's rows and retractions until it is flushed.
+    planner.scans.removeIf(scan -> planner.retention.isPurged(scan.getAdvertiser()));
     return planner.scans;
   }
 

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.testing.simulation;
 
 import com.caravel.adrollup.testing.simulation.SimulationRun.Result;
+import com.caravel.adrollup.testing.simulation.topology.TierRun;
 import com.caravel.adrollup.testing.simulation.topology.TopologyRun;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -39,6 +40,12 @@ public final class SimulationMain implements Callable<Integer> {
       description = "Also splits shards, replaces nodes, and adds and retires groups.")
   boolean changesTopology;
 
+  @Option(
+      names = "--tiers",
+      description =
+          "Turns home replicas and the archive on, and splits shards, purges and expires rows. Overrides --topology-changes.")
+  boolean usesTiers;
+
   private final AtomicLong startedCount = new AtomicLong();
   private final AtomicLong failureCount = new AtomicLong();
   private long passedCount;
@@ -71,10 +78,7 @@ public final class SimulationMain implements Callable<Integer> {
         index < seedCount && failureCount.get() < maxFailureCount;
         index = startedCount.getAndIncrement()) {
       try {
-        addResult(
-            changesTopology
-                ? TopologyRun.runSeed(firstSeed + index)
-                : SimulationRun.runSeed(firstSeed + index));
+        addResult(runSeed(firstSeed + index));
       } catch (AssertionError e) {
         failureCount.incrementAndGet();
         if (seedCount == 1) {
@@ -85,6 +89,13 @@ public final class SimulationMain implements Callable<Integer> {
         }
       }
     }
+  }
+
+  private Result runSeed(long seed) {
+    if (usesTiers) {
+      return TierRun.runSeed(seed);
+    }
+    return changesTopology ? TopologyRun.runSeed(seed) : SimulationRun.runSeed(seed);
   }
 
   private synchronized void addResult(Result result) {

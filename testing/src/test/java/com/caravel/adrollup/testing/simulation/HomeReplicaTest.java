@@ -93,6 +93,24 @@ class HomeReplicaTest {
   }
 
   @Test
+  void copiesEveryDayThatItKeepsWhileItsClockJumps() {
+    writeEvents(30);
+    setMinShardCount(2);
+    SimulatedNode home = findHome(SMALL_ADVERTISER);
+
+    // The clock is right during each maintenance round, and 100 days fast between them.
+    for (int stepCount = 0; stepCount < 3_000; stepCount++) {
+      long phaseMs = simulation.getTimeMs() % 500;
+      home.setClockOffsetMs(phaseMs > 2 && phaseMs < 400 ? Duration.ofDays(100).toMillis() : 0);
+      simulation.runFor(1);
+    }
+    home.setClockOffsetMs(0);
+    writeEvents(1);
+
+    assertHomeAnswersAlone();
+  }
+
+  @Test
   void deletesItsFilesWhenTurnedOff() {
     setMinShardCount(2);
     writeEvents(10);

@@ -17,7 +17,8 @@ record Answer(
     Map<String, Sums> rows,
     int rowCount,
     JsonNode completeness,
-    Map<String, Long> watermarks) {
+    Map<String, Long> watermarks,
+    int storeCount) {
 
   static Answer parseRead(HistoryEntry.Read read) {
     JsonNode body = read.response().parseBody();
@@ -31,7 +32,13 @@ record Answer(
     for (JsonNode site : completeness.required("sites")) {
       watermarks.put(site.required("site").asText(), parseTime(site.required("watermark")));
     }
-    return new Answer(read, rows, body.required("rows").size(), completeness, watermarks);
+    return new Answer(
+        read,
+        rows,
+        body.required("rows").size(),
+        completeness,
+        watermarks,
+        body.at("/stats/stores_scanned").asInt());
   }
 
   /** Returns epoch milliseconds, or 0 for null. */

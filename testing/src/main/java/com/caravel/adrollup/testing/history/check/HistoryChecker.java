@@ -78,6 +78,8 @@ public final class HistoryChecker {
     if (read.query().grouping() == Grouping.CREATIVE) {
       new RowChecker(answer, currentHeader.maxClockOffsetMs(), findings).checkRows(writes);
     }
+
+    findings.addCount("answers with stores_scanned=" + answer.storeCount(), 1);
     if (read.isolated()) {
       finalState.checkAnswer(answer);
     }

@@ -15,8 +15,8 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /**
- * Requests reports by creative at a fixed rate. Most select the blocks that were written around a
- * site's watermark, where an overstated watermark shows as missing events.
+ * Requests pairs of reports by creative at a fixed rate. Most select the blocks that were written
+ * around a site's watermark, where an overstated watermark shows as missing events.
  */
 final class ReadLoad {
   private static final int MAX_REQUESTS_IN_FLIGHT = 512;
@@ -43,16 +43,16 @@ final class ReadLoad {
           isActive.getAsBoolean();
           dueNanos += 1_000_000_000L / queriesPerSecond) {
         TimeUnit.NANOSECONDS.sleep(dueNanos - System.nanoTime());
-        requests.startTask(this::sendQuery);
+        requests.startTask(() -> sendQuery(createQuery()));
+        requests.startTask(() -> sendQuery(createAdvertiserQuery()));
       }
     }
   }
 
-  private void sendQuery() throws IOException, InterruptedException {
+  private void sendQuery(Query query) throws IOException, InterruptedException {
     List<ClusterFile.Node> nodes = cluster.listCentralNodes();
     ClusterFile.Node node = nodes.get(random.nextInt(nodes.size()));
-    JsonNode sites =
-        client.readReport(node, createQuery(), false).parseBody().at("/completeness/sites");
+    JsonNode sites = client.readReport(node, query, false).parseBody().at("/completeness/sites");
     if (!sites.isEmpty()) {
       JsonNode watermark = sites.path(random.nextInt(sites.size())).path("watermark");
       if (watermark.isTextual()) {
@@ -74,6 +74,27 @@ final class ReadLoad {
         random.nextInt(4) == 0,
         bounded && random.nextInt(4) == 0,
         random.nextInt(20) == 0 ? nowMs : null);
+  }
+
+  /**
+   * Returns a query that a home replica may answer, for the advertiser of a block at a watermark.
+   */
+  private Query createAdvertiserQuery() {
+    long nowMs = System.currentTimeMillis();
+    long advertiser =
+        writes
+            .findBlock(sampledWatermarkMs - random.nextInt(200))
+            .map(Block::getAdvertiser)
+            .orElse(Block.LARGE_ADVERTISER);
+    return new Query(
+        Grouping.CREATIVE,
+        nowMs - 2 * MAX_AGE_MS,
+        Query.MAX_TIME_MS,
+        advertiser,
+        advertiser == Block.LARGE_ADVERTISER ? selectCampaigns(nowMs) : List.of(),
+        false,
+        false,
+        null);
   }
 
   private List<Integer> selectCampaigns(long nowMs) {

@@ -41,7 +41,7 @@ public final class RunOptions {
   @Option(names = "--event-rate", description = "New events per second. Default: 2000.")
   int eventsPerSecond = 2000;
 
-  @Option(names = "--query-rate", description = "Queries per second. Default: 10.")
+  @Option(names = "--query-rate", description = "Pairs of queries per second. Default: 10.")
   int queriesPerSecond = 10;
 
   @Option(

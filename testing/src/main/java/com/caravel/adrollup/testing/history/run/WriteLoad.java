@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -40,7 +41,7 @@ final class WriteLoad {
   private final List<ClusterFile.Node> weightedNodes = new ArrayList<>();
   private final Map<ClusterFile.Node, Semaphore> permitsByNode = new HashMap<>();
   private final List<Block> blocks = new ArrayList<>();
-  private final NavigableMap<Long, Integer> blockIdsByTime = new ConcurrentSkipListMap<>();
+  private final NavigableMap<Long, Block> blocksByTime = new ConcurrentSkipListMap<>();
 
   // A part that does not fit stays unacknowledged until the end of the run.
   private final Queue<Part> retryQueue = new ArrayBlockingQueue<>(4096);
@@ -58,8 +59,12 @@ final class WriteLoad {
 
   /** Returns the id of the last block that was created by timeMs, or 0. Thread-safe. */
   int findBlockId(long timeMs) {
-    Map.Entry<Long, Integer> entry = blockIdsByTime.floorEntry(timeMs);
-    return entry == null ? 0 : entry.getValue();
+    return findBlock(timeMs).map(Block::id).orElse(0);
+  }
+
+  /** Returns the last block that was created by timeMs. Thread-safe. */
+  Optional<Block> findBlock(long timeMs) {
+    return Optional.ofNullable(blocksByTime.floorEntry(timeMs)).map(Map.Entry::getValue);
   }
 
   void sendBlocks(int firstBlockId, int eventsPerSecond, BooleanSupplier isActive)
@@ -95,7 +100,7 @@ final class WriteLoad {
     long timeStepMs = random.nextLong(1, random.nextInt(25) == 0 ? MAX_TIME_STEP_MS : 100);
     Block block = new Block(id, random.nextLong(), sliceSize, nowMs - timeStepMs, timeStepMs);
     blocks.add(block);
-    blockIdsByTime.put(nowMs, id);
+    blocksByTime.put(nowMs, block);
     return block;
   }
 

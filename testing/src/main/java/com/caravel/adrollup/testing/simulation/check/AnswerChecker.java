@@ -3,6 +3,7 @@ package com.caravel.adrollup.testing.simulation.check;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventIdentity;
 import com.caravel.adrollup.model.query.DimensionKey;
+import com.caravel.adrollup.model.query.Filter;
 import com.caravel.adrollup.model.query.GroupKey;
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.ReportQuery;
@@ -65,7 +66,10 @@ public final class AnswerChecker {
     this.history = history;
   }
 
-  /** Checks the rows of a report in UTC that has no filter and no limit. */
+  /**
+   * Checks the rows of a report in UTC that has no limit, and filters only by {@link
+   * Filter.TextIn}.
+   */
   public void checkRows(Report report) {
     Map<List<Object>, Bounds> expectedByKey = computeBounds(report);
     for (ReportRow row : report.rows()) {
@@ -153,7 +157,11 @@ public final class AnswerChecker {
   private static boolean isSelected(ReportQuery query, Event event) {
     return (query.advertiser() == null || query.advertiser() == event.advertiser())
         && query.fromMs() <= event.eventTimeMs()
-        && event.eventTimeMs() < query.toMs();
+        && event.eventTimeMs() < query.toMs()
+        && query.filter().getConjuncts().stream()
+            .map(Filter.TextIn.class::cast)
+            .allMatch(
+                filter -> filter.values().contains((String) event.getValue(filter.dimension())));
   }
 
   private static List<Object> computeKey(ReportQuery query, Event event) {

@@ -7,6 +7,7 @@ import com.caravel.adrollup.model.event.EventIdentity;
 import com.caravel.adrollup.simulation.Simulation;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -48,7 +49,27 @@ public final class History {
   private final List<SavedBatch> savedBatches = new ArrayList<>();
   private final List<Consumer<SavedBatch>> saveListeners = new ArrayList<>();
   private final NavigableMap<Long, Coverage> savedCoverageByTimeMs = new TreeMap<>();
+  private final Set<Long> purgedAdvertisers = new HashSet<>();
   private Coverage savedCoverage = Coverage.EMPTY;
+  private long rawFloorMs = Long.MIN_VALUE;
+  private long rawFloorRequestTimeMs = Long.MAX_VALUE;
+
+  /** Records that an operator has begun to purge advertiser. */
+  public void addPurgedAdvertiser(long advertiser) {
+    purgedAdvertisers.add(advertiser);
+  }
+
+  /**
+   * Records that an operator began at requestTimeMs to raise the raw floor. A run has one floor.
+   */
+  public void setRawFloor(long floorMs, long requestTimeMs) {
+    rawFloorMs = floorMs;
+    rawFloorRequestTimeMs = Math.min(rawFloorRequestTimeMs, requestTimeMs);
+  }
+
+  public long getRawFloorMs() {
+    return rawFloorMs;
+  }
 
   public void addSentEvents(List<Event> events) {
     events.forEach(
@@ -85,18 +106,27 @@ public final class History {
     return sentBodies;
   }
 
-  /** Returns the winning body of each identity in the saved batches that predicate accepts. */
+  /**
+   * Returns the winning body of each identity in the saved batches that predicate accepts. It
+   * ignores the events that retention allows the system to drop.
+   */
   Map<EventIdentity, Event> selectWinners(Predicate<SavedBatch> predicate) {
     Map<EventIdentity, Event> winners = new LinkedHashMap<>();
     for (SavedBatch batch : savedBatches) {
       if (predicate.test(batch)) {
-        batch
-            .events()
+        batch.events().stream()
+            .filter(event -> isRetained(batch, event))
             .forEach(
                 event ->
                     winners.merge(event.getIdentity(), event, BinaryOperator.minBy(WINNER_FIRST)));
       }
     }
     return winners;
+  }
+
+  /** Simulated clients bypass validation, which would reject events before the ingest floor. */
+  private boolean isRetained(SavedBatch batch, Event event) {
+    return !purgedAdvertisers.contains(event.advertiser())
+        && (event.eventTimeMs() >= rawFloorMs || batch.acknowledgedAtMs() < rawFloorRequestTimeMs);
   }
 }

@@ -16,6 +16,7 @@ import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.testing.simulation.check.InvariantViolation.Invariant;
 import com.caravel.adrollup.testing.simulation.cluster.SimulatedCluster;
 import com.caravel.adrollup.testing.simulation.cluster.SimulatedNode;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -25,6 +26,7 @@ import java.util.Set;
 public final class ReplicaChecker {
   // Reading all rows after every fold would dominate a run's cost.
   private static final int FOLDS_PER_CONTENT_CHECK = 16;
+  private static final long DAY_MS = Duration.ofDays(1).toMillis();
 
   private record Observation(Coverage coverage, Coverage durable, Map<String, Long> watermarksMs) {
     static final Observation NONE = new Observation(Coverage.EMPTY, Coverage.EMPTY, Map.of());
@@ -130,14 +132,16 @@ public final class ReplicaChecker {
     try (StoreSnapshot snapshot = store.pinSnapshot()) {
       Coverage coverage = snapshot.getCoverage();
       checkWatermarks(node, coverage, snapshot.getWatermarksMs());
-      Map<EventIdentity, Event> rows = readRows(node, snapshot);
+      long fromMs = findLocalStartMs(snapshot);
+      Map<EventIdentity, Event> rows = readRows(node, snapshot, fromMs);
       history
           .selectWinners(batch -> coverage.contains(batch.stream(), batch.offset()))
           .forEach(
               (identity, expected) -> {
                 Event actual = rows.get(identity);
                 if (actual == null
-                    ? node.getHashRange().contains(IdentityHash.compute(expected))
+                    ? expected.eventTimeMs() >= fromMs
+                        && node.getHashRange().contains(IdentityHash.compute(expected))
                     : History.WINNER_FIRST.compare(actual, expected) > 0) {
                   throw new InvariantViolation(
                       Invariant.REPLICA_CONTENTS,
@@ -147,9 +151,19 @@ public final class ReplicaChecker {
     }
   }
 
-  private Map<EventIdentity, Event> readRows(SimulatedNode node, StoreSnapshot snapshot) {
+  /** Reading archived rows would fill the node's page cache, so only answers check those. */
+  private static long findLocalStartMs(StoreSnapshot snapshot) {
+    long fromMs = snapshot.getRetention().rawFloorMs();
+    while (snapshot.hasArchivedRows(fromMs, Long.MAX_VALUE)) {
+      fromMs = Math.max(fromMs, Simulation.START_TIME_MS - 3 * DAY_MS) + DAY_MS;
+    }
+    return fromMs;
+  }
+
+  private Map<EventIdentity, Event> readRows(
+      SimulatedNode node, StoreSnapshot snapshot, long fromMs) {
     Map<EventIdentity, Event> rows = new HashMap<>();
-    RowExport export = snapshot.exportRows(ExportRequest.ALL);
+    RowExport export = snapshot.exportRows(ExportRequest.ofTimeRange(fromMs, Long.MAX_VALUE));
     for (EventBatch batch = export.readBatch(1_000);
         batch != null;
         batch = export.readBatch(1_000)) {

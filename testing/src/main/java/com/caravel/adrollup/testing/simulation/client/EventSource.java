@@ -14,7 +14,7 @@ final class EventSource {
 
   private static final int MAX_BATCH_EVENTS = 5;
   private static final long MAX_COST_MICROS = 1L << 40;
-  private static final List<String> COUNTRIES = List.of("IN", "US");
+  static final List<String> COUNTRIES = List.of("IN", "US");
 
   private final RandomGenerator random;
   private final List<Event> previousEvents = new ArrayList<>();

@@ -1,7 +1,9 @@
 package com.caravel.adrollup.testing.simulation.client;
 
+import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.query.DimensionKey;
+import com.caravel.adrollup.model.query.Filter;
 import com.caravel.adrollup.model.query.GroupKey;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.ReportQueryBuilder;
@@ -36,12 +38,15 @@ public final class QueryClient {
   private final SimulatedCluster cluster;
   private final Simulation simulation;
   private final AnswerChecker checker;
+  private final History history;
+  private long homeAnswerCount;
   private long answerCount;
   private long partialAnswerCount;
   private long rollupAnswerCount;
 
   public QueryClient(SimulatedCluster cluster, History history) {
     this.cluster = cluster;
+    this.history = history;
     simulation = cluster.getSimulation();
     checker = new AnswerChecker(history);
   }
@@ -62,6 +67,21 @@ public final class QueryClient {
     return sendQuery(node, builder.build());
   }
 
+  /** Asks for whole days of one advertiser, which a home replica may be able to answer. */
+  public CompletableFuture<Report> sendAdvertiserQuery(SimulatedNode node) {
+    RandomGenerator random = simulation.getRandom();
+    long fromMs = Simulation.START_TIME_MS - Duration.ofDays(random.nextInt(4) % 3).toMillis();
+    ReportQueryBuilder builder =
+        ReportQuery.builder(fromMs, simulation.getTimeMs() + MARGIN_MS)
+            .advertiser(random.nextLong(EventSource.ADVERTISER_COUNT))
+            .groupBy(cluster.pickRandom(GROUPINGS));
+    if (random.nextInt(4) == 0) {
+      builder.filter(
+          new Filter.TextIn(Dimension.COUNTRY, List.of(cluster.pickRandom(EventSource.COUNTRIES))));
+    }
+    return sendQuery(node, builder.build());
+  }
+
   /** Asks for one row per event. */
   public CompletableFuture<Report> sendQueryForAllEvents(SimulatedNode node) {
     return sendQuery(node, createFullRangeBuilder().groupBy(GROUPINGS.getLast()).build());
@@ -75,6 +95,10 @@ public final class QueryClient {
     return partialAnswerCount;
   }
 
+  public long getHomeAnswerCount() {
+    return homeAnswerCount;
+  }
+
   public long getRollupAnswerCount() {
     return rollupAnswerCount;
   }
@@ -84,7 +108,25 @@ public final class QueryClient {
         Simulation.START_TIME_MS - MARGIN_MS, simulation.getTimeMs() + MARGIN_MS);
   }
 
+  /** Sends query, and again from the raw floor if it needs rows that have expired. */
   public CompletableFuture<Report> sendQuery(SimulatedNode node, ReportQuery query) {
+    return sendOnce(node, query)
+        .exceptionallyCompose(
+            failure ->
+                isExpired(query, failure)
+                    ? sendOnce(
+                        node,
+                        query.toBuilder().range(history.getRawFloorMs(), query.toMs()).build())
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private boolean isExpired(ReportQuery query, Throwable failure) {
+    return query.fromMs() < history.getRawFloorMs()
+        && Futures.unwrap(failure) instanceof ServiceException error
+        && error.getCode().equals("data_expired");
+  }
+
+  private CompletableFuture<Report> sendOnce(SimulatedNode node, ReportQuery query) {
     CentralProcess central = node.getCentral();
     if (central == null) {
       return CompletableFuture.failedFuture(new IOException("Connection refused"));
@@ -107,7 +149,9 @@ public final class QueryClient {
                                 checkAnswer(node, report, sentAtMs);
                                 checked.complete(report);
                               } else {
-                                IngestClient.checkRefusal(Futures.unwrap(failure));
+                                if (!isExpired(query, failure)) {
+                                  IngestClient.checkRefusal(Futures.unwrap(failure));
+                                }
                                 checked.completeExceptionally(failure);
                               }
                             }));
@@ -121,6 +165,8 @@ public final class QueryClient {
           report, sentAtMs - cluster.getTopology().settings().getMillis(CommonSettings.MAX_LAG));
     }
     answerCount++;
+    homeAnswerCount +=
+        report.stats().storesScanned() < simulation.getTopology().shards().size() ? 1 : 0;
     partialAnswerCount += report.completeness().status() == Completeness.Status.PARTIAL ? 1 : 0;
     rollupAnswerCount += report.stats().rollupRowsScanned() > 0 ? 1 : 0;
   }

@@ -8,6 +8,7 @@ import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.ObjectStorage;
 import org.jspecify.annotations.Nullable;
 
 /** The components of one process of a central node. */
@@ -21,9 +22,9 @@ public final class CentralProcess {
   private final QueryService queryService;
   private @Nullable ShardStore store;
 
-  CentralProcess(NodeEnvironment environment) {
+  CentralProcess(NodeEnvironment environment, ObjectStorage archive) {
     new Mirror(environment).start();
-    replica = new Replica(environment);
+    replica = new Replica(environment, _ -> archive);
     queryService =
         new QueryService(
             environment,

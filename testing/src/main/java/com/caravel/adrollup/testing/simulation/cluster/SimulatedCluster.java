@@ -4,6 +4,7 @@ import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.simulation.InjectedDiskException;
+import com.caravel.adrollup.simulation.MemoryStorage;
 import com.caravel.adrollup.simulation.SimulatedMachine;
 import com.caravel.adrollup.simulation.Simulation;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ public final class SimulatedCluster {
   private final List<Consumer<SimulatedNode>> taskListeners = new ArrayList<>();
   private final Set<String> centralNodeNames = new TreeSet<>();
   private final List<String> trace = new ArrayList<>();
+  private final MemoryStorage archive = new MemoryStorage();
   private Topology topology;
 
   public SimulatedCluster(Simulation simulation) {
@@ -33,6 +35,10 @@ public final class SimulatedCluster {
 
   public Simulation getSimulation() {
     return simulation;
+  }
+
+  public MemoryStorage getArchive() {
+    return archive;
   }
 
   /** Returns the newest published topology, which some nodes may not have seen. */
@@ -104,7 +110,7 @@ public final class SimulatedCluster {
   }
 
   private SimulatedNode registerNode(SimulatedMachine machine) {
-    SimulatedNode node = new SimulatedNode(machine, topology);
+    SimulatedNode node = new SimulatedNode(machine, topology, archive);
     nodes.add(node);
     machine.setHaltListener(cause -> handleHalt(node, cause));
     machine.setTaskListener(

@@ -9,12 +9,14 @@ import com.caravel.adrollup.simulation.SimulatedMachine;
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.ObjectStorage;
 import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 
 /** One machine of a simulated cluster, and the production components of its current process. */
 public final class SimulatedNode {
   private final SimulatedMachine machine;
+  private final ObjectStorage archive;
   private final NodeRole role;
   private final String replicaSet;
   private final HashRange hashRange;
@@ -31,8 +33,9 @@ public final class SimulatedNode {
   private boolean replaced;
   private boolean hadClockError;
 
-  SimulatedNode(SimulatedMachine machine, Topology topology) {
+  SimulatedNode(SimulatedMachine machine, Topology topology, ObjectStorage archive) {
     this.machine = machine;
+    this.archive = archive;
     String name = machine.getNodeName();
     role = topology.getNode(name).role();
     hashRange = role == NodeRole.SITE ? HashRange.FULL : topology.getShardOfNode(name).range();
@@ -71,7 +74,7 @@ public final class SimulatedNode {
       log = new SiteLog(environment);
       var _ = log.start();
     } else {
-      central = new CentralProcess(environment);
+      central = new CentralProcess(environment, archive);
       topologyService = new TopologyService(environment);
       environment.loop().haltOnFailure(topologyService.start());
     }

@@ -20,6 +20,7 @@ import com.caravel.adrollup.testing.simulation.fault.FaultType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -34,8 +35,8 @@ public final class TopologyRun {
   private final FaultInjector injector;
   private final List<CompletableFuture<String>> outcomes = new ArrayList<>();
 
-  private TopologyRun(long seed, Topology topology) {
-    run = new SimulationRun(seed, topology);
+  TopologyRun(SimulationRun run) {
+    this.run = run;
     cluster = run.getCluster();
     injector = run.getInjector();
     MachineProvisioner.attachTo(cluster);
@@ -43,14 +44,24 @@ public final class TopologyRun {
 
   /** Runs seed until every change is done or refused and the cluster has converged. */
   public static SimulationRun.Result runSeed(long seed) {
+    RunConfiguration configuration = drawConfiguration(seed);
+    TopologyRun topologyRun = new TopologyRun(new SimulationRun(seed, configuration.topology()));
+    return topologyRun.runChanges(seed, configuration, topologyRun::drawChange);
+  }
+
+  static RunConfiguration drawConfiguration(long seed) {
     // That fault creates topology versions without publishing them.
     List<FaultType> faults =
         Stream.of(FaultType.values())
             .filter(fault -> fault != FaultType.REPLACED_NODE_WAKES)
             .toList();
-    RunConfiguration configuration = RunConfiguration.draw(seed, faults);
-    TopologyRun topologyRun = new TopologyRun(seed, configuration.topology());
-    return topologyRun.run.runScenario(seed, () -> topologyRun.runChanges(configuration));
+    return RunConfiguration.draw(seed, faults);
+  }
+
+  static SplitShard drawSplit(SimulatedCluster cluster, String name) {
+    return new SplitShard(
+        cluster.pickRandom(cluster.getTopology().shards()).id(),
+        createNodes(name, NodeRole.CENTRAL, SplitShard.NEW_REPLICA_COUNT));
   }
 
   /** Returns count nodes of generation 1, named prefix-1 and upward. */
@@ -61,11 +72,18 @@ public final class TopologyRun {
         .toList();
   }
 
-  private void runChanges(RunConfiguration configuration) {
+  /** Runs three changes, which changeFactory creates from a unique name. */
+  SimulationRun.Result runChanges(
+      long seed, RunConfiguration configuration, Function<String, TopologyChange> changeFactory) {
+    return run.runScenario(seed, () -> runPhases(configuration, changeFactory));
+  }
+
+  private void runPhases(
+      RunConfiguration configuration, Function<String, TopologyChange> changeFactory) {
     injector.start(configuration.faults(), configuration.meanFaultIntervalMs());
     for (int phase = 0; phase < PHASE_COUNT; phase++) {
       run.runTraffic(injector.getRandom().nextInt(TICKS_PER_PHASE));
-      outcomes.add(SimulatedOperator.startChange(cluster, drawChange("added" + phase)));
+      outcomes.add(SimulatedOperator.startChange(cluster, changeFactory.apply("added" + phase)));
     }
     run.runTraffic(TICKS_PER_PHASE);
     injector.stop();
@@ -85,10 +103,7 @@ public final class TopologyRun {
     SiteGroup group = cluster.pickRandom(topology.groups());
     List<NodeSpec> siteNodes = createNodes(name, NodeRole.SITE, Topology.REPLICATION_FACTOR);
     return switch (injector.getRandom().nextInt(6)) {
-      case 0 ->
-          new SplitShard(
-              cluster.pickRandom(topology.shards()).id(),
-              createNodes(name, NodeRole.CENTRAL, SplitShard.NEW_REPLICA_COUNT));
+      case 0 -> drawSplit(cluster, name);
       case 1 -> new AddGroup(group.site(), name, siteNodes);
       case 2 -> new AddGroup(name, name, siteNodes);
       case 3 -> drawReplacement(topology);

@@ -1,4 +1,4 @@
-package com.caravel.adrollup.store;
+package com.caravel.adrollup.simulation;
 
 import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.ObjectStorage;
@@ -10,9 +10,18 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** Objects in memory, which can become unreachable. */
-final class MemoryStorage implements ObjectStorage {
-  final Map<String, byte[]> objects = new TreeMap<>();
-  boolean reachable = true;
+public final class MemoryStorage implements ObjectStorage {
+  private final Map<String, byte[]> objects = new TreeMap<>();
+  private boolean reachable = true;
+
+  /** Returns the mutable contents by key. */
+  public Map<String, byte[]> getObjects() {
+    return objects;
+  }
+
+  public void setReachable(boolean reachable) {
+    this.reachable = reachable;
+  }
 
   @Override
   public void putObject(String key, byte[] contents) throws IOException {

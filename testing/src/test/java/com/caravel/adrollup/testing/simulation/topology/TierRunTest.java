@@ -1,0 +1,19 @@
+package com.caravel.adrollup.testing.simulation.topology;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.caravel.adrollup.testing.simulation.SimulationRun.Result;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class TierRunTest {
+  @Test
+  void keepsInvariantsWithHomeReplicasAndAnArchive() {
+    List<Result> results =
+        LongStream.rangeClosed(1, 12).parallel().mapToObj(TierRun::runSeed).toList();
+
+    assertThat(results)
+        .anyMatch(result -> result.homeAnswerCount() > 0 && result.archiveObjectCount() > 0);
+  }
+}
