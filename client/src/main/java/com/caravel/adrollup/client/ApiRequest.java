@@ -29,9 +29,10 @@ public record ApiRequest(
     return withBody("application/json", json.toString().getBytes(UTF_8));
   }
 
+  /** Returns this request with a body of bytes, which are not copied. */
   public ApiRequest withBody(String contentType, byte[] bytes) {
     return new ApiRequest(
-            method, path, headers, HttpRequest.BodyPublishers.ofByteArray(bytes), isIdempotent)
+            method, path, headers, RequestBodies.wrapBytes(bytes, bytes.length), isIdempotent)
         .withHeader("Content-Type", contentType);
   }
 
