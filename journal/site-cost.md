@@ -1,0 +1,54 @@
+# CPU cost of a site node
+
+**Problem.** Ingest should cost half of ClickHouse's CPU time, about 4.5 µs an event over all nodes. Sites alone took 7.
+
+## Roofline (estimates, per event of 429 bytes that encodes to 55)
+
+| Stage | Bound | Estimate | Measured, after a minute |
+|---|---|---|---|
+| Receive | Three copies of 429 bytes | 0.15 µs | 0.32 µs |
+| Parse and encode | [ingest-parsing.md](ingest-parsing.md) | 0.6 µs | 1.36 µs |
+| Two replications and one fetch | Five passes of AES and of the kernel over 55 bytes | 0.15 µs | 0.50 µs |
+| Three writes | Page cache, 165 bytes | 0.1 µs | 0.58 µs |
+| Protocol | Ten messages per 5,000 events | 0.02 µs | 0.32 µs |
+
+The measured column is CPU time by thread name on a 32-core machine at 1.5M events/s, before the parser's last two changes.
+
+## What the profile showed
+
+A node gets only 10 to 30 requests a second. Its per-request code therefore stays in the JIT's profiling tier for many
+minutes, where one step of the protocol costs about 0.5 ms, and 18 copies of C2 took 2 to 3 cores meanwhile.
+
+Four changes were made together, and their separate gains were not measured: BoringSSL for node connections, the tail of a
+stream served from memory, workers woken last-in first-out, and the new parser. With default JVM options, sites then took
+4.3 µs, of which the parser took 1.4 instead of 3.3.
+
+## JVM options
+
+The three nodes of every site had different options in one run, so each variant received the same 500,000 events/s.
+Cells give µs an event, with C2's part in parentheses.
+
+| Options | 0 to 30 s | 50 to 65 s |
+|---|---|---|
+| G1, defaults | 5.7 (1.2) | 4.3 (0.6) |
+| Serial collector, 4 processors, C2's thresholds times ten | 5.2 (0.3) | 4.3 (0.2) |
+| Serial collector, 4 processors, all thresholds divided by ten | 6.7 (3.0) | 3.7 (0.6) |
+
+Local clusters on large machines take the lower thresholds. They keep G1: the collector was 1% in every variant, and a
+serial collection of a full heap would stop a node for seconds. Young pauses of 40 to 57 ms came with growth of the young
+generation into untouched memory; with a bounded one they were 3 to 4 ms.
+
+## Tried and left out
+
+Zero-filling log files ahead of the writer was expected to halve fsync, which then has no size to record. Three writers
+at 300 appends a second, on a disk that other loads shared; p50 and p99 in ms:
+
+| | 9 KB | 70 KB |
+|---|---|---|
+| Append (kept) | 1.8, 10.9 | 0.83, 3.1 |
+| `fallocate` | 1.2, 7.7 | 0.82, 1.9 |
+| Zero-filled beforehand | 0.62, 1.7 | 0.62, 3.3 |
+| Zero-filled 1 MB ahead | 0.47, 4.4 | 0.55, 4.6 |
+
+The first two 9 KB cells are slower than the 70 KB ones, so they show mostly the other loads. The remaining 0.2 to 0.3 ms
+did not justify writing every byte twice. That file system had no journal; one with a journal may gain more.
