@@ -28,11 +28,12 @@ public final class EventRecord {
   /** By field index: a string's UTF-8 length, a type code, 0 or 1 for a boolean, or the integer. */
   private final long[] values = new long[FIELD_COUNT];
 
-  /** The UTF-8 of this record's strings, at the offsets in stringStarts. */
+  /** The UTF-8 of the strings that were set from characters. */
   private final byte[] stringBytes = new byte[FIELD_COUNT * SLOT_BYTES];
 
+  // By field index: the array that holds a string's UTF-8, and its offset there.
+  private final byte[][] stringSources = new byte[FIELD_COUNT][];
   private final int[] stringStarts = new int[FIELD_COUNT];
-  private final byte[] tuple = new byte[Tuples.MAX_TUPLE_BYTES];
   private final char[] asciiChars = new char[64];
   private int stringByteCount;
 
@@ -49,6 +50,7 @@ public final class EventRecord {
   EventRecord(ReadOptions options, EventRules rules) {
     this.options = options;
     this.rules = rules;
+    Arrays.fill(stringSources, stringBytes);
   }
 
   /** Prepares for another input. With isCsv, the spellings of {@link CsvValues} are accepted. */
@@ -83,13 +85,15 @@ public final class EventRecord {
     }
   }
 
-  /** Sets field from its text form, the valid UTF-8 utf8[start, end). */
+  /**
+   * Sets field from its text form, the valid UTF-8 utf8[start, end), which must not change until
+   * the record is finished.
+   */
   void setUtf8(EventField field, byte[] utf8, int start, int end) {
     int length = end - start;
     if (field.kind == Kind.STRING && isValidLength(field, length)) {
       if (markPresent(field)) {
-        System.arraycopy(utf8, start, stringBytes, stringByteCount, length);
-        finishString(field, length);
+        setString(field, utf8, start, length);
       }
     } else if (length <= asciiChars.length && widenAscii(utf8, start, length)) {
       setText(field, asciiChars, 0, length);
@@ -169,24 +173,26 @@ public final class EventRecord {
   /** Adds this event to builder. Valid only during {@link EventSink#acceptEvent}. */
   public void appendTo(EventBatchBuilder builder) {
     int idStart = stringStarts[EventField.EVENT_ID.index];
-    builder.setIdText(stringBytes, idStart, idStart + getInt(EventField.EVENT_ID));
+    builder.setIdText(
+        stringSources[EventField.EVENT_ID.index], idStart, idStart + getInt(EventField.EVENT_ID));
     // The dimension fields are consecutive, in the order of their groups' tuples.
     int index = EventField.ADVERTISER.index;
     for (int groupIndex = 0; groupIndex < DimensionGroup.COUNT; groupIndex++) {
       DimensionGroup group = DimensionGroup.ALL.get(groupIndex);
-      int tupleEnd = 0;
+      byte[] tuple = builder.reserveTuple(group);
+      int tupleEnd = builder.getTupleStart(group);
       for (int endIndex = index + group.getDimensionCount(); index < endIndex; index++) {
         tupleEnd =
             group.isNumeric()
                 ? Tuples.writeLong(values[index], tuple, tupleEnd)
                 : Tuples.writeString(
-                    stringBytes,
+                    stringSources[index],
                     stringStarts[index],
                     stringStarts[index] + (int) values[index],
                     tuple,
                     tupleEnd);
       }
-      builder.setTuple(group, tuple, 0, tupleEnd);
+      builder.finishTuple(group, tupleEnd);
     }
     builder.finishRow(
         getLong(EventField.EVENT_TIME),
@@ -204,7 +210,7 @@ public final class EventRecord {
 
   /** Returns a string field. */
   public String getString(EventField field) {
-    return new String(stringBytes, stringStarts[field.index], getInt(field), UTF_8);
+    return new String(stringSources[field.index], stringStarts[field.index], getInt(field), UTF_8);
   }
 
   private int getInt(EventField field) {
@@ -268,7 +274,8 @@ public final class EventRecord {
     if (isCsv) {
       CsvValues.checkString(field, text, start, end);
     }
-    finishString(field, length);
+    setString(field, stringBytes, target, length);
+    stringByteCount += length;
   }
 
   /** Copies utf8[start, start + length) to asciiChars, and returns whether it is ASCII. */
@@ -281,10 +288,14 @@ public final class EventRecord {
     return byteBits >= 0;
   }
 
-  private void finishString(EventField field, int length) {
-    stringStarts[field.index] = stringByteCount;
+  @SuppressWarnings("ReferenceEquality")
+  private void setString(EventField field, byte[] source, int start, int length) {
+    // The test avoids the collector's write barrier.
+    if (stringSources[field.index] != source) {
+      stringSources[field.index] = source;
+    }
+    stringStarts[field.index] = start;
     values[field.index] = length;
-    stringByteCount += length;
   }
 
   private static boolean isValidLength(EventField field, int length) {

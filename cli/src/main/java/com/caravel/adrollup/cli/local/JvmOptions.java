@@ -14,7 +14,7 @@ final class JvmOptions {
       List.of("-Xms16m", "-Xmx1g", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
 
   private static final int SMALL_MACHINE_CORE_COUNT = 4;
-private static final int SERVER_CORE_COUNT = 24;
+  private static final int SERVER_CORE_COUNT = 24;
   private static final double CENTRAL_MEMORY_SHARE = 0.4;
   private static final double SITE_MEMORY_SHARE = 0.15;
   private static final long MIN_HEAP_MIB = 512;
@@ -29,8 +29,11 @@ private static final int SERVER_CORE_COUNT = 24;
           "-XX:Tier4CompileThreshold=150000",
           "-XX:Tier4BackEdgeThreshold=400000");
 
-  // A site node takes few, large requests, so its code would stay in the profiling tier for many minutes. A bounded young generation reuses memory that is already mapped (journal/site-cost.md).
-  private static final List<String> LARGE_MACHINE_SITE_OPTIONS = List.of("-XX:CompileThresholdScaling=0.1", "-XX:MaxNewSize=192m");
+  // A site node takes few, large requests, so its code would stay in the profiling tier for many
+  // minutes. A bounded young generation reuses memory that is already mapped
+  // (journal/site-cost.md).
+  private static final List<String> LARGE_MACHINE_SITE_OPTIONS =
+      List.of("-XX:CompileThresholdScaling=0.1", "-XX:MaxNewSize=192m");
 
   private JvmOptions() {}
 
@@ -57,11 +60,12 @@ private static final int SERVER_CORE_COUNT = 24;
       options.addAll(
           List.of(
               "-Xms" + heapMib / 2 + "m", "-XX:+UseTransparentHugePages", VECTOR_MODULE_OPTION));
-options.addAll(central ? List.of() : LARGE_MACHINE_SITE_OPTIONS);
+      options.addAll(central ? List.of() : LARGE_MACHINE_SITE_OPTIONS);
     }
-if (Runtime.getRuntime().availableProcessors() >= SERVER_CORE_COUNT) {
-// Otherwise the first use of heap pages happens within collector pauses.
-options.add("-XX:+AlwaysPreTouch"); }
+    if (Runtime.getRuntime().availableProcessors() >= SERVER_CORE_COUNT) {
+      // Otherwise the first use of heap pages happens within collector pauses.
+      options.add("-XX:+AlwaysPreTouch");
+    }
     if (overrides.contains("-Xmx")) {
       options.removeIf(option -> option.startsWith("-Xms"));
     }

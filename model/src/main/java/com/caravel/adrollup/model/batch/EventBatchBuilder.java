@@ -84,8 +84,26 @@ public final class EventBatchBuilder {
    * Sets the unfinished row's tuple of group from bytes[start, end), in the form of {@link Tuples}.
    */
   public void setTuple(DimensionGroup group, byte[] bytes, int start, int end) {
+    int position = getTupleStart(group);
+    System.arraycopy(bytes, start, reserveTuple(group), position, end - start);
+    finishTuple(group, position + end - start);
+  }
+
+  /**
+   * Returns an array into which the unfinished row's tuple of group may be written directly, from
+   * {@link #getTupleStart} on. {@link #finishTuple} then sets it.
+   */
+  public byte[] reserveTuple(DimensionGroup group) {
+    return dictionaries[group.getIndex()].reserveQueueBytes();
+  }
+
+  public int getTupleStart(DimensionGroup group) {
+    return dictionaries[group.getIndex()].getQueueEnd();
+  }
+
+  public void finishTuple(DimensionGroup group, int end) {
     dictionaries[group.getIndex()].queueTuple(
-        bytes, start, end, rowCount, columns.codesByGroup[group.getIndex()]);
+        end, rowCount, columns.codesByGroup[group.getIndex()]);
     assignedPartBits |= 1 << group.getIndex();
   }
 

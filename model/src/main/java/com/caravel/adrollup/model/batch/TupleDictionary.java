@@ -1,5 +1,6 @@
 package com.caravel.adrollup.model.batch;
 
+import com.caravel.adrollup.model.event.Tuples;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Arrays;
@@ -14,7 +15,7 @@ final class TupleDictionary {
   private final int[] queuedOffsets = new int[QUEUE_LENGTH + 1];
   private final int[] queuedRows = new int[QUEUE_LENGTH];
   private final int[] queuedHashes = new int[QUEUE_LENGTH];
-  private byte[] queuedBytes = new byte[128];
+  private byte[] queuedBytes = {};
   private int queuedCount;
 
   private byte[] bytes = new byte[128];
@@ -29,18 +30,25 @@ final class TupleDictionary {
     return internTuple(source, start, end, hashTuple(source, start, end));
   }
 
-  /**
-   * Queues the tuple source[start, end) of row, and interns the queue into codes once it is full.
-   */
-  void queueTuple(byte[] source, int start, int end, int row, int[] codes) {
-    int position = queuedOffsets[queuedCount];
-    int length = end - start;
-    if (position + length > queuedBytes.length) {
-      queuedBytes = Arrays.copyOf(queuedBytes, 2 * (position + length));
+  /** Returns the queue's bytes, with room for any tuple at {@link #getQueueEnd}. */
+  byte[] reserveQueueBytes() {
+    int requiredLength = getQueueEnd() + Tuples.MAX_TUPLE_BYTES;
+    if (requiredLength > queuedBytes.length) {
+      queuedBytes = Arrays.copyOf(queuedBytes, requiredLength + requiredLength / 2);
     }
-    System.arraycopy(source, start, queuedBytes, position, length);
+    return queuedBytes;
+  }
+
+  int getQueueEnd() {
+    return queuedOffsets[queuedCount];
+  }
+
+  /**
+   * Queues the tuple of row that has been written up to end. A full queue is interned into codes.
+   */
+  void queueTuple(int end, int row, int[] codes) {
     queuedRows[queuedCount] = row;
-    queuedOffsets[++queuedCount] = position + length;
+    queuedOffsets[++queuedCount] = end;
     if (queuedCount == QUEUE_LENGTH) {
       internQueuedTuples(codes);
     }
