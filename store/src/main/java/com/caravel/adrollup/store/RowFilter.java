@@ -1,6 +1,7 @@
 package com.caravel.adrollup.store;
 
 import com.caravel.adrollup.model.event.DimensionGroup;
+import org.jspecify.annotations.Nullable;
 
 /** Conditions that an export tests before it decodes a row. One worker at a time calls it. */
 public interface RowFilter {
@@ -9,4 +10,9 @@ public interface RowFilter {
 
   /** Tests a row whose tuples are accepted, by its id in the form of {@code EventIds}. */
   boolean acceptsId(long advertiser, int typeCode, byte[] id);
+
+  /**
+   * Returns the only event times to read for advertiser, distinct and ascending, or null for all.
+   */
+  long @Nullable [] getTimesMs(long advertiser);
 }

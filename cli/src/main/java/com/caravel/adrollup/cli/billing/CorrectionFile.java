@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,8 +38,6 @@ final class CorrectionFile implements EventSink {
   private static final long ABSENT_AMOUNT = Long.MIN_VALUE;
   private static final List<EventField> AMOUNT_FIELDS =
       List.of(EventField.COST_MICROS, EventField.REVENUE_MICROS);
-  // Named events that are closer than this are read with one range request.
-  private static final long MAX_GAP_MS = 3_600_000;
 
   private record Identity(long advertiser, long timeMs, String type, String eventId) {}
 
@@ -98,27 +97,10 @@ final class CorrectionFile implements EventSink {
   /** Corrects the named events that are stored, and returns a description of each of the others. */
   List<String> applyCorrections(Corrector corrector) throws IOException, InterruptedException {
     List<Identity> identities = new ArrayList<>(amountsByIdentity.keySet());
-    identities.sort(
-        Comparator.comparingLong(Identity::advertiser).thenComparingLong(Identity::timeMs));
-    int startIndex = 0;
-    for (int index = 1; index <= identities.size(); index++) {
-      Identity last = identities.get(index - 1);
-      if (index == identities.size()
-          || index - startIndex == RawPages.PAGE_SIZE
-          || identities.get(index).advertiser() != last.advertiser()
-          || identities.get(index).timeMs() - last.timeMs() > MAX_GAP_MS) {
-        ObjectNode selection =
-            Json.MAPPER
-                .createObjectNode()
-                .put("advertiser", last.advertiser())
-                .put("from", identities.get(startIndex).timeMs())
-                .put("to", last.timeMs() + 1)
-                .put("include_void", true);
-        ArrayNode eventIds = selection.putArray("event_ids");
-        identities.subList(startIndex, index).forEach(identity -> eventIds.add(identity.eventId()));
-        corrector.readEvents(selection, stored -> correctIfNamed(corrector, stored));
-        startIndex = index;
-      }
+    identities.sort(Comparator.comparingLong(Identity::timeMs));
+    for (List<Identity> group :
+        identities.stream().gather(Gatherers.windowFixed(RawPages.PAGE_SIZE)).toList()) {
+      corrector.readEvents(createSelection(group), stored -> correctIfNamed(corrector, stored));
     }
     return identities.stream()
         .filter(amountsByIdentity::containsKey)
@@ -131,6 +113,25 @@ final class CorrectionFile implements EventSink {
                         Instant.ofEpochMilli(identity.timeMs()),
                         Json.MAPPER.valueToTree(identity.eventId()).toString()))
         .toList();
+  }
+
+  private static ObjectNode createSelection(List<Identity> sortedIdentities) {
+    ObjectNode selection =
+        Json.MAPPER
+            .createObjectNode()
+            .put("from", sortedIdentities.getFirst().timeMs())
+            .put("to", sortedIdentities.getLast().timeMs() + 1)
+            .put("include_void", true);
+    ArrayNode elements = selection.putArray("identities");
+    for (Identity identity : sortedIdentities) {
+      elements
+          .addObject()
+          .put("advertiser", identity.advertiser())
+          .put("type", identity.type())
+          .put("event_time", identity.timeMs())
+          .put("event_id", identity.eventId());
+    }
+    return selection;
   }
 
   private void correctIfNamed(Corrector corrector, ObjectNode stored) {

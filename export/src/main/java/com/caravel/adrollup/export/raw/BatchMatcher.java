@@ -2,6 +2,7 @@ package com.caravel.adrollup.export.raw;
 
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.batch.TupleTable;
+import com.caravel.adrollup.model.event.EventIdentity;
 import com.caravel.adrollup.model.event.Tuples;
 import com.caravel.adrollup.model.query.Filter;
 import com.caravel.adrollup.model.query.ReportQuery;
@@ -9,18 +10,23 @@ import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.ZonedDateTime;
 import java.util.BitSet;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the rows of a batch that a query and a selector match. Immutable. */
 final class BatchMatcher {
   private final ReportQuery query;
   private final EventSelector selector;
   private final Predicate<ByteBuffer> idMatcher;
+  private final @Nullable Set<EventIdentity> identities;
 
   BatchMatcher(ReportQuery query, EventSelector selector) {
     this.query = query;
     this.selector = selector;
     idMatcher = selector.createIdMatcher();
+    identities = selector.identities() == null ? null : new HashSet<>(selector.identities());
   }
 
   /** Returns the indexes of the matching rows, ascending. */
@@ -53,7 +59,8 @@ final class BatchMatcher {
         && (query.advertiser() == null || batch.getAdvertisers()[row] == query.advertiser())
         && (selector.includeVoid() || !batch.getVoidFlags()[row])
         && (selector.type() == null || batch.getTypeCodes()[row] == selector.type().getCode())
-        && matchesTime(batch.getEventTimesMs()[row]);
+        && matchesTime(batch.getEventTimesMs()[row])
+        && (identities == null || identities.contains(batch.getEvent(row).getIdentity()));
   }
 
   private boolean matchesTime(long timeMs) {

@@ -22,6 +22,7 @@ import java.util.function.ToLongFunction;
 final class EventScanOperation<S extends EventScan<R>, R> extends ShardOperation<S, R> {
   private static final int BATCH_ROWS = 8_192;
   private static final int ROWS_PER_MICROSECOND = 4;
+  private static final long MICROSECONDS_PER_IDENTITY = 20;
 
   private final ToLongFunction<R> sizeEstimator;
   private final EventLoop loop;
@@ -47,7 +48,8 @@ final class EventScanOperation<S extends EventScan<R>, R> extends ShardOperation
         .thenApply(
             plan ->
                 new ShardTask<>(
-                    plan.getStats().rawRowCount() / ROWS_PER_MICROSECOND,
+                    estimateCostMicros(
+                        request.parameters().selector(), plan.getStats().rawRowCount()),
                     cancellation -> scanRows(request, snapshot, cancellation)));
   }
 
@@ -88,5 +90,11 @@ final class EventScanOperation<S extends EventScan<R>, R> extends ShardOperation
                       return batch != null && collector.addRows(batch, matcher.findRows(batch));
                     }))
         .thenCompose(_ -> loop.offload(WorkerPool.QUERY, collector::buildResult));
+  }
+
+  private static long estimateCostMicros(EventSelector selector, long rowCount) {
+    return selector.identities() == null
+        ? rowCount / ROWS_PER_MICROSECOND
+        : MICROSECONDS_PER_IDENTITY * selector.identities().size();
   }
 }

@@ -1,12 +1,11 @@
 package com.caravel.adrollup.export.raw;
 
+import com.caravel.adrollup.model.event.EventIdentity;
 import com.caravel.adrollup.model.event.EventIds;
 import com.caravel.adrollup.model.event.EventType;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,17 +16,13 @@ import org.jspecify.annotations.Nullable;
  */
 public record EventSelector(
     @Nullable EventType type,
-    @Nullable List<String> eventIds,
+    @Nullable String eventId,
+    @Nullable List<EventIdentity> identities,
     @Nullable Integer hourOfDay,
     @Nullable Integer dayOfWeek,
     boolean includeVoid) {
-  /** Returns a test of eventIds on ids in the form of {@link EventIds}. */
+  /** Returns a test of eventId on ids in the form of {@link EventIds}. */
   Predicate<ByteBuffer> createIdMatcher() {
-    if (eventIds == null) {
-      return _ -> true;
-    }
-    Set<ByteBuffer> encodedIds =
-        eventIds.stream().map(EventIds::encode).map(ByteBuffer::wrap).collect(Collectors.toSet());
-    return encodedIds.size() == 1 ? encodedIds.iterator().next()::equals : encodedIds::contains;
+    return eventId == null ? _ -> true : ByteBuffer.wrap(EventIds.encode(eventId))::equals;
   }
 }

@@ -2,6 +2,7 @@ package com.caravel.adrollup.export.raw;
 
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.event.EventIdentity;
 import com.caravel.adrollup.model.event.EventIds;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.query.FieldNames;
@@ -11,6 +12,7 @@ import com.caravel.adrollup.model.query.RequestValue;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.ZoneId;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +33,7 @@ public record RawRequest(
       List.of(
           "type",
           "event_id",
-          "event_ids",
+          "identities",
           "hour_of_day",
           "day_of_week",
           "include_void",
@@ -46,7 +48,10 @@ public record RawRequest(
     EventSelector selector =
         new EventSelector(
             type.isPresent() ? type.asChoice(TYPES) : null,
-            parseEventIds(request.getField("event_id"), request.getField("event_ids")),
+            request.getField("event_id").isPresent()
+                ? parseEventId(request.getField("event_id"))
+                : null,
+            parseIdentities(request.getField("identities"), query.timeZone()),
             parseOrdinal(request.getField("hour_of_day"), 0, 23),
             parseOrdinal(request.getField("day_of_week"), 1, 7),
             request.getField("include_void").asFlag());
@@ -81,16 +86,25 @@ public record RawRequest(
     }
   }
 
-  private static @Nullable List<String> parseEventIds(RequestValue eventId, RequestValue eventIds) {
-    if (!eventIds.isPresent()) {
-      return eventId.isPresent() ? List.of(parseEventId(eventId)) : null;
+  private static @Nullable List<EventIdentity> parseIdentities(
+      RequestValue value, ZoneId timeZone) {
+    if (!value.isPresent()) {
+      return null;
     }
-    List<String> ids = eventIds.mapElements(RawRequest::parseEventId);
-    if (eventId.isPresent() || ids.size() > MAX_LIMIT) {
-      throw eventIds.createMismatchError(
-          "at most %d ids, and no event_id beside them".formatted(MAX_LIMIT));
+    List<EventIdentity> identities = value.mapElements(element -> parseIdentity(element, timeZone));
+    if (identities.size() > MAX_LIMIT) {
+      throw value.createMismatchError("at most " + MAX_LIMIT + " identities");
     }
-    return ids;
+    return identities;
+  }
+
+  private static EventIdentity parseIdentity(RequestValue value, ZoneId timeZone) {
+    value.checkFields(List.of("advertiser", "type", "event_time", "event_id"));
+    return new EventIdentity(
+        value.getField("advertiser").asInteger(0),
+        value.getField("type").asChoice(TYPES),
+        value.getField("event_time").asTimeMs(timeZone),
+        parseEventId(value.getField("event_id")));
   }
 
   private static String parseEventId(RequestValue eventId) {

@@ -1,14 +1,17 @@
 package com.caravel.adrollup.export.raw;
 
 import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.model.event.EventIdentity;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.query.Filter;
 import com.caravel.adrollup.store.RowFilter;
 import java.nio.ByteBuffer;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class ScanPrefilter implements RowFilter {
   private final Map<DimensionGroup, Filter> filtersByGroup = new EnumMap<>(DimensionGroup.class);
   private final Predicate<ByteBuffer> idMatcher;
+  private final @Nullable Map<Long, long[]> timesByAdvertiser;
   private final @Nullable EventType type;
   private final EventScan.Collector<?> collector;
 
@@ -25,6 +29,7 @@ final class ScanPrefilter implements RowFilter {
     this.collector = collector;
     type = selector.type();
     idMatcher = selector.createIdMatcher();
+    timesByAdvertiser = selector.identities() == null ? null : groupTimes(selector.identities());
     for (DimensionGroup group : DimensionGroup.ALL) {
       filtersByGroup.put(
           group,
@@ -45,5 +50,27 @@ final class ScanPrefilter implements RowFilter {
     return idMatcher.test(ByteBuffer.wrap(id))
         && (type == null || type.getCode() == typeCode)
         && collector.needsId(advertiser, typeCode, id);
+  }
+
+  @Override
+  public long @Nullable [] getTimesMs(long advertiser) {
+    return timesByAdvertiser == null
+        ? null
+        : timesByAdvertiser.getOrDefault(advertiser, new long[0]);
+  }
+
+  private static Map<Long, long[]> groupTimes(List<EventIdentity> identities) {
+    return identities.stream()
+        .collect(
+            Collectors.groupingBy(
+                EventIdentity::advertiser,
+                Collectors.collectingAndThen(
+                    Collectors.toList(),
+                    group ->
+                        group.stream()
+                            .mapToLong(EventIdentity::eventTimeMs)
+                            .sorted()
+                            .distinct()
+                            .toArray())));
   }
 }

@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -66,7 +67,22 @@ class RawEventServiceTest {
     Event voided = EVENTS.get(5).toBuilder().setRevision(1).setVoid(true).build();
     assertThat(readAllPages(service::listEvents, "'event_id': 'e5'"))
         .containsExactly(EVENTS.get(5));
-    assertThat(readAllPages(service::listEvents, "'event_ids': ['e5', 'absent', 'e7']"))
+    String identities =
+        Stream.of(
+                EVENTS.get(5),
+                EVENTS.get(7),
+                Event.builder("e7", EVENTS.get(5).eventTimeMs(), EVENTS.get(7).type(), 1).build())
+            .map(
+                event ->
+                    "{'advertiser': %d, 'type': '%s', 'event_time': %d, 'event_id': '%s'}"
+                        .formatted(
+                            event.advertiser(),
+                            event.type().getApiName(),
+                            event.eventTimeMs(),
+                            event.eventId()))
+            .toList()
+            .toString();
+    assertThat(readAllPages(service::listEvents, "'identities': " + identities))
         .containsExactlyInAnyOrder(EVENTS.get(5), EVENTS.get(7));
     cluster.simulation.await(cluster.foldEvents(List.of(voided)));
     assertThat(readAllPages(service::listEvents, "'event_id': 'e5'")).isEmpty();

@@ -147,7 +147,10 @@ components:
       properties:
         type: {enum: [impression, click, conversion]}
         event_id: {type: string}
-        event_ids: {type: array, maxItems: 10000, items: {type: string}}
+        identities:
+          type: array
+          maxItems: 10000
+          items: {type: object, required: [advertiser, type, event_time, event_id]}
         hour_of_day: {type: integer, minimum: 0, maximum: 23}
         day_of_week: {type: integer, minimum: 1, maximum: 7}
         include_void: {type: boolean}

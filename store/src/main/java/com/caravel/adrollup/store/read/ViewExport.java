@@ -180,7 +180,10 @@ final class ViewExport implements RowExport {
         .forEach(segment -> runs.addAll(segment.createRuns(request.advertiser())));
     runs.sort(Comparator.comparingInt(RowRun::sectionId));
     for (RowRun run : RowRun.sliceRuns(runs, fromMs, nextDayFromMs)) {
-      runsByAdvertiser.computeIfAbsent(run.getAdvertiser(), _ -> new ArrayList<>()).add(run);
+      long[] timesMs = filter == null ? null : filter.getTimesMs(run.getAdvertiser());
+      for (RowRun part : timesMs == null ? List.of(run) : run.selectTimes(timesMs)) {
+        runsByAdvertiser.computeIfAbsent(run.getAdvertiser(), _ -> new ArrayList<>()).add(part);
+      }
     }
     runsByAdvertiser.keySet().removeAll(retention.purgedAdvertisers());
     runsByAdvertiser.keySet().removeIf(advertiser -> !request.advertiserFilter().test(advertiser));

@@ -38,6 +38,22 @@ public record RowRun(SortedRows source, int sectionId, int startRow, int endRow)
     return runs.stream().mapToInt(run -> run.source.getIdWordCount()).max().orElse(1);
   }
 
+  /**
+   * Returns the non-empty parts whose times are among timesMs, which are distinct and ascending.
+   */
+  public List<RowRun> selectTimes(long[] timesMs) {
+    List<RowRun> parts = new ArrayList<>();
+    int row = startRow;
+    for (int index = 0; index < timesMs.length && row < endRow; index++) {
+      int start = source.findRow(row, endRow, timesMs[index]);
+      row = source.findRow(start, endRow, timesMs[index] + 1);
+      if (start < row) {
+        parts.add(new RowRun(source, sectionId, start, row));
+      }
+    }
+    return parts;
+  }
+
   public int getRowCount() {
     return endRow - startRow;
   }
