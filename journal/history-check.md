@@ -57,3 +57,21 @@ is final, within the same time limit as before, and then reads as it did.
 A separate script made 185 assertions on formats, limits, error codes, scopes, conflict order, 64-bit
 extremes, time zones, completeness and `max_outage` against a one-site cluster. None failed. It did not
 cover results of a million rows.
+
+## Review of changed fault tests
+
+Somebody who had not written the changes compared each test before and after.
+
+| Change | Verdict |
+|---|---|
+| The final reads wait for each replica's watermark before they pause its peers | As strict. The comparisons are the same, and a replica that never catches up still fails after five minutes. |
+| `--max-clock-offset` | As strict by default, which is 0 and applies to every run on one machine. A larger value hides a watermark that is overstated by less than it. |
+| The simulated operator publishes a lost topology version again | As strict: the command does the same, and the limits and seeds are unchanged. The simulated operator knows every installed version, whereas the command knows those that it has seen. |
+| `ArchiveRecoveryTest` waits until the sites have deleted their logs | Stricter. The replicas can no longer fold the rows again instead of using the archive. |
+| The simulator heals a cut link for removed nodes too | A fix of the harness, which left a cut in place after all faults had ended. |
+| `RetentionTest` no longer expects a split to be refused after expiry | Splits are now allowed. `SplitAfterExpiryTest` checks their counts. |
+| `MirrorAssignmentTest` | It checks a tighter balance, but no longer that adding a shard moves few groups. The assignment does not promise that any more. |
+| The ingest overload scenario | Another workload: an open loop at five times the capacity, on one node, with padded events. It tests refusals more severely, but its rates say nothing about ordinary events. |
+
+The check itself had a gap. It asked only for the large advertiser or for all, from 2020 on, so no home replica
+could have answered. Each query now has a second one for the advertiser of a write near the watermark.

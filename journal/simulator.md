@@ -44,3 +44,16 @@ them (80 million pending, 44 GB resident). One seed in 64 now has that size.
 After that, and with most runs shortened from 15 to 10 simulated seconds, 100,000 seeds passed at 0.14 s of
 CPU each. Two of 3,000 seeds with topology changes did not finish their change; whether the harness or the
 product is at fault is open. `LongOutageTest` without skipping idle time was stopped unfinished after six minutes.
+
+## Home replicas and the archive
+
+The simulator had home replicas in a sixth of its seeds, but about one query in three could use them, nothing
+counted the answers that did, and it had no archive, purge or expiry. `--tiers` adds those as a separate mode,
+so that the existing seeds keep their workloads. In its first 60 seeds, 21% of the answers came from a home replica.
+
+Those seeds passed, although reading the code had shown two wrong answers. Each now has its own test.
+
+| Symptom | Cause | Why 60 random seeds are not enough |
+|---|---|---|
+| A purged advertiser had a cost of -5 until the next flush | Planning hid its segments, but not the retractions and rows in the memtables. | It needs a query during a slow flush, and a correction in that memtable. |
+| A home replica answered without events before its watermark | Its copy from the shards started at a floor computed from the wall clock, not at the store's own floor. | It needs a clock that jumps forward and back between two maintenance rounds. |
