@@ -20,7 +20,7 @@ export function CompletenessBanner({ completeness }: { completeness: Completenes
       <strong>{status}</strong>{" "}
       {status === "partial"
         ? `Events are delayed from ${describeSites(sites.filter((site) => site.delayed)).join(", ")}.`
-        : `All ${sites.length} sites are counted through ${formatTime(watermark)}. Late events can still change figures after ${formatTime(closed_before)}.`}
+        : `${sites.length === 1 ? "The site is" : `All ${sites.length} sites are`} counted through ${formatTime(watermark)}. Late events can still change figures after ${formatTime(closed_before)}.`}
       {data_loss.map((loss) => ` Data of ${loss.site} was declared lost: ${loss.reason}.`)}
     </p>
   );

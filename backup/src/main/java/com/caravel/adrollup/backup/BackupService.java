@@ -153,7 +153,7 @@ public final class BackupService implements AutoCloseable {
       }
       error = null;
     } catch (IOException | RuntimeException e) {
-      error = e.toString();
+      error = e.getClass() == IOException.class ? String.valueOf(e.getMessage()) : e.toString();
       LOGGER.warn("The backup of shard={} failed, and will be repeated: {}", shard.id(), error);
     }
     if (requested) {

@@ -32,6 +32,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -45,43 +46,37 @@ import picocli.CommandLine.Command;
     version = "adrollup 0.1.0",
     usageHelpWidth = 100,
     exitCodeListHeading = "%nExit codes:%n",
-    exitCodeList = {"0:Success", "1:The operation failed", "2:Invalid arguments"},
-    subcommands = {
-      DemoCommand.class,
-      LocalCommand.class,
-      QueryCommand.class,
-      ReportCommand.class,
-      RawCommand.class,
-      ReconcileCommand.class,
-      StatementCommand.class,
-      CorrectCommand.class,
-      InitCommand.class,
-      NodeCommand.class,
-      TokenCommand.class,
-      CatalogCommand.class,
-      CertificateCommand.class,
-      StatusCommand.class,
-      QueriesCommand.class,
-      SiteCommand.class,
-      SettingsCommand.class,
-      TopologyCommand.class,
-      BackupCommand.class,
-      RetentionCommand.class,
-      LoadCommand.class,
-      KafkaSourceCommand.class,
-      CommandLine.HelpCommand.class,
-    })
+    exitCodeList = {"0:Success", "1:The operation failed", "2:Invalid arguments"})
 public final class Main {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          DemoCommand.class,
+          LocalCommand.class,
+          QueryCommand.class,
+          ReportCommand.class,
+          RawCommand.class,
+          ReconcileCommand.class,
+          StatementCommand.class,
+          CorrectCommand.class,
+          InitCommand.class,
+          NodeCommand.class,
+          TokenCommand.class,
+          CatalogCommand.class,
+          CertificateCommand.class,
+          StatusCommand.class,
+          QueriesCommand.class,
+          SiteCommand.class,
+          SettingsCommand.class,
+          TopologyCommand.class,
+          BackupCommand.class,
+          RetentionCommand.class,
+          LoadCommand.class,
+          KafkaSourceCommand.class);
+
   private Main() {}
 
   public static void main(String[] arguments) {
-    // Reading the annotations of every command takes a fifth of a node's start.
-    boolean runsNode =
-        arguments.length == 3 && arguments[0].equals("node") && arguments[1].equals("--config");
-    int exitCode =
-        runsNode
-            ? createCommandLine(new NodeCommand()).execute(arguments[1], arguments[2])
-            : createCommandLine(new Main()).execute(arguments);
+    int exitCode = runCommand(arguments);
     // PrintStream hides write errors, so a full disk would leave a truncated file and exit code 0.
     if (exitCode == CommandLine.ExitCode.OK && System.out.checkError()) {
       System.err.println("adrollup: Cannot write everything to standard output");
@@ -90,15 +85,41 @@ public final class Main {
     System.exit(exitCode);
   }
 
+  /** Runs {@code adrollup} with arguments in this process, and returns the exit code. */
+  public static int runCommand(String... arguments) {
+    CommandLine root = new CommandLine(new Main());
+    // Reading the options of every subcommand would double the start-up time of a short command.
+    for (Class<?> subcommand : SUBCOMMANDS) {
+      if (arguments.length > 0
+          && subcommand.getAnnotation(Command.class).name().equals(arguments[0])) {
+        return configureParser(root.addSubcommand(subcommand)).execute(arguments);
+      }
+    }
+    SUBCOMMANDS.forEach(root::addSubcommand);
+    return configureParser(root.addSubcommand(CommandLine.HelpCommand.class)).execute(arguments);
+  }
+
   /** Returns a parser for command that prints expected failures as one line. */
   public static CommandLine createCommandLine(Object command) {
-    return new CommandLine(command)
+    return configureParser(new CommandLine(command));
+  }
+
+  private static CommandLine configureParser(CommandLine parser) {
+    return parser
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
-        .registerConverter(Duration.class, Units::parseDuration)
+        .registerConverter(Duration.class, Main::parseDuration)
         .setExecutionExceptionHandler(
             (failure, commandLine, _) -> reportFailure(failure, commandLine.getErr()));
+  }
+
+  private static Duration parseDuration(String text) {
+    try {
+      return Units.parseDuration(text);
+    } catch (IllegalArgumentException e) {
+      throw new CommandLine.TypeConversionException(e.getMessage());
+    }
   }
 
   private static int reportFailure(Throwable failure, PrintWriter errorOutput) {

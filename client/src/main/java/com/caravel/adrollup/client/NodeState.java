@@ -1,8 +1,10 @@
 package com.caravel.adrollup.client;
 
+import java.net.ConnectException;
 import java.net.URI;
+import java.nio.channels.UnresolvedAddressException;
+import java.security.cert.CertPathBuilderException;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** The backoff of one node. Times are values of System.nanoTime. Not thread-safe. */
@@ -44,11 +46,28 @@ final class NodeState {
     retryTimeNanos = nowNanos + Math.max(delayNanos, getRetryDelayNanos(nowNanos));
   }
 
-  /** Describes a failed request. The JDK's connection errors often have no message. */
   String describeFailure(Throwable error) {
-    return "The request to "
-        + url
-        + " failed: "
-        + Objects.requireNonNullElse(error.getMessage(), error.getClass().getSimpleName());
+    return "The request to " + url + " failed: " + describeCause(error);
+  }
+
+  /** The JDK's connection errors often have no message, or one that omits the cause. */
+  private String describeCause(Throwable error) {
+    for (Throwable cause = error; cause != null; cause = cause.getCause()) {
+      if (cause instanceof CertPathBuilderException) {
+        return "its certificate is not from a trusted authority; use the cluster's ca.crt as the trust file (--ca-file)";
+      }
+      if (cause instanceof UnresolvedAddressException) {
+        return "its host name does not resolve";
+      }
+    }
+    String message = error.getMessage();
+    if (message == null) {
+      return error instanceof ConnectException
+          ? "it accepts no connection"
+          : error.getClass().getSimpleName();
+    }
+    return url.getScheme().equals("http") && message.contains("status line")
+        ? "its response is not plain HTTP; a node that serves TLS needs an https:// URL"
+        : message;
   }
 }

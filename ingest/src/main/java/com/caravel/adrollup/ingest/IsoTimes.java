@@ -12,7 +12,6 @@ import java.util.List;
  */
 final class IsoTimes {
   private static final int DATE_TIME_CHARS = "2027-01-31T09:30:00".length();
-  private static final int OFFSET_CHARS = "+05:30".length();
 
   private IsoTimes() {}
 
@@ -84,10 +83,13 @@ final class IsoTimes {
     if (end - start == 1 && (sign == 'Z' || sign == 'z')) {
       return 0;
     }
-    checkSyntax(
-        end - start == OFFSET_CHARS && (sign == '+' || sign == '-') && text[start + 3] == ':');
+    // ISO 8601 also has +0530, which strftime writes, and +05, which PostgreSQL writes.
+    int length = end - start;
+    boolean hasMinutes =
+        length == "+0530".length() || (length == "+05:30".length() && text[start + 3] == ':');
+    checkSyntax((sign == '+' || sign == '-') && (hasMinutes || length == "+05".length()));
     int hours = parseTwoDigits(text, start + 1);
-    int minutes = parseTwoDigits(text, start + 4);
+    int minutes = hasMinutes ? parseTwoDigits(text, end - 2) : 0;
     checkSyntax(hours < 24 && minutes < 60);
     return (sign == '+' ? 60 : -60) * (60 * hours + minutes);
   }

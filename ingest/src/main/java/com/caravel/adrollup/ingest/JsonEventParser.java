@@ -150,6 +150,7 @@ final class JsonEventParser {
   static String describeError(ForyJsonException error) {
     return String.valueOf(error.getMessage())
         .split(" at JSON position", 2)[0]
+        .replace("Expected digit", "expected a value; JSON has no NaN, comments or trailing commas")
         .replace("Trailing content", "text follows the object; expected one event per line");
   }
 

@@ -66,6 +66,7 @@ class JsonInputTest {
       event_time  | "2027-02-30T00:00:00Z"      | invalid_event_time
       event_time  | "2027-01-15T08:00:00.Z"     | invalid_event_time
       event_time  | "2027-01-15T08:00:00"       | time_zone_required
+      event_time  | "2027-01-15T08:00:00+053"   | invalid_event_time
       type        | "Click"                     | invalid_value
       type        | 1                           | invalid_value
       advertiser  | -1                          | invalid_value
@@ -106,6 +107,8 @@ class JsonInputTest {
     "2027-01-15T08:00:00Z, 0",
     "2027-01-15t13:45:00.1239999999+05:45, 123",
     "2027-01-14T22:30:00.5-09:30, 500",
+    "2027-01-14T22:30:00.5-0930, 500",
+    "2027-01-15 16:00:00+08, 0",
     "1799826600000, -173400000",
     "1800003600000, 3600000"
   })

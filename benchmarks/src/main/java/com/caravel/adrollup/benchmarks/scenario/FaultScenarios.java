@@ -146,13 +146,12 @@ final class FaultScenarios {
 
   private static void changeSetting(ScenarioLoad load, String assignment)
       throws IOException, InterruptedException, TimeoutException {
-    if (Main.createCommandLine(Main.class)
-            .execute(
-                "topology",
-                "set",
-                assignment,
-                "--data-dir",
-                load.cluster.getDirectory().root().toString())
+    if (Main.runCommand(
+            "topology",
+            "set",
+            assignment,
+            "--data-dir",
+            load.cluster.getDirectory().root().toString())
         != 0) {
       throw new IOException("Cannot set " + assignment);
     }

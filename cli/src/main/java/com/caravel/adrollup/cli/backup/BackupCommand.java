@@ -47,7 +47,7 @@ public final class BackupCommand {
   @Command(name = "list", description = "Lists the backups, without contacting the cluster.")
   void listBackups(@Parameters(paramLabel = "URL", description = URL_DESCRIPTION) String url)
       throws IOException {
-    BackupRepository repository = BackupRepository.open(url);
+    BackupRepository repository = openRepository(url);
     ArrayNode rows = Json.MAPPER.createArrayNode();
     for (BackupId id : repository.listBackups()) {
       BackupManifest manifest = repository.findIntactManifest(id);
@@ -73,7 +73,7 @@ public final class BackupCommand {
       @Option(names = "--backup", paramLabel = "ID", description = "Only this backup.")
           @Nullable String id)
       throws IOException {
-    BackupRepository repository = BackupRepository.open(url);
+    BackupRepository repository = openRepository(url);
     List<BackupId> ids =
         repository.listBackups().stream()
             .filter(candidate -> id == null || candidate.toString().equals(id))
@@ -107,11 +107,17 @@ public final class BackupCommand {
     BackupManifest manifest =
         NodeRestore.restoreNode(
             NodeConfig.read(configFile),
-            BackupRepository.open(url),
+            openRepository(url),
             id == null ? null : BackupId.parse(id));
     System.out.printf(
         "Restored backup %s of %s. Start the node to replay later events from the sites%n",
         manifest.id(), Instant.ofEpochMilli(manifest.createdAtMs()));
+  }
+
+  /** Unlike the setting, a command's argument may be a relative directory. */
+  private static BackupRepository openRepository(String url) throws IOException {
+    return BackupRepository.open(
+        url.contains("://") ? url : Path.of(url).toAbsolutePath().toString());
   }
 
   /** Prefers the author of the newest backup, which uploads only what has changed. */

@@ -49,7 +49,8 @@ final class CorrectionOptions {
 
   private ConnectionConfig createSiteConfig() throws IOException {
     if (siteUrls.isEmpty() && connection.getDataDirectory() == null) {
-      throw new IllegalArgumentException("Corrections are events, so they need --site-url");
+      throw new IllegalArgumentException(
+          "Corrections are sent to a site: pass --data-dir, or --site-url and --site-token");
     }
     ConnectionConfig site = connection.createConfig(NodeRole.SITE, Scope.BACKFILL);
     if (siteToken != null) {

@@ -30,7 +30,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "kafka-source",
     description = {
-      "Forward JSON events from Kafka topics to a site, until stopped.",
+      "Forwards JSON events from Kafka topics to a site, until stopped.",
       "Offsets are committed only after the site's acknowledgement, so each event counts exactly once. Instances with the same --group share the partitions."
     })
 public final class KafkaSourceCommand implements Callable<Integer> {

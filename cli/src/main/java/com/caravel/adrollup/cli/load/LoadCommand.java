@@ -39,7 +39,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "load",
     description = {
-      "Send events from CSV, NDJSON, JSON or Parquet files, plain, gzip or zstd.",
+      "Sends events from CSV, NDJSON, JSON or Parquet files, plain, gzip or zstd.",
       "Each event counts once, so a load can be repeated after any failure. With --data-dir it uses the backfill token. It exits with 1 unless every record is saved."
     })
 public final class LoadCommand implements Callable<Integer> {

@@ -59,10 +59,9 @@ public final class AotTraining {
             root.resolve("events.ndjson"),
             "{\"event_id\":\"1\",\"event_time\":%d,\"type\":\"click\",\"advertiser\":1}"
                 .formatted(System.currentTimeMillis()));
-    Main.createCommandLine(Main.class)
-        .execute("load", "--data-dir", root.toString(), "--timeout", "60s", eventFile.toString());
-    Main.createCommandLine(Main.class)
-        .execute("query", "--from", "now-1d", "--data-dir", root.toString());
+    Main.runCommand(
+        "load", "--data-dir", root.toString(), "--timeout", "60s", eventFile.toString());
+    Main.runCommand("query", "--from", "now-1d", "--data-dir", root.toString());
     nodes.forEach(Node::close);
   }
 

@@ -156,7 +156,7 @@ public record Completeness(
     if (requirement.requireClosed() && isBefore(closedBefore, toMs)) {
       throw ServiceException.unavailable(
           "not_closed",
-          "require_closed is set, but to=%s is after closed_before=%s"
+          "The period is not closed: to=%s is after closed_before=%s"
               .formatted(new Timestamp(toMs), closedBefore),
           RETRY_AFTER_MS);
     }

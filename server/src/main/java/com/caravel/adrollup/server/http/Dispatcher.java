@@ -100,7 +100,7 @@ final class Dispatcher extends Handler.Abstract {
     }
     String allowedMethods =
         matches.stream()
-            .map(match -> match.route().method())
+            .map(match -> match.route().method().replace("GET", "GET, HEAD"))
             .distinct()
             .collect(Collectors.joining(", "));
     exchange.setHeader("Allow", allowedMethods);
