@@ -85,6 +85,9 @@ public final class EngineBenchmark {
               "bottom_by_sum",
               "'group_by':['placement','creative'],'order_by':[{'field':'clicks'}],'limit':100"),
           new Shape(
+              "top_by_cpm",
+              "'group_by':['creative','placement'],'order_by':[{'field':'cpm_micros','direction':'desc'}],'limit':100"),
+          new Shape(
               "bottom_medium",
               "'group_by':['creative','country','os'],'order_by':[{'field':'cost_micros'}],'limit':100"),
           new Shape("top_all_dimensions", "'group_by':[" + ALL_DIMENSIONS + "]," + TOP_BY_COST),

@@ -57,25 +57,25 @@ public record Aggregation(
   private CompletableFuture<?> collectGroups(QueryContext context) {
     return Math.min(scans.getRowCount(), context.encoder.getKeySpace())
             < resources.tuning.localGroupCount()
-        ? context.collectGroups(context.predicates, null)
-        : context.estimateSelectivity().thenCompose(_ -> collectManyGroups(context));
+        ? context.collectGroups(context.predicates, null, 1)
+        : context
+            .estimateSelectivity(context.predicates)
+            .thenCompose(selectivity -> collectManyGroups(context, selectivity));
   }
 
-  private CompletableFuture<?> collectManyGroups(QueryContext context) {
+  private CompletableFuture<?> collectManyGroups(QueryContext context, double selectivity) {
     boolean mayPrune =
         !context.layout.wide
-            && Math.min(
-                    (long) (context.selectivity * scans.getRowCount()),
-                    context.encoder.getKeySpace())
+            && Math.min((long) (selectivity * scans.getRowCount()), context.encoder.getKeySpace())
                 >= resources.tuning.minPruningRowCount();
     SumPruning sumPruning = new SumPruning(context);
-    boolean mayPruneSums = mayPrune && context.selectivity >= MIN_SUM_PRUNING_SELECTIVITY;
+    boolean mayPruneSums = mayPrune && selectivity >= MIN_SUM_PRUNING_SELECTIVITY;
     MetricCondition minimum = mayPruneSums ? sumPruning.findMinimumCondition() : null;
     KeyPruning keyPruning = new KeyPruning(context);
     if (mayPrune && minimum == null && keyPruning.isApplicable()) {
       return keyPruning.collectTopGroups();
     }
-    TimePartitioning partitioning = new TimePartitioning(context);
+    TimePartitioning partitioning = new TimePartitioning(context, selectivity);
     if (partitioning.isApplicable()) {
       return partitioning.collectGroups();
     }
@@ -84,7 +84,7 @@ public record Aggregation(
       return sumPruning.collectTopGroups(rankedSum);
     }
     return minimum == null
-        ? context.collectGroups(context.predicates, null)
+        ? context.collectGroups(context.predicates, null, selectivity)
         : sumPruning.collectGroupsAboveMinimum(minimum);
   }
 }

@@ -68,10 +68,6 @@ final class GroupBuffer {
   }
 
   private int[] decodeCodes(int keyIndex) {
-    int[] codes = new int[size];
-    for (int row = 0; row < size; row++) {
-      codes[row] = encoder.decodeField(keys[row], keyIndex);
-    }
-    return codes;
+    return encoder.decodeFields(keys, size, keyIndex);
   }
 }

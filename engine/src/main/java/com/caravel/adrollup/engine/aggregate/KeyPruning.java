@@ -61,7 +61,7 @@ final class KeyPruning {
                 return CompletableFuture.completedFuture(true);
               }
               context.collector.clear();
-              return context.collectGroups(context.predicates, null).thenApply(_ -> true);
+              return context.collectGroups(context.predicates, null, 1).thenApply(_ -> true);
             });
   }
 
@@ -85,7 +85,8 @@ final class KeyPruning {
     predicates.addAll(createCutoffPredicates(sampleTop.keys[sampleTop.size - 1]));
     predicates.addAll(context.predicates);
     return context
-        .collectGroups(predicates, null)
+        .estimateSelectivity(predicates)
+        .thenCompose(selectivity -> context.collectGroups(predicates, null, selectivity))
         .thenCompose(
             _ ->
                 context.job.runTask(

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** One query compiled for one {@link ScanSet}, and the passes that aggregate it. */
 final class QueryContext {
   private static final int SAMPLE_DIVISOR = 256;
+  private static final int SELECTIVITY_MARGIN = 2;
   private static final int ROWS_PER_CELL = 64;
   private static final int MIN_CELL_COUNT = 1 << 8;
   private static final int MAX_CELL_COUNT = 1 << 18;
@@ -37,9 +38,6 @@ final class QueryContext {
   final int morselCount;
   final int workerCount;
   final int cellCount;
-
-  /** The estimated share of the rows that match {@link #predicates}. */
-  double selectivity = 1;
 
   QueryContext(Aggregation aggregation, boolean wide) {
     query = aggregation.query();
@@ -69,13 +67,13 @@ final class QueryContext {
     return Math.toIntExact(Math.ceilDiv(rows.getWorkUnits(), resources.tuning.morselUnits()));
   }
 
-  /** Sets {@link #selectivity} from a sample. */
-  CompletableFuture<?> estimateSelectivity() {
-    if (predicates.isEmpty()) {
-      return CompletableFuture.completedFuture(this);
+  /** Returns the share of a sample's rows that match {@code rowPredicates}. */
+  CompletableFuture<Double> estimateSelectivity(List<RowPredicate> rowPredicates) {
+    if (rowPredicates.isEmpty()) {
+      return CompletableFuture.completedFuture(1.0);
     }
-    ScanPass sample = new ScanPass(this, predicates).sampleRows(SAMPLE_DIVISOR);
-    return sample.run().thenRun(() -> selectivity = sample.getSelectivity());
+    ScanPass sample = new ScanPass(this, rowPredicates).sampleRows(SAMPLE_DIVISOR);
+    return sample.run().thenApply(_ -> sample.getSelectivity());
   }
 
   /** Returns an aggregator for about {@code share} of the groups. */
@@ -85,9 +83,7 @@ final class QueryContext {
     // Each worker clears and merges a whole array, which must cost less than hashing its rows.
     if (keySpace <= resources.tuning.maxDenseKeySpace()
         && keySpace
-            <= Math.max(
-                ALWAYS_DENSE_KEY_SPACE,
-                (long) (rowCount * selectivity) / workerCount / MIN_ROWS_PER_DENSE_KEY)) {
+            <= Math.max(ALWAYS_DENSE_KEY_SPACE, rowCount / workerCount / MIN_ROWS_PER_DENSE_KEY)) {
       Aggregator dense =
           new DenseAggregator(layout, resources.arrays, 0, (int) keySpace, workerCount);
       if (dense.getRequiredBytes() <= resources.maxPassBytes) {
@@ -100,12 +96,17 @@ final class QueryContext {
   /**
    * Offers the groups of {@code cells}, or all groups if null, to the collector. If they do not fit
    * in memory, the cells are split and each part is a pass of its own.
+   *
+   * @param selectivity the estimated share of the rows that match {@code rowPredicates}
    */
-  CompletableFuture<?> collectGroups(List<RowPredicate> rowPredicates, @Nullable Cells cells) {
+  CompletableFuture<?> collectGroups(
+      List<RowPredicate> rowPredicates, @Nullable Cells cells, double selectivity) {
     if (cells != null && cells.getMemberCount() == 0) {
       return CompletableFuture.completedFuture(cells);
     }
-    ScanPass pass = new ScanPass(this, rowPredicates).aggregateCells(cells, createAggregator(1));
+    ScanPass pass =
+        new ScanPass(this, rowPredicates)
+            .aggregateCells(cells, createAggregator(SELECTIVITY_MARGIN * selectivity));
     return runWithinMemory(pass)
         .thenCompose(
             fitted ->
@@ -148,7 +149,7 @@ final class QueryContext {
       int partIndex = index;
       parts =
           parts.thenCompose(
-              _ -> collectGroups(rowPredicates, cells.selectPart(partIndex, partCount)));
+              _ -> collectGroups(rowPredicates, cells.selectPart(partIndex, partCount), 1));
     }
     return parts;
   }

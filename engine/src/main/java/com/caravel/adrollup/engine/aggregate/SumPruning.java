@@ -113,7 +113,7 @@ final class SumPruning {
                                       ? findRemainingCells(metric, bounds, candidates)
                                       : new Cells(context.cellCount, _ -> true)));
             })
-        .thenCompose(cells -> context.collectGroups(context.predicates, cells));
+        .thenCompose(cells -> context.collectGroups(context.predicates, cells, 1));
   }
 
   /** Collects the groups of the cells whose bound satisfies {@code condition}. */
@@ -124,8 +124,8 @@ final class SumPruning {
             bounds ->
                 context.collectGroups(
                     context.predicates,
-                    new Cells(
-                        context.cellCount, cell -> minimum.acceptsSum(bounds.getBound(cell)))));
+                    new Cells(context.cellCount, cell -> minimum.acceptsSum(bounds.getBound(cell))),
+                    1));
   }
 
   private Cells findRemainingCells(Metric metric, CellBounds bounds, Cells candidates) {

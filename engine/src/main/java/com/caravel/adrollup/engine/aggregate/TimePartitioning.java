@@ -25,9 +25,11 @@ final class TimePartitioning {
 
   private final QueryContext context;
   private final long keyCount;
+  private final double selectivity;
   private final Queue<Map.Entry<Integer, ScanSet>> pendingScans = new ConcurrentLinkedQueue<>();
 
-  TimePartitioning(QueryContext context) {
+  TimePartitioning(QueryContext context, double selectivity) {
+    this.selectivity = selectivity;
     this.context = context;
     keyCount = context.encoder.getKeysPerTimeCode();
   }
@@ -38,8 +40,7 @@ final class TimePartitioning {
         && keyCount <= context.resources.tuning.maxDenseKeySpace()
         && getMaxWorkerCount() > 0
         && keySpace / keyCount <= (long) MAX_PASSES_PER_MORSEL * context.morselCount
-        && keySpace
-            <= (long) (MAX_KEYS_PER_ROW * context.selectivity * context.scans.getRowCount());
+        && keySpace <= (long) (MAX_KEYS_PER_ROW * selectivity * context.scans.getRowCount());
   }
 
   CompletableFuture<?> collectGroups() {
@@ -80,8 +81,7 @@ final class TimePartitioning {
     ScanSet scans = entry.getValue();
     long fairCount =
         Math.ceilDiv(scans.getWorkUnits() * context.workerCount, context.scans.getWorkUnits());
-    long usefulCount =
-        (long) (MAX_KEYS_PER_ROW * context.selectivity * scans.getRowCount() / keyCount);
+    long usefulCount = (long) (MAX_KEYS_PER_ROW * selectivity * scans.getRowCount() / keyCount);
     int workerCount = Math.clamp(Math.min(fairCount, usefulCount), 1, getMaxWorkerCount());
     DenseAggregator aggregator =
         new DenseAggregator(

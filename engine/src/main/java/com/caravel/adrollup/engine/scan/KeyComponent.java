@@ -20,6 +20,11 @@ sealed interface KeyComponent {
     return code;
   }
 
+  /**
+   * Applies {@link #getValueCode} to all {@code codes} in place, so that the cache misses overlap.
+   */
+  default void projectCodes(Dimension dimension, int[] codes) {}
+
   /** The codes of {@link TimeIndex}. */
   record Time(int codeCount) implements KeyComponent {
     @Override
@@ -47,6 +52,11 @@ sealed interface KeyComponent {
     @Override
     public int getValueCode(Dimension dimension, int code) {
       return dictionary.getValueCode(dimension, code);
+    }
+
+    @Override
+    public void projectCodes(Dimension dimension, int[] codes) {
+      dictionary.projectCodes(dimension, codes, codes.length, codes);
     }
   }
 
@@ -114,6 +124,12 @@ sealed interface KeyComponent {
     @Override
     public int getValueCode(Dimension dimension, int code) {
       return dictionary.getValueCode(dimension, tuplesByCode[code]);
+    }
+
+    @Override
+    public void projectCodes(Dimension dimension, int[] codes) {
+      Kernels.gatherInts(tuplesByCode, codes, codes.length, codes);
+      dictionary.projectCodes(dimension, codes, codes.length, codes);
     }
   }
 }

@@ -237,6 +237,28 @@ public final class KeyEncoder {
         : code;
   }
 
+  /** Applies {@link #decodeField} to the first {@code count} of {@code keys}. */
+  public int[] decodeFields(long[] keys, int count, int keyIndex) {
+    int[] codes = new int[count];
+    if (isWide()) {
+      Arrays.setAll(codes, row -> decodeField(keys[row], keyIndex));
+      return codes;
+    }
+    KeyComponent component = components.get(componentIndexes[keyIndex]);
+    int radix = component.codeCount();
+    long divisor = 1;
+    for (int index = componentIndexes[keyIndex] + 1; index < components.size(); index++) {
+      divisor *= components.get(index).codeCount();
+    }
+    for (int row = 0; row < count; row++) {
+      codes[row] = (int) (keys[row] / divisor % radix);
+    }
+    if (groupBy.get(keyIndex) instanceof DimensionKey(Dimension dimension)) {
+      component.projectCodes(dimension, codes);
+    }
+    return codes;
+  }
+
   private static void appendDigits(long[] keys, long radix, int[] digits, int count) {
     for (int row = 0; row < count; row++) {
       keys[row] = keys[row] * radix + digits[row];

@@ -38,8 +38,8 @@ public final class AdmissionController {
     LongSupplier maxDelayMs = () -> environment.settings().getMillis(QuerySettings.MAX_QUEUE_DELAY);
     planningQueue = new AdmissionQueue(clock, 2 * threadCount, threadCount, maxDelayMs);
     smallQueue = new AdmissionQueue(clock, 2 * threadCount, threadCount, maxDelayMs);
-    // A large scan runs on all threads, so more slots would only add memory and latency.
-    int largeSlotsPerAdvertiser = Math.ceilDiv(threadCount, 16);
+    // A large scan runs on all threads. A few slots let shorter ones overtake it.
+    int largeSlotsPerAdvertiser = Math.ceilDiv(threadCount, 8);
     LongSupplier maxLargeDelayMs =
         () -> environment.settings().getMillis(QuerySettings.MAX_LARGE_QUEUE_DELAY);
     largeQueue =
