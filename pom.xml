@@ -13,6 +13,8 @@
     <module>transport</module>
     <module>simulation</module>
     <module>workload</module>
+    <module>client</module>
+    <module>kafka</module>
     <module>ingest</module>
     <module>log</module>
     <module>mirror</module>
@@ -27,8 +29,6 @@
     <module>backup</module>
     <module>dashboard</module>
     <module>server</module>
-    <module>client</module>
-    <module>kafka</module>
     <module>cli</module>
     <module>testing</module>
     <module>fuzzing</module>

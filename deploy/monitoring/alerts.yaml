@@ -85,7 +85,7 @@ groups:
       - alert: FileCorrupt
         expr: |
           max_over_time(adrollup_store_corrupt[1h]) == 1
-          or increase(adrollup_log_damaged_files_total[1h]) > 0
+          or increase(adrollup_log_corrupt_files_total[1h]) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} found a corrupt or missing file"

@@ -133,7 +133,7 @@ test("shows a refusal as a wait, then retries", async ({ page }) => {
   await expect(getRows(page, "Report")).toHaveCount(2);
 });
 
-test("refuses another advertiser, a damaged link and an invalid token", async ({ page }) => {
+test("refuses another advertiser, a malformed link and an invalid token", async ({ page }) => {
   await page.goto(REPORT_URL.replace(ADVERTISER, "8"));
   await expect(page.getByRole("alert")).toContainText("advertiser");
   await page.goto(`${REPORT_URL}&filter=["country"`);

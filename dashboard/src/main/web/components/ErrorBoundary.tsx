@@ -6,7 +6,7 @@ interface Properties {
   children: ReactNode;
 }
 
-/** Shows a rendering error, such as that of a damaged link, in place of its children. */
+/** Shows a rendering error, such as that of a malformed link, in place of its children. */
 export class ErrorBoundary extends Component<Properties, { error?: Error }> {
   override state: { error?: Error } = {};
 

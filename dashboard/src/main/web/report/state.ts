@@ -62,7 +62,7 @@ function parseFilter(text: string): Filter {
   return { dimension: parts[0], op: parts[1], values: parts.slice(2) };
 }
 
-/** Throws SyntaxError for a damaged filter, because ignoring it would show different figures. */
+/** Throws SyntaxError for a malformed filter, because ignoring it would show different figures. */
 export function parseState(queryString: string): ReportState {
   const parameters = new URLSearchParams(queryString);
   const metrics = (parameters.get("metrics") ?? "")

@@ -27,7 +27,7 @@ final class LogRecordTarget implements FuzzTarget {
     } catch (ServiceException e) {
       return false;
     } catch (IllegalStateException e) {
-      // A record of a later release must stop the node instead of being dropped as damage.
+      // A record of a later release must stop the node instead of being dropped as corruption.
       Samples.checkEqual(true, String.valueOf(e.getMessage()).contains("formatVersion="));
       return false;
     }

@@ -18,7 +18,7 @@ import java.util.Objects;
 import java.util.stream.LongStream;
 
 /**
- * A damaged segment is reported as corrupt, or still gives the original values. The input is a list
+ * A corrupt segment is reported as corrupt, or still gives the original values. The input is a list
  * of edits, each a uint16 position and the byte to store there.
  */
 final class SegmentTarget implements FuzzTarget {
@@ -53,16 +53,16 @@ final class SegmentTarget implements FuzzTarget {
 
   @Override
   public boolean checkInput(byte[] input) {
-    byte[] damaged = originalBytes.clone();
+    byte[] corrupt = originalBytes.clone();
     for (ByteBuffer edits = ByteBuffer.wrap(input); edits.remaining() >= EDIT_BYTES; ) {
-      damaged[edits.getChar() % damaged.length] = edits.get();
+      corrupt[edits.getChar() % corrupt.length] = edits.get();
     }
     try {
-      directory.getDisk().writeAtomically(StoreDirectory.getPath("damaged"), damaged);
+      directory.getDisk().writeAtomically(StoreDirectory.getPath("corrupt"), corrupt);
       Segment segment =
           Segment.open(
               directory,
-              new SnapshotDescriptor.FileEntry("damaged", damaged.length),
+              new SnapshotDescriptor.FileEntry("corrupt", corrupt.length),
               original.getDictionary());
       Samples.checkEqual(originalValues, readValues(segment));
       return true;

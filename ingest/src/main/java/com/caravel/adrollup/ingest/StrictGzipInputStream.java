@@ -7,7 +7,7 @@ import java.util.zip.ZipException;
 
 /**
  * Refuses input that continues after its last valid gzip member. The JDK reports the end of the
- * stream there, which would drop the events behind a damaged member header without an error.
+ * stream there, which would drop the events behind a corrupt member header without an error.
  */
 final class StrictGzipInputStream extends GZIPInputStream {
   private static final int BUFFER_BYTES = 16 << 10;

@@ -74,7 +74,7 @@ final class LogNode {
   CompletableFuture<Void> start() {
     FetchHandler fetchHandler = new FetchHandler(environment, reader);
     store.setWriteListener(fetchHandler::notifyWaiters);
-    store.setDamageListener(this::restartCatchUp);
+    store.setCorruptionListener(this::restartCatchUp);
     Rpc rpc = environment.rpc();
     rpc.register(LogProtocol.FETCH, fetchHandler);
     rpc.register(LogProtocol.INVENTORY, (_, request) -> serveInventory(request.body()));
@@ -126,7 +126,7 @@ final class LogNode {
         storedBytes,
         unreleasedBytes,
         store.getUsableBytes(),
-        store.getDamagedFileCount(),
+        store.getCorruptFileCount(),
         synchronizers.stream().map(PeerSynchronizer::getStatus).toList());
   }
 

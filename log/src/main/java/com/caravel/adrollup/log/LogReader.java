@@ -83,7 +83,7 @@ final class LogReader {
         WorkerPool.DISK, () -> files.readRecords(segment, startOffset, position, sizeBytes));
   }
 
-  /** Reads run beside sealing and deletion, so a failed read alone does not prove damage. */
+  /** Reads run beside sealing and deletion, so a failed read alone does not prove corruption. */
   private CompletableFuture<Void> repairUnlessMoved(Segment segment) {
     var _ = sealedIndexes.remove(segment);
     StreamLog log = store.getOrCreateLog(segment.stream());

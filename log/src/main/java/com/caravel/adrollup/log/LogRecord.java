@@ -60,7 +60,7 @@ public final class LogRecord {
     return records;
   }
 
-  /** Returns every valid record of stream in contents, skipping damaged bytes between them. */
+  /** Returns every valid record of stream in contents, skipping corrupt bytes between them. */
   public static List<LogRecord> salvageAll(StreamId stream, ByteBuffer contents) {
     List<LogRecord> records = new ArrayList<>();
     int position = contents.position();
@@ -164,7 +164,7 @@ public final class LogRecord {
     if (bytes.getInt(CHECKSUM_POSITION) != computeChecksum(bytes)) {
       return null;
     }
-    // An intact record of another release is not damage: recovery must not discard it.
+    // An intact record of another release is not corruption: recovery must not discard it.
     if (bytes.getInt(VERSION_POSITION) != FORMAT_VERSION) {
       throw new IllegalStateException(
           "A record of stream=%s has formatVersion=%d, but this release reads %d"

@@ -18,10 +18,10 @@ final class LogStore implements StreamLog.Listener {
   private final NodeEnvironment environment;
   private final Map<StreamId, StreamLog> logsByStream = new TreeMap<>();
   private Consumer<StreamId> writeListener = _ -> {};
-  private Runnable damageListener = () -> {};
+  private Runnable corruptionListener = () -> {};
   private Coverage stored = Coverage.EMPTY;
   private long usableBytes;
-  private long damagedFileCount;
+  private long corruptFileCount;
 
   LogStore(NodeEnvironment environment, List<Segment> segments, long usableBytes) {
     this.environment = environment;
@@ -37,9 +37,9 @@ final class LogStore implements StreamLog.Listener {
     writeListener = listener;
   }
 
-  /** Sets the function that is called in the loop task in which damage shrinks the coverage. */
-  void setDamageListener(Runnable listener) {
-    damageListener = listener;
+  /** Sets the function that is called in the loop task in which corruption shrinks the coverage. */
+  void setCorruptionListener(Runnable listener) {
+    corruptionListener = listener;
   }
 
   Coverage getStored() {
@@ -51,8 +51,8 @@ final class LogStore implements StreamLog.Listener {
     return usableBytes;
   }
 
-  long getDamagedFileCount() {
-    return damagedFileCount;
+  long getCorruptFileCount() {
+    return corruptFileCount;
   }
 
   List<Segment> listSegments() {
@@ -111,9 +111,9 @@ final class LogStore implements StreamLog.Listener {
   }
 
   @Override
-  public void onDamaged(Coverage lost) {
+  public void onCorruption(Coverage lost) {
     stored = stored.difference(lost);
-    damagedFileCount++;
-    damageListener.run();
+    corruptFileCount++;
+    corruptionListener.run();
   }
 }

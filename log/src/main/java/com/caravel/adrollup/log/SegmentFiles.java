@@ -121,8 +121,9 @@ final class SegmentFiles {
   }
 
   /**
-   * Replaces a torn or damaged file by sealed files that hold its valid records from minOffset on,
-   * and returns them. Records after the damage are kept, since they may be the only intact copies.
+   * Replaces a torn or corrupt file by sealed files that hold its valid records from minOffset on,
+   * and returns them. Records after the corruption are kept, since they may be the only intact
+   * copies.
    */
   List<Segment> salvageFile(Segment original, long minOffset) throws IOException {
     ByteBuffer contents = readIntactChunks(original.getPath());

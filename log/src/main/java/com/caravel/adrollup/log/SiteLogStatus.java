@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastReleaseMs the wall time of the last release, or 0
  * @param pendingBytes the size of the batches that wait for an acknowledgement
  * @param unreleasedBytes an estimate that assumes batches of equal size within a file
- * @param damagedFileCount the number of corrupt or missing files that the node has found
+ * @param corruptFileCount the number of corrupt or missing files that the node has found
  */
 public record SiteLogStatus(
     boolean caughtUp,
@@ -30,7 +30,7 @@ public record SiteLogStatus(
     long storedBytes,
     long unreleasedBytes,
     long usableDiskBytes,
-    long damagedFileCount,
+    long corruptFileCount,
     List<PeerStatus> peers) {
   static final SiteLogStatus STARTING =
       new SiteLogStatus(false, "log_starting", null, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of());

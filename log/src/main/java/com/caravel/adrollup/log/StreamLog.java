@@ -41,7 +41,7 @@ final class StreamLog {
 
     void onDeleted(Coverage deleted);
 
-    void onDamaged(Coverage lost);
+    void onCorruption(Coverage lost);
   }
 
   private record OpenFile(long start, DiskFile file, SegmentIndex index, long createdAtMs) {}
@@ -254,7 +254,7 @@ final class StreamLog {
                     "File {} is corrupt or missing; copying batches {} from a peer",
                     segment.getPath(),
                     lost);
-                listener.onDamaged(lost);
+                listener.onCorruption(lost);
               }
             });
   }

@@ -49,16 +49,16 @@ class RecoveryTest {
     killPeers();
     List<String> paths = group.listSegmentPaths(WRITER);
     for (long position = 0; position < 7L * RECORD_BYTES; position++) {
-      long damagedOffset = position / RECORD_BYTES;
-      SimulatedDisk damaged = disk.copy();
-      damaged.flipBit(
-          paths.get((int) damagedOffset / 4),
+      long corruptOffset = position / RECORD_BYTES;
+      SimulatedDisk corrupt = disk.copy();
+      corrupt.flipBit(
+          paths.get((int) corruptOffset / 4),
           position % (4L * RECORD_BYTES) * Byte.SIZE + position % Byte.SIZE);
-      group.getMachine(WRITER).replaceDisk(damaged);
+      group.getMachine(WRITER).replaceDisk(corrupt);
       group.startNode(WRITER);
       assertThat(group.readBatchNumbers(WRITER, stream))
           .isEqualTo(
-              LongStream.range(0, 7).filter(offset -> offset != damagedOffset).boxed().toList());
+              LongStream.range(0, 7).filter(offset -> offset != corruptOffset).boxed().toList());
     }
   }
 
@@ -71,7 +71,7 @@ class RecoveryTest {
     disk.delete(paths.get(1));
     disk.delete(paths.get(2));
     simulation.runFor(90_000);
-    assertThat(group.getLog(WRITER).getStatus().damagedFileCount()).isEqualTo(3);
+    assertThat(group.getLog(WRITER).getStatus().corruptFileCount()).isEqualTo(3);
     assertThat(group.getLog(WRITER).getStatus().caughtUp()).isTrue();
 
     killPeers();
@@ -80,7 +80,7 @@ class RecoveryTest {
   }
 
   @Test
-  void damagedNodeCountsTowardNoCheckpointUntilRepaired() throws IOException {
+  void corruptNodeCountsTowardNoCheckpointUntilRepaired() throws IOException {
     group.appendBatches(2);
     killPeers();
     disk.flipBit(group.listSegmentPaths(WRITER).getFirst(), 0);

@@ -56,7 +56,7 @@ final class LocalDocuments {
     }
   }
 
-  /** Returns the content, or null. A damaged revision is forgotten, so that it is copied again. */
+  /** Returns the content, or null. A corrupt revision is forgotten, so that it is copied again. */
   synchronized byte @Nullable [] readContent(DocumentId id) throws IOException {
     if (!id.equals(idsByKey.get(id.getKey()))) {
       return null;

@@ -102,7 +102,7 @@ public interface ShardStore extends AutoCloseable {
 
   /**
    * Verifies all files if the store is corrupt, so that an import need replace only the UTC days
-   * with a damaged one. Installing such an import returns the store to its durable coverage, as a
+   * with a corrupt one. Installing such an import returns the store to its durable coverage, as a
    * restart does.
    */
   CompletableFuture<RepairPlan> planRepair();

@@ -91,7 +91,7 @@ class ArchiveTest {
   }
 
   @Test
-  void damagedObjectsFailReadsWithoutCorruptingTheStore() {
+  void corruptObjectsFailReadsButNotTheStore() {
     startArchivedStore(2);
     storage.getObjects().values().forEach(contents -> contents[contents.length / 2] ^= 1);
     assertUnavailable(() -> fixture.assertContents(events));

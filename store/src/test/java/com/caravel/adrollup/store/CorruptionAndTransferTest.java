@@ -50,7 +50,7 @@ class CorruptionAndTransferTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void replacesOnlyTheDamagedDayFromPeerThatIsAhead(boolean restart) throws IOException {
+  void replacesOnlyTheCorruptDayFromPeerThatIsAhead(boolean restart) throws IOException {
     StoreFixture target = createCompactedStore(2);
     List<Event> laterEvents = generator.createEvents(300);
     source.foldEvents(1, laterEvents);
@@ -59,8 +59,8 @@ class CorruptionAndTransferTest {
     Coverage durable = target.getStore().getCoverage();
     target.foldEvents(1, laterEvents);
     List<String> intactPaths = new ArrayList<>(target.listPaths(".segment"));
-    String damagedPath = intactPaths.removeFirst();
-    target.getMachine().getDisk().flipBit(damagedPath, 300);
+    String corruptPath = intactPaths.removeFirst();
+    target.getMachine().getDisk().flipBit(corruptPath, 300);
     assertThat(target.await(target.getStore().scrub())).isFalse();
     if (restart) {
       target.restartAfterPowerCut();
@@ -69,7 +69,7 @@ class CorruptionAndTransferTest {
     assertThat(installSource(target, false)).isTrue();
     target.getSimulation().runFor(100);
     assertThat(intactPaths).isNotEmpty();
-    assertThat(target.listPaths(".segment")).containsAll(intactPaths).doesNotContain(damagedPath);
+    assertThat(target.listPaths(".segment")).containsAll(intactPaths).doesNotContain(corruptPath);
     assertThat(target.getStore().getCoverage()).isEqualTo(durable);
 
     target.foldEvents(1, laterEvents);
@@ -153,7 +153,7 @@ class CorruptionAndTransferTest {
   }
 
   @Test
-  void rejectsDamagedAndIncompleteImport() throws IOException {
+  void rejectsCorruptAndIncompleteImport() throws IOException {
     StoreFixture target = new StoreFixture(2, SETTINGS);
     try (FileSnapshot files = source.getStore().pinFiles()) {
       SnapshotImport snapshotImport = target.getStore().beginImport(files.getDescriptor());

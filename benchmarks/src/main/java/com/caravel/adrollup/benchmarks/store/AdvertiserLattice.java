@@ -70,7 +70,7 @@ final class AdvertiserLattice {
       Cuboid cuboid = candidate.cuboid();
       Optional<Rollup> parent = findSmallest(cuboid.dimensionMask(), candidate.grain());
       if (cuboids.contains(cuboid)
-          && cuboid.isPromising(candidate.grain(), (long) (eventsPerMs * dayMs), dayMs)
+          && cuboid.isExpectedToReduceRows(candidate.grain(), (long) (eventsPerMs * dayMs), dayMs)
           && candidate.rowsPerMs() * cuboid.getMinReduction(parent.isEmpty())
               <= parent.map(Rollup::rowsPerMs).orElse(eventsPerMs)) {
         rollups.add(candidate);

@@ -31,7 +31,7 @@ final class DefinitionFiles {
   }
 
   /**
-   * Passes each stored definition to {@code consumer}, and deletes damaged files, of which peers
+   * Passes each stored definition to {@code consumer}, and deletes corrupt files, of which peers
    * have copies.
    */
   void loadDefinitions(Consumer<ReportDefinition> consumer) throws IOException {

@@ -77,7 +77,7 @@ public final class RequestObserver implements Consumer<CompletedRequest> {
       auditLog.recordRequest(request, route, principal);
     }
     LOGGER
-        .atLevel(isNotable(request) ? Level.INFO : Level.DEBUG)
+        .atLevel(shouldLogAtInfoLevel(request) ? Level.INFO : Level.DEBUG)
         .addKeyValue("subject", principal == null ? "" : principal.subject())
         .addKeyValue("request_id", request.requestId())
         .addKeyValue("status", request.status())
@@ -91,7 +91,7 @@ public final class RequestObserver implements Consumer<CompletedRequest> {
    * Selects slow and failed requests, at most ten a second, so that overload does not flood the
    * log.
    */
-  private boolean isNotable(CompletedRequest request) {
+  private boolean shouldLogAtInfoLevel(CompletedRequest request) {
     long intervalIndex = System.nanoTime() / LOG_INTERVAL_NANOS;
     return request.principal() != null
         && (request.status() >= 400 || request.elapsedNanos() >= SLOW_REQUEST_NANOS)

@@ -44,9 +44,9 @@ final class SiteLogMetrics {
         "Events that this node acknowledged, repeats included.",
         status.acknowledgedEventCount());
     sink.addCounter(
-        "adrollup_log_damaged_files_total",
+        "adrollup_log_corrupt_files_total",
         "Corrupt or missing log files that the node found.",
-        status.damagedFileCount());
+        status.corruptFileCount());
     for (SiteLogStatus.PeerStatus peer : status.peers()) {
       sink.addFlag(
           "adrollup_log_peer_reachable",

@@ -139,7 +139,7 @@ public final class Archive {
       try {
         return request.execute(openRepository());
       } catch (NoSuchFileException | CorruptFileException | EOFException e) {
-        // One object is damaged, and the others stay readable.
+        // One object is corrupt, and the others stay readable.
         recordFailure(e);
       } catch (IOException | UncheckedIOException e) {
         recordFailure(e);

@@ -73,7 +73,7 @@ public record ArchiveJob(StoreDirectory directory, Partition input, Retention re
       file.writeBytes(body.asSlice(blockBytes));
       ArchivedRange range = directory.archive().writeRange(body.asSlice(0, blockBytes));
       try {
-        // Otherwise the new checksums would hide any damage to the original from scrubs.
+        // Otherwise the new checksums would hide any corruption of the original from scrubs.
         segment.getFile().verifyMapping();
         return Segment.open(
             directory,

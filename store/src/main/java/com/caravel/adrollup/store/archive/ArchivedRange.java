@@ -5,8 +5,8 @@ import java.util.List;
 /**
  * Bytes in the archive, which are read in pages.
  *
- * @param pageChecksums the CRC-32C of each page. They keep damage in the archive from being taken
- *     for corruption of the replica's disk
+ * @param pageChecksums the CRC-32C of each page. They keep corruption in the archive from being
+ *     taken for corruption of the replica's disk
  */
 public record ArchivedRange(ArchiveId id, long sizeBytes, List<Integer> pageChecksums) {
   /** About half of a stripe, so that two or three requests fetch all columns of a row. */

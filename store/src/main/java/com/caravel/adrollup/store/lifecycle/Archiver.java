@@ -38,7 +38,7 @@ final class Archiver {
     long rawFloorMs = policy.retention().rawFloorMs();
     // Compaction expires these days, but skips them while the archive fails.
     if (version.hasArchivedRows(Long.MIN_VALUE, rawFloorMs)) {
-      compactor.reconsiderRetention();
+      compactor.recheckRetention();
     }
     return version.getDays(rawFloorMs, Long.MAX_VALUE).entrySet().stream()
         .filter(day -> compactor.isSettled(day.getKey()))

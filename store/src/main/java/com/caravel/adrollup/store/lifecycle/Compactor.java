@@ -71,7 +71,7 @@ final class Compactor {
   private Retention consideredRetention = Retention.KEEP_ALL;
 
   /** The monotonic time from which all days are idle, provided that the memtables are empty. */
-  private long quietTimeMs;
+  private long storeIdleTimeMs;
 
   private boolean timerScheduled;
   private boolean awaitingRetry;
@@ -113,7 +113,7 @@ final class Compactor {
   /** Considers the days of partitions, which were just flushed or opened. */
   void addPartitions(List<Partition> partitions) {
     long intervalMs = state.getLimits().flushIntervalMs();
-    quietTimeMs = state.getMonotonicMs() + intervalMs / CHECKS_PER_INTERVAL;
+    storeIdleTimeMs = state.getMonotonicMs() + intervalMs / CHECKS_PER_INTERVAL;
     for (Partition partition : partitions) {
       idleTimesByDay.put(
           partition.getDayStartMs(), state.getMonotonicMs() + IDLE_INTERVAL_COUNT * intervalMs);
@@ -176,7 +176,7 @@ final class Compactor {
   }
 
   /** Looks again for data that retention no longer keeps. */
-  void reconsiderRetention() {
+  void recheckRetention() {
     consideredRetention = Retention.KEEP_ALL;
     startJobs();
   }
@@ -265,14 +265,15 @@ final class Compactor {
     }
     long nowMs = fullCompaction == null ? state.getMonotonicMs() : Long.MAX_VALUE;
     rollupTimesMs.values().removeIf(timeMs -> timeMs <= nowMs);
-    boolean quiet =
-        quietTimeMs <= nowMs
+    boolean isStoreIdle =
+        storeIdleTimeMs <= nowMs
             && state.getView().listMemtables().stream()
                 .allMatch(memtable -> memtable.getRowCount() == 0);
     new TreeMap<>(idleTimesByDay)
         .reversed()
         .forEach(
-            (dayStartMs, idleTimeMs) -> startDayJobs(dayStartMs, quiet || idleTimeMs <= nowMs));
+            (dayStartMs, idleTimeMs) ->
+                startDayJobs(dayStartMs, isStoreIdle || idleTimeMs <= nowMs));
     if (!idleTimesByDay.isEmpty() && !timerScheduled) {
       timerScheduled = true;
       state

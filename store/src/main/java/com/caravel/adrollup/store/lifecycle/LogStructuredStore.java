@@ -21,7 +21,7 @@ import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.memtable.MemtableView;
 import com.caravel.adrollup.store.read.PinnedSnapshot;
 import com.caravel.adrollup.store.row.Grain;
-import com.caravel.adrollup.store.transfer.Damage;
+import com.caravel.adrollup.store.transfer.CorruptDays;
 import com.caravel.adrollup.store.transfer.PinnedFiles;
 import com.caravel.adrollup.store.transfer.StagedImport;
 import com.caravel.adrollup.store.version.ConflictLog;
@@ -220,13 +220,16 @@ public final class LogStructuredStore implements ShardStore {
     StoreDirectory directory = state.getDirectory();
     return state
         .getLoop()
-        .offload(WorkerPool.BACKGROUND, () -> Damage.findDamage(directory.getDisk(), corruption))
+        .offload(
+            WorkerPool.BACKGROUND,
+            () -> CorruptDays.findCorruptDays(directory.getDisk(), corruption))
         .thenApply(
-            damage ->
-                damage.isEmpty()
+            corruptDays ->
+                corruptDays.isEmpty()
                     ? this::beginImport
                     : descriptor ->
-                        StagedImport.createForDamage(directory, descriptor, damage.get()));
+                        StagedImport.createForCorruptDays(
+                            directory, descriptor, corruptDays.get()));
   }
 
   @Override

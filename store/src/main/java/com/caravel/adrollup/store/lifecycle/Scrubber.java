@@ -27,7 +27,7 @@ final class Scrubber {
   /** Returns false if the store is corrupt. */
   static CompletableFuture<Boolean> scrubFiles(StoreState state) {
     if (state.isUsable()) {
-      // Rewriting the manifest from memory repairs any damage to it.
+      // Rewriting the manifest from memory repairs any corruption of it.
       var _ = state.commitChange(UnaryOperator.identity(), UnaryOperator.identity());
     }
     Scrubber scrubber = new Scrubber(state);

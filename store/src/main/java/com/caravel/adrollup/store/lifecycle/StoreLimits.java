@@ -28,15 +28,15 @@ record StoreLimits(
     long heapBytes = Runtime.getRuntime().maxMemory();
     int memtableRows = settings.get(StoreSettings.MEMTABLE_ROWS);
     long dictionaryBytes = settings.get(StoreSettings.DICTIONARY_SIZE);
-    long affordableRows = Math.min(heapBytes / HEAP_BYTES_PER_MEMTABLE_ROW, MAX_ROWS);
+    long heapLimitedRows = Math.min(heapBytes / HEAP_BYTES_PER_MEMTABLE_ROW, MAX_ROWS);
     int flushRows =
         memtableRows > 0
             ? Math.min(memtableRows, MAX_ROWS)
-            : Math.clamp(affordableRows, 1, MAX_DERIVED_MEMTABLE_ROWS);
+            : Math.clamp(heapLimitedRows, 1, MAX_DERIVED_MEMTABLE_ROWS);
     return new StoreLimits(
         Math.max(1, settings.get(StoreSettings.FLUSH_INTERVAL).toMillis()),
         flushRows,
-        Math.clamp(affordableRows, flushRows, MAX_MEMTABLE_GROWTH * flushRows),
+        Math.clamp(heapLimitedRows, flushRows, MAX_MEMTABLE_GROWTH * flushRows),
         Math.min(dictionaryBytes > 0 ? dictionaryBytes : heapBytes / 3, MAX_DICTIONARY_BYTES),
         Math.min(heapBytes / 24, 512 << 20),
         new CompactionPolicy(

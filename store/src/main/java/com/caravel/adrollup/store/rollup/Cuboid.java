@@ -71,7 +71,7 @@ public record Cuboid(int dimensionMask, long minEventsPerCell, Grain finestGrain
   }
 
   /** Returns whether to try this rollup at grain, for eventCount events within spanMs. */
-  public boolean isPromising(Grain grain, long eventCount, long spanMs) {
+  public boolean isExpectedToReduceRows(Grain grain, long eventCount, long spanMs) {
     if (grain.compareTo(finestGrain) < 0
         || eventCount < minEventsPerCell * Math.ceilDiv(spanMs, grain.getWidthMs())) {
       return false;

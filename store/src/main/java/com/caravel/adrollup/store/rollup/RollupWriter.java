@@ -113,7 +113,7 @@ public final class RollupWriter implements Closeable {
         // With about as many cells as the last attempt, this one would give about the same rows.
         long cellCount = Math.ceilDiv(spanMs, grain.getWidthMs());
         if (2 * cellCount <= finerCellCount
-            && cuboid.isPromising(grain, scaledEventCount, spanMs)) {
+            && cuboid.isExpectedToReduceRows(grain, scaledEventCount, spanMs)) {
           finerCellCount = cellCount;
           tryRollup(sectionId, cuboid, grain, inputs, eventCount);
         }

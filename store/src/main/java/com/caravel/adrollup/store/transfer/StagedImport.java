@@ -33,7 +33,7 @@ public final class StagedImport implements SnapshotImport {
   private final StoreDirectory directory;
   private final SnapshotDescriptor descriptor;
   private final List<FileEntry> requiredFiles;
-  private final @Nullable Damage damage;
+  private final @Nullable CorruptDays corruptDays;
   private final Map<String, FileEntry> localEntriesByName = new TreeMap<>();
   private final Set<String> verifiedNames = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean closed = new AtomicBoolean();
@@ -47,11 +47,11 @@ public final class StagedImport implements SnapshotImport {
       StoreDirectory directory,
       SnapshotDescriptor descriptor,
       List<FileEntry> requiredFiles,
-      @Nullable Damage damage) {
+      @Nullable CorruptDays corruptDays) {
     this.directory = directory;
     this.descriptor = descriptor;
     this.requiredFiles = requiredFiles;
-    this.damage = damage;
+    this.corruptDays = corruptDays;
     for (FileEntry entry : requiredFiles) {
       String extension = EXTENSIONS.stream().filter(entry.name()::endsWith).findFirst().orElse("");
       localEntriesByName.put(
@@ -59,14 +59,14 @@ public final class StagedImport implements SnapshotImport {
     }
   }
 
-  /** Receives only the files that replace damage, if descriptor has suitable ones. */
-  public static StagedImport createForDamage(
-      StoreDirectory directory, SnapshotDescriptor descriptor, Damage damage) {
+  /** Receives only the files that replace corruptDays, if descriptor has suitable ones. */
+  public static StagedImport createForCorruptDays(
+      StoreDirectory directory, SnapshotDescriptor descriptor, CorruptDays corruptDays) {
     try {
       Manifest peer = PinnedFiles.decodeManifest(descriptor);
-      return damage.isRepairableFrom(peer)
+      return corruptDays.isRepairableFrom(peer)
           ? new StagedImport(
-              directory, descriptor, damage.selectReplacement(peer).listFiles(), damage)
+              directory, descriptor, corruptDays.selectReplacement(peer).listFiles(), corruptDays)
           : new StagedImport(directory, descriptor);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -86,7 +86,8 @@ public final class StagedImport implements SnapshotImport {
   /** Returns false if a commit has superseded the local files that the import keeps. Blocks. */
   public boolean isCurrent() {
     try {
-      return damage == null || damage.manifest().equals(Manifest.FILE.read(directory.getDisk()));
+      return corruptDays == null
+          || corruptDays.manifest().equals(Manifest.FILE.read(directory.getDisk()));
     } catch (IOException e) {
       return false;
     }
@@ -135,7 +136,7 @@ public final class StagedImport implements SnapshotImport {
   /** Opens the received files, each with one reference for the caller. Blocks. */
   public Contents openFiles() throws IOException {
     Manifest peer = PinnedFiles.decodeManifest(descriptor);
-    Manifest manifest = damage == null ? peer : damage.selectReplacement(peer);
+    Manifest manifest = corruptDays == null ? peer : corruptDays.selectReplacement(peer);
     for (FileEntry entry : manifest.listFiles()) {
       if (!verifiedNames.contains(entry.name())
           || getLocalEntry(entry.name()).sizeBytes() != entry.sizeBytes()) {
@@ -144,7 +145,8 @@ public final class StagedImport implements SnapshotImport {
     }
     directory.getDisk().syncDirectory(StoreDirectory.PATH);
     Manifest received = manifest.renameFiles(entry -> getLocalEntry(entry.name()));
-    return (damage == null ? received : damage.applyReplacement(received)).openFiles(directory);
+    return (corruptDays == null ? received : corruptDays.applyReplacement(received))
+        .openFiles(directory);
   }
 
   public void deleteFiles() {

@@ -48,7 +48,7 @@ public record Recovery(
     }
   }
 
-  /** Describes a failure that shows a file to be damaged or missing, and rethrows any other. */
+  /** Describes a failure that shows a file to be corrupt or missing, and rethrows any other. */
   public static String describeCorruption(IOException failure) throws IOException {
     return switch (failure) {
       case NoSuchFileException missing -> "File %s is missing".formatted(missing.getFile());

@@ -15,12 +15,13 @@ import java.util.stream.Collectors;
  *
  * @param manifest the store's last durable state
  */
-public record Damage(Manifest manifest, Set<Long> dayStartsMs) {
+public record CorruptDays(Manifest manifest, Set<Long> dayStartsMs) {
   /**
-   * Verifies every file. Returns nothing unless corruption names a damaged one, because wrong rows
+   * Verifies every file. Returns nothing unless corruption names a corrupt one, because wrong rows
    * with right checksums can be in any day. Blocks.
    */
-  public static Optional<Damage> findDamage(Disk disk, String corruption) throws IOException {
+  public static Optional<CorruptDays> findCorruptDays(Disk disk, String corruption)
+      throws IOException {
     Manifest manifest;
     try {
       manifest = Manifest.FILE.read(disk);
@@ -31,44 +32,44 @@ public record Damage(Manifest manifest, Set<Long> dayStartsMs) {
         || manifest.listFiles().stream().noneMatch(file -> corruption.contains(file.name()))) {
       return Optional.empty();
     }
-    Set<FileEntry> damagedFiles = new HashSet<>();
+    Set<FileEntry> corruptFiles = new HashSet<>();
     for (FileEntry file : manifest.listFiles()) {
       try {
         Manifest.verifyFile(disk, file);
       } catch (IOException e) {
-        damagedFiles.add(file);
+        corruptFiles.add(file);
       }
     }
-    if (damagedFiles.stream().noneMatch(file -> corruption.contains(file.name()))) {
+    if (corruptFiles.stream().noneMatch(file -> corruption.contains(file.name()))) {
       return Optional.empty();
     }
     return Optional.of(
-        new Damage(
+        new CorruptDays(
             manifest,
             manifest.partitions().stream()
                 .filter(
                     partition ->
-                        damagedFiles.contains(
+                        corruptFiles.contains(
                                 manifest.dictionaries().get(partition.dictionaryIndex()))
-                            || damagedFiles.contains(partition.rollups())
-                            || partition.segments().stream().anyMatch(damagedFiles::contains))
+                            || corruptFiles.contains(partition.rollups())
+                            || partition.segments().stream().anyMatch(corruptFiles::contains))
                 .map(Manifest.PartitionEntry::dayStartMs)
                 .collect(Collectors.toSet())));
   }
 
-  /** Returns whether the days of peer hold every event that the damaged days held. */
+  /** Returns whether the days of peer hold every event that the corrupt days held. */
   boolean isRepairableFrom(Manifest peer) {
     return peer.progress().coverage().containsAll(manifest.progress().coverage())
         && peer.progress().retention().equals(manifest.progress().retention());
   }
 
-  /** Returns the part of peer that replaces the damaged days. */
+  /** Returns the part of peer that replaces the corrupt days. */
   Manifest selectReplacement(Manifest peer) {
     return peer.selectDays(dayStartsMs::contains);
   }
 
   /**
-   * Returns the store's state with replacement instead of the damaged days. It keeps its coverage;
+   * Returns the store's state with replacement instead of the corrupt days. It keeps its coverage;
    * further events in replacement count as duplicates when their batches are folded.
    */
   Manifest applyReplacement(Manifest replacement) {
