@@ -18,5 +18,5 @@ No fix has been tried for these.
   6,205 ms, and slow refusals. That test does not model CPU contention. Six central nodes and the driver each size their
   pools for all 32 cores, so fair queues may be undone by the kernel's run queue. Planning before admission and garbage
   collection are other candidates. Pinning each node to its own cores would tell these apart.
-- **Narrow link.** Fresh events took 6.6 s, against 2.5 s in simulation, so the backlog probably takes too much of the link.
-- **Replay.** The drain's 5.7 s include the second cut of 1 s, which is a quarter of the scaled-down target.
+
+`mirror-lanes.md` has the causes and fixes of the misses in `narrow-link` (6.6 s) and `replay` (5.7 s).

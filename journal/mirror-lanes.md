@@ -43,6 +43,29 @@ that age grows when replicas are slow, not only when the link is. So it would sh
 the very gap that held the watermark. Time spent waiting for readers no longer counts. This cause
 was found by reading the code; the effect of the change is not measured.
 
+### The second pacer
+
+On real processes, fresh events took 6.6 s on a narrow link, and a 48 s cut drained in 5.7 s instead of 4 s.
+The simulator had hidden three things, because it has no connections and one shared queue.
+
+1. Reconnecting took up to 1 s of backoff. The limit is now 200 ms.
+2. Events saved between the end of the cut and the first inventory are backlog, and only one fetch in
+   three took the newest. Now seven in eight do, until they reach batches that are 10 s old.
+3. A link that queues per connection never delays inventories, so the window grew unchecked and the
+   backlog took half of the link. The window is now the recent delivery rate times 600 ms, as in BBR,
+   which also grows up to eightfold per round trip. Late fresh batches throttle the backlog directly.
+
+Three runs each, with one site and one shard at 120,000 events/s. Each row had its own 8-core machine.
+
+| Changes | `narrow-link` freshness p99 | Its drain | `replay` drain | Its freshness p99 |
+|---|---|---|---|---|
+| None | 2.8 to 3.5 s | 6.4 to 7.1 s | 4.4 to 5.5 s | 2.7 to 5.1 s |
+| 1 | 2.7 to 3.2 s | 6.3 to 7.0 s | 3.4 to 4.1 s | 1.9 to 2.1 s |
+| 1, 2 and 3 | 2.0 to 2.2 s | 7.9 to 8.4 s | 3.1 to 3.5 s | 1.6 to 2.0 s |
+
+Changes 2 and 3 alone gave 3.4 to 8.8 s of freshness and drains of 7.3 and 7.5 s, but on a slower machine that
+was overloaded before any cut, so their separate gain is unknown. `separate-machines.md` has what real TCP added.
+
 ## Failover
 
 Moving to the next candidate after any failure was wrong. At start-up, one refused connection sent

@@ -43,3 +43,23 @@ further events, which later count as duplicates.
 One of 15,000 simulator seeds then found an overstated watermark. A fold that carried only a watermark had waited
 behind a full memtable, and ran after the repair had reduced the coverage. Discarding a corrupt store had always had
 this fault, but 100,000 seeds had not hit it. A repair now fails all waiting folds.
+
+## Speed of a rebuild
+
+Targets: half of the disk's speed, and report p99 at most doubled. `bin/benchmark scenario rebuild` ran with one site,
+one shard, 770 MB, 30,000 events/s and 50 queries/s. Each row is one 8-core machine for all six nodes and the driver,
+whose disk wrote 208 to 260 MB/s with `dd conv=fsync`. The copy's time includes the peer's flush, verification and a cold JVM.
+
+| Version | Copy, share of disk speed | Report p99 before | Until ready | In the next 20 s |
+|---|---|---|---|---|
+| Sync at each file's end | 38% | 39 ms | 327 ms | |
+| | 50% | 37 ms | 105 ms | |
+| Sync every 16 MiB during the transfer; also BoringSSL | 52% | 71 ms | 120 ms | 432 ms |
+| | 39% | 40 ms | 199 ms | 487 ms |
+| And the warm-up | 71% | 40 ms | 125 ms | 94 ms |
+| | 47% | 72 ms | 98 ms | 260 ms |
+
+The gain of the earlier syncs is within the machines' variation. The guess that the copy hurts reports most was wrong:
+they were slowest once the new replica answered, with cold code. A started replica with 500,000 events or more now
+runs cheap local reports for up to 15 s, and meanwhile reports a high load, so that coordinators prefer its peers. It
+still answers if they do not.

@@ -14,3 +14,39 @@
 
 Question 4 needs 48 central nodes, and the others six sites of three. That is production's shape, 66 nodes. None
 of them needs large machines, so each node gets 2 cores.
+
+## Answers
+
+`docs/separate-machines.md` has the setup and the figures. Two runs took 97 core-hours, a third of them
+for other measurements on further machines. Questions 2, 3 and 5 showed no fault, although SSH and systemd could not be
+used. The other two each found one.
+
+### A healed link collapsed
+
+After a 20 s cut of the narrow link, fresh events took up to 47 s, and the backlog needed about 155 s instead of 35.
+A site node had connections from some 35 central nodes, most of which had seen half of their bytes retransmitted.
+
+Every replica listed itself as its last mirror candidate, and probed all candidates while a site was unreachable. So
+all 48 nodes polled the site, and connected when the link returned. A node that connected before the shared
+candidates became its own mirror and fetched everything, which kept the others from connecting. With two shards and
+a proxy that drops nothing, this had never shown.
+
+| Change | Reason |
+|---|---|
+| Only the first three live candidates poll | The cause above |
+| While fresh batches are late, the backlog gets a tenth of their bytes | Its minimum had been one batch per round trip and mirror, which three stripes would raise above the link's spare bandwidth |
+| Fresh batches become backlog after 10 s, not 3 s | A batch that was 3 s late moved to the lane that was being throttled |
+| A site node may be three round trips late before its fetches are repeated | One retransmission timeout made it look paused |
+
+They were measured only together, and with striped mirrors, which had been added meanwhile. The backlog then
+drained in 47 s, and mirrors other than the assigned ones fetched 0.4 MB.
+
+The first 11 s still miss the 5 s target. By estimate, reconnecting takes 3 to 4 s on that link: a SYN retry, and two
+TLS handshakes in a row, for inventories and then for batches. The events of those seconds need 6 s of the spare
+bandwidth. Opening all lanes' connections together would save about 1 s; it was not tried.
+
+### One cold replica slowed a third of all queries
+
+Each restart of a central node raised report p99 from 0.2 s to 2.6 s, for up to 20 s. A query visits every shard, and
+a large task is not hedged. `replica-repair.md` has the warm-up that followed. It shortened the period to 10 s, but
+left a peak of 2.4 s, whose cause is not known.
