@@ -14,7 +14,7 @@ public final class AdmissionController {
   private static final long FIXED_COST_MICROS = 500;
 
   /** The number of one advertiser's tasks, or of waiting advertisers, that is a backlog. */
-  private static final int BACKLOG_SIZE = 8;
+  private static final int BACKLOG_SIZE = 8000;
 
   private static final int ARCHIVE_SLOTS_PER_ADVERTISER = 4;
   private static final long ALL_ADVERTISERS = -1;
