@@ -43,8 +43,45 @@ measured again. Hour cells of placement are still not built at that volume.
   left, so they fall back to one row per source row.
 - Rollups cover live rows only, and retractions are scanned raw. A correction never invalidates a rollup.
 
-## What remains
+## What remains at test scale
 
 The p99 dashboard of the large advertiser still reads all raw rows of its range. A campaign filter with a
 breakdown by publisher or placement has too few events per row at this volume to pass the threshold.
 About 20% of that advertiser's ad hoc queries use a rollup, and 4 to 10% of the others'.
+
+## Production's density
+
+The 20% above was taken for production's share, wrongly. A shard has 31M events of the large advertiser an hour and 750M a day, where
+the same lattice would serve 40% and leave 1.96% of the mix over 3 s. It would not have been built, though: the aggregation dropped
+any cell over 3.3M groups and any table over 22M rows.
+
+One query scans 7.7 raw days in 3 s, and ranges are uniform up to 35 days. So a rollup only 3 to 5 times smaller than the raw rows already
+saves most slow queries, and the rule of 5 was wrong for this advertiser. A greedy search over all sets, with sizes computed from the generator's
+distributions and a rollup row costing 1.3 raw rows, gave:
+
+| Added set | Events per row: hour, day | Its ad hoc queries over 3 s |
+|---|---|---|
+| None | | 49% |
+| Ad, geography, client | 3.4, 9.9 | 41% |
+| Inventory, country, client | 4.2, 9.8 | 34% |
+| All but region | 2.0 (not kept), 3.1 | 31% |
+| Inventory, geography, device, OS, browser | 3.4, 7.1 | 28% |
+| Ad, inventory, format | 3.4, 7.8 | 26% |
+| Four more, not adopted | | 23% |
+
+1% of the mix is 27% of those queries. `bin/benchmark projection`, which counts generated events, agrees: 0.83 to 1.12% of the mix, plus
+0.09% from the second advertiser. docs/storage.md has its assumptions.
+
+| Way to build a cell of 250M groups (reasoned, only the last was built) | Verdict |
+|---|---|
+| Write partial groups whenever memory is full | Gives about the reduction of a quarter hour, 1.7 to 3.2 |
+| One pass per hash range | 75 passes over the day |
+| Spill sorted runs and merge them | Chosen. Sorted inputs merge without hashing, and the order lets filters skip. |
+
+Cells are ordered by a hash of the first dimension's value, not by its code, which a dictionary purge may change. The effects of skipping
+and of the wide sets on the share over 3 s were not separated: both columns of the projection skip.
+
+The cost is real but stays out of small installations and of short runs, since wide sets need a partition of three hours. With 125M events of
+the large advertiser in four hours, all rollups took 1.28 µs per event, which is 0.38 µs per event of the whole traffic and replica. The
+merge heap took 0.25 µs, sorting 0.2 and cache misses in the table 0.23; a prefetch in the sort was added afterwards, unmeasured. Day cells add
+to that. At a shard's mean of 29,000 events/s it is a few percent of one core, but per event it returns more than half of the store's other gains.

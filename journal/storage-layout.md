@@ -62,3 +62,56 @@ The first run on each fresh machine was 15 to 20% slower than the rest; the thir
 A replayed event that is already flushed still costs 2 to 5 µs, because its lookup copies and verifies
 about 14 KB of blocks. That is 50 ns per event at 1% retries, but a replay made only of repeats folds at
 about 1.2M events/s.
+
+## Second pass: profiles of real central nodes
+
+The three central nodes used 8 µs per event, while the micro-benchmark suggested 3.6. The table has async-profiler's CPU
+samples of one node in `bin/benchmark run`: two sites, 16 virtual cores, 700,000 events/s for 20 s, after a 50M backfill.
+Each change affects one stage, so its row is its own gain. Both columns are single runs, and the first was on a freshly started
+machine, whose page faults are slow. Rooflines are estimates as above.
+
+| Stage, ns per event | Roofline | Before | After | Change |
+|---|---|---|---|---|
+| Network and TLS | 40 | 215 | 79 | BoringSSL, outside the store |
+| Decompress and decode | 45 | 96 | 68 | None in the store, so this shows the noise |
+| Dictionary, 1.4 lookups | 60 | 245 | 130 | Hash collisions are resolved before entries are prefetched |
+| Encode, hash, probe filters | 30 | 165 | 83 | The flushing memtable is probed only for times that it can hold |
+| Insert | 25 | 190 | 49 | Chunks are sorted by advertiser, and listed as runs in one array |
+| Flush | 90 | 380 | 268 | Runs are read in order and copied once; the filter is built in 32 parts |
+| Merge segments | 0 | 200 | 12 | A full memtable's segment is final |
+| Rollups | 80 | 80 | 92 | Built from 4M rows, not 8M |
+| Garbage collection | 0 | 175 | 85 | Memtable rows are in 16 MiB arrays, which G1 does not copy (thread CPU times) |
+| JIT compilation | 0 | 280 | 180 | None |
+
+The three nodes together went from 7.4 to 4.1 µs in that window, with one query a second and compilation still running. The
+backfill from a cold start went from 9.7 to 5.2 µs. Reconciliation and scrubs did not appear, since they run hourly and daily.
+
+What explained the gap: a cache miss costs about 40 ns on these virtual machines even in a loop that overlaps them, where the
+rooflines assumed 10. Setting one filter bit took 45 ns. The rest was work that the micro-benchmark does not count.
+
+The micro-benchmark shows less of the gain. On 8 cores it went from 1.42 to 0.91 µs for 28.6M events in 10 days, and from 1.26 to
+1.11 µs for 30M in 20 s, with pauses down from 2.6 to 0.3 s and from 1.0 to 0.8 s. On 32 cores it still shows 1.23 µs. That run
+lasts 12 s from a cold start, beside 16 generator threads; why it gains nothing was not found.
+
+| Other change | Effect by itself |
+|---|---|
+| Palette blocks for the ad column | 27.77 → 27.45 raw bytes per event, for 5 ns |
+| 10-byte block headers | 25.81 → 25.62 bytes |
+| A lagging flush split into three segments | **Replaced.** Compaction rewrote the small results; merges took 120 ns per event in a replay. The memtable now grows first, so that each task writes a large segment. |
+| `madvise` on every sequential read | **Too costly:** 131 ns per event in a replay, mostly from point lookups that happened to be adjacent. Those no longer read ahead, and cached files are checked once in 16 times. |
+| Sorted lookups that share their section and time search, and interpolate on the hash | Repeated events: 3.4 → 2.9 µs in sparse data, and 4.6 µs unchanged in dense data while `madvise` was in that path. Afterwards 2.5–2.6 and 3.0–4.3 µs. |
+
+The trade-off of not rewriting: a backfilled day has 3 or 4 segments instead of one, so a raw query plans as many more scans.
+
+**Repeated events remain slow.** The wrong guess was that searching dominated. It is the copying and verifying of blocks: 10,000
+rows touch an estimated 1,000 blocks in each of 12 columns. Two options were not built. Comparing values in place without the checksum
+gives up verification at every read. Dividing a whole step's lookups by advertiser would load each block once.
+
+## Two faults
+
+**No rollups after a backfill.** This was reported as lasting until a restart, which did not reproduce. With the old code and a
+10,442-event file, the flush ended 10.1 s after the load and the rollups appeared at 12.9 s. In between, every gauge showed an idle
+store, and the benchmark took 2 s of that for completion. The status now counts days with pending work.
+
+**Unbounded files.** With its workers held back in a test, a store now stops folding below 700 segments. The backlog is the inputs of
+the merges that the policy would start now. A plain segment count would stop a store that holds many days and has nothing to merge.
