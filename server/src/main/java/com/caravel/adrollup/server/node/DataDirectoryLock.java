@@ -23,7 +23,7 @@ public final class DataDirectoryLock {
       return channel;
     } catch (OverlappingFileLockException e) {
       channel.close();
-      throw new IOException("another node is using the directory", e);
+      throw new IOException("another node is using the directory " + dataDirectory, e);
     }
   }
 }

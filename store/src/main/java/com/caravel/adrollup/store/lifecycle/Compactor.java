@@ -4,14 +4,11 @@ import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.compaction.CompactionJob;
 import com.caravel.adrollup.store.compaction.CompactionPolicy;
 import com.caravel.adrollup.store.compaction.JobRunner;
-import com.caravel.adrollup.store.compaction.RetentionPolicy;
 import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.version.Partition;
 import com.caravel.adrollup.transport.WorkerPool;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -23,7 +20,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +46,7 @@ final class Compactor {
   private static final int MAX_BACKLOG = 2 * BULK_BACKLOG_LIMIT;
 
   private final StoreState state;
+  private final CompactionJobSelector selector;
   private final Set<Partition> busyPartitions = new HashSet<>();
   private final AtomicLong completedJobCount = new AtomicLong();
   private final AtomicInteger runningJobCount = new AtomicInteger();
@@ -78,6 +75,7 @@ final class Compactor {
 
   Compactor(StoreState state) {
     this.state = state;
+    selector = new CompactionJobSelector(state);
   }
 
   /** Thread-safe. */
@@ -206,21 +204,8 @@ final class Compactor {
             });
   }
 
-  /** Returns the day's partitions without the archived ones, which are compacted only to expire. */
-  private List<Partition> listCompactable(long dayStartMs) {
-    List<Partition> day =
-        state
-            .getView()
-            .version()
-            .getDays(dayStartMs, dayStartMs + 1)
-            .getOrDefault(dayStartMs, List.of());
-    List<Partition> local = day.stream().filter(partition -> !partition.hasArchivedRows()).toList();
-    if (dayStartMs >= state.getView().getDurableRetention().rawFloorMs()) {
-      return local;
-    }
-    return local.size() == day.size() || state.getDirectory().archive().isHealthy()
-        ? day
-        : List.of();
+  private boolean isRollupDue(Partition partition) {
+    return !rollupTimesMs.containsKey(partition);
   }
 
   private long getRollupTimeMs() {
@@ -289,7 +274,7 @@ final class Compactor {
   }
 
   private void startDayJobs(long dayStartMs, boolean idle) {
-    List<Partition> day = listCompactable(dayStartMs);
+    List<Partition> day = selector.listCompactable(dayStartMs);
     while (!awaitingRetry && waitingPartitions.size() < MAX_BACKLOG) {
       List<Partition> available =
           day.stream()
@@ -297,11 +282,14 @@ final class Compactor {
                   partition ->
                       !busyPartitions.contains(partition) && !waitingPartitions.contains(partition))
               .toList();
-      Optional<CompactionJob> removal = selectRemoval(available);
+      Optional<CompactionJob> removal = selector.selectRemoval(available);
       // While a job runs, its output may soon be merged with the rest, so marginal jobs wait for
       // it.
       Optional<CompactionJob> job =
-          removal.or(() -> selectMerge(available, idle && available.size() == day.size()));
+          removal.or(
+              () ->
+                  selector.selectMerge(
+                      available, idle && available.size() == day.size(), this::isRollupDue));
       if (job.isEmpty()) {
         if (idle
             && available.size() == day.size()
@@ -321,49 +309,6 @@ final class Compactor {
         return;
       }
     }
-  }
-
-  private Optional<CompactionJob> selectRemoval(List<Partition> available) {
-    Retention retention = state.getView().getDurableRetention();
-    return groupByDictionary(available).stream()
-        .flatMap(partitions -> RetentionPolicy.selectJob(partitions, retention).stream())
-        .findFirst();
-  }
-
-  private Optional<CompactionJob> selectMerge(List<Partition> available, boolean settled) {
-    if (available.stream().anyMatch(Partition::hasExpired)) {
-      return Optional.empty();
-    }
-    CompactionPolicy policy = state.getLimits().compactionPolicy();
-    Collection<List<Partition>> generations = groupByDictionary(available);
-    Optional<CompactionJob> rewrite =
-        settled && generations.size() == 1 && !hasArchivedRows(available.getFirst().getDayStartMs())
-            ? policy.selectRewrite(available)
-            : Optional.empty();
-    return rewrite.or(
-        () ->
-            generations.stream()
-                .map(
-                    partitions ->
-                        settled
-                            ? policy.selectIdleJob(partitions)
-                            : policy.selectBusyJob(
-                                partitions, partition -> !rollupTimesMs.containsKey(partition)))
-                .flatMap(Optional::stream)
-                .findFirst());
-  }
-
-  private static Collection<List<Partition>> groupByDictionary(List<Partition> partitions) {
-    return partitions.stream()
-        .collect(
-            Collectors.groupingBy(
-                Partition::getDictionary, LinkedHashMap::new, Collectors.toList()))
-        .values();
-  }
-
-  /** A rewrite cannot cancel the retractions of archived rows, so it would repeat forever. */
-  private boolean hasArchivedRows(long dayStartMs) {
-    return state.getView().version().hasArchivedRows(dayStartMs, dayStartMs + 1);
   }
 
   private void startJob(CompactionJob job) {
