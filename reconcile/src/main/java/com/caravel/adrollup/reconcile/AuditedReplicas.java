@@ -50,9 +50,10 @@ final class AuditedReplicas {
   }
 
   /**
-   * Folds events of the log batch at position into the replicas, and reports each one that changes.
+   * Folds events of the log batches in sources into the replicas, and reports each one that
+   * changes.
    */
-  void uniteEvents(EventBatch events, Coverage position) throws InterruptedException {
+  void uniteEvents(EventBatch events, Coverage sources) throws InterruptedException {
     for (Shard shard : environment.topology().getActiveShards()) {
       EventBatch part = BatchSplitter.selectRange(events, shard.range());
       if (part.getRowCount() > 0) {
@@ -60,7 +61,7 @@ final class AuditedReplicas {
                 shard,
                 ReconcileProtocol.UNION,
                 new Message<>(
-                    new ReconcileProtocol.CoveredRequest(position), BatchCodec.encode(part)))
+                    new ReconcileProtocol.CoveredRequest(sources), BatchCodec.encode(part)))
             .forEach(
                 (replica, missingCount) -> {
                   if (missingCount > 0) {
@@ -68,8 +69,8 @@ final class AuditedReplicas {
                         new Difference(
                             Difference.Kind.SITE_LOG,
                             replica,
-                            "%d events of the log batch %s were missing"
-                                .formatted(missingCount, position)));
+                            "%d events of the log batches %s were missing"
+                                .formatted(missingCount, sources)));
                   }
                 });
       }

@@ -6,14 +6,18 @@ import com.caravel.adrollup.log.LogRecord;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.batch.BatchCodec;
+import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -28,6 +32,7 @@ import java.util.concurrent.CompletionException;
 final class LogAudit {
   private static final String DOCUMENT_KIND = "log-audit";
   private static final String DOCUMENT_NAME = "cursor";
+  private static final int UNION_EVENT_COUNT = 1_000;
 
   private record Cursor(long version, Coverage audited) {}
 
@@ -135,15 +140,22 @@ final class LogAudit {
   private Coverage uniteAbsentEvents(Coverage batches, SortedHashes absentHashes)
       throws InterruptedException {
     Coverage unread = batches;
+    List<Event> events = new ArrayList<>();
+    Coverage sources = Coverage.EMPTY;
     LogMerger reader = openReader(batches);
     for (LogMerger.Chunk chunk = reader.readChunk(); chunk != null; chunk = reader.readChunk()) {
       for (LogRecord logRecord : chunk.records()) {
-        replicas.uniteEvents(
-            absentHashes.selectRows(BatchCodec.decode(logRecord.getBatch())),
-            Coverage.of(chunk.stream(), logRecord.getOffset(), logRecord.getOffset() + 1));
+        events.addAll(absentHashes.selectRows(BatchCodec.decode(logRecord.getBatch())).toEvents());
+      }
+      sources = sources.union(chunk.getCoverage());
+      if (events.size() >= UNION_EVENT_COUNT) {
+        replicas.uniteEvents(EventBatch.of(events), sources);
+        events.clear();
+        sources = Coverage.EMPTY;
       }
       unread = unread.difference(chunk.getCoverage());
     }
+    replicas.uniteEvents(EventBatch.of(events), sources);
     return unread;
   }
 

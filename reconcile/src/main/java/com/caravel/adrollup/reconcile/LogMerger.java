@@ -9,7 +9,9 @@ import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Lane;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +45,7 @@ final class LogMerger {
   private final EventLoop loop;
   private final LogClient client;
   private final BiConsumer<String, RuntimeException> failureListener;
+  private final Deque<Cursor> unstartedCursors = new ArrayDeque<>();
   private final PriorityQueue<Cursor> cursors =
       new PriorityQueue<>(Comparator.comparingLong(Cursor::appendTimeMs));
 
@@ -61,7 +64,7 @@ final class LogMerger {
             (stream, streamRanges) ->
                 streamRanges.forEach(
                     range ->
-                        cursors.add(
+                        unstartedCursors.add(
                             new Cursor(
                                 siteNode,
                                 createRequest(stream, range.start(), range.end()),
@@ -72,7 +75,7 @@ final class LogMerger {
 
   /** Returns the next records of the range that is furthest behind, or null after the last. */
   @Nullable Chunk readChunk() throws InterruptedException {
-    while (!cursors.isEmpty()) {
+    for (startRanges(); !cursors.isEmpty(); startRanges()) {
       Cursor cursor = cursors.remove();
       try {
         List<LogRecord> records =
@@ -86,10 +89,28 @@ final class LogMerger {
         }
       } catch (ServiceException | CompletionException e) {
         cursors.removeIf(other -> other.siteNode().equals(cursor.siteNode()));
+        unstartedCursors.removeIf(other -> other.siteNode().equals(cursor.siteNode()));
         failureListener.accept(cursor.siteNode(), e);
       }
     }
     return null;
+  }
+
+  /** Starts a group of ranges together, so that short ones share a round trip. */
+  private void startRanges() {
+    if (!cursors.isEmpty() && cursors.element().appendTimeMs() == Long.MIN_VALUE) {
+      return;
+    }
+    for (int count = 0; count < MAX_PREFETCH_COUNT && !unstartedCursors.isEmpty(); count++) {
+      Cursor cursor = unstartedCursors.remove();
+      cursors.add(
+          new Cursor(
+              cursor.siteNode(),
+              cursor.request(),
+              cursor.end(),
+              cursor.appendTimeMs(),
+              fetchRecords(cursor.siteNode(), cursor.request())));
+    }
   }
 
   private void advanceCursor(Cursor cursor, LogRecord last) {

@@ -15,4 +15,7 @@ public interface RowFilter {
    * Returns the only event times to read for advertiser, distinct and ascending, or null for all.
    */
   long @Nullable [] getTimesMs(long advertiser);
+
+  /** Returns the time before which the rows of advertiser are not read. */
+  long getStartTimeMs(long advertiser);
 }

@@ -65,7 +65,7 @@ final class ReconciliationScenario implements Scenario {
       }
       load.setLoad(0, 0);
       load.getClient().waitUntilCompacted(ScenarioLoad.TIMEOUT);
-      for (int repetition = 0; repetition < 3; repetition++) {
+      for (int repetition = 0; repetition < 2; repetition++) {
         lines.add("at rest: " + measureCpu(load, central));
       }
       load.setLoad(1, 1);

@@ -34,6 +34,16 @@ record EventPageScan(EventSelector selector, @Nullable EventIdentity after, int 
     TreeMap<EventIdentity, Event> eventsByIdentity = new TreeMap<>(IDENTITY_ORDER);
     return new Collector<>() {
       @Override
+      public long getStartTimeMs(long advertiser) {
+        if (after == null || advertiser > after.advertiser()) {
+          return Long.MIN_VALUE;
+        }
+        return advertiser == after.advertiser()
+            ? after.eventTimeMs()
+            : (Math.floorDiv(after.eventTimeMs(), DAY_MS) + 1) * DAY_MS;
+      }
+
+      @Override
       public boolean addRows(EventBatch batch, int[] rows) {
         for (int row : rows) {
           Event event = batch.getEvent(row);

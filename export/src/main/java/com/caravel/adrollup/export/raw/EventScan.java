@@ -22,6 +22,11 @@ interface EventScan<R> {
       return true;
     }
 
+    /** Returns the time before which {@link #addRows} would ignore the rows of advertiser. */
+    default long getStartTimeMs(long advertiser) {
+      return Long.MIN_VALUE;
+    }
+
     R buildResult();
   }
 

@@ -53,6 +53,11 @@ final class ScanPrefilter implements RowFilter {
   }
 
   @Override
+  public long getStartTimeMs(long advertiser) {
+    return collector.getStartTimeMs(advertiser);
+  }
+
+  @Override
   public long @Nullable [] getTimesMs(long advertiser) {
     return timesByAdvertiser == null
         ? null

@@ -180,13 +180,20 @@ final class ViewExport implements RowExport {
         .forEach(segment -> runs.addAll(segment.createRuns(request.advertiser())));
     runs.sort(Comparator.comparingInt(RowRun::sectionId));
     for (RowRun run : RowRun.sliceRuns(runs, fromMs, nextDayFromMs)) {
-      long[] timesMs = filter == null ? null : filter.getTimesMs(run.getAdvertiser());
-      for (RowRun part : timesMs == null ? List.of(run) : run.selectTimes(timesMs)) {
+      for (RowRun part : filter == null ? List.of(run) : narrowRun(run, filter)) {
         runsByAdvertiser.computeIfAbsent(run.getAdvertiser(), _ -> new ArrayList<>()).add(part);
       }
     }
     runsByAdvertiser.keySet().removeAll(retention.purgedAdvertisers());
     runsByAdvertiser.keySet().removeIf(advertiser -> !request.advertiserFilter().test(advertiser));
     return true;
+  }
+
+  private static List<RowRun> narrowRun(RowRun run, RowFilter filter) {
+    long advertiser = run.getAdvertiser();
+    long[] timesMs = filter.getTimesMs(advertiser);
+    return timesMs != null
+        ? run.selectTimes(timesMs)
+        : RowRun.sliceRuns(List.of(run), filter.getStartTimeMs(advertiser), Long.MAX_VALUE);
   }
 }
