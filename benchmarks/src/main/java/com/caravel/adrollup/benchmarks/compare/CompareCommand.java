@@ -221,10 +221,15 @@ public final class CompareCommand implements Callable<Integer> {
 
   private void measureInChildProcess(SystemName system) throws IOException, InterruptedException {
     System.err.println("Measuring " + system);
-    List<String> command =
-        JvmCommands.createCommand(
-            ManagementFactory.getRuntimeMXBean().getInputArguments(),
-            spec.root().userObject().getClass());
+    List<String> options =
+        new ArrayList<>(ManagementFactory.getRuntimeMXBean().getInputArguments());
+    if (system != SystemName.ADROLLUP) {
+      // G1 never copies the peers' large batches, so its pauses do not delay their answers.
+      options.removeIf(option -> option.matches("-XX:\\+Use\\w+GC"));
+      options.addAll(
+          List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10", "-XX:InitialRAMPercentage=8"));
+    }
+    List<String> command = JvmCommands.createCommand(options, spec.root().userObject().getClass());
     command.addAll(spec.root().commandLine().getParseResult().originalArgs());
     command.add("--child=" + system);
     Path dataDirectory = getDataDirectory(system);

@@ -1,6 +1,8 @@
 package com.caravel.adrollup.benchmarks.compare;
 
 import java.io.IOException;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
@@ -10,6 +12,7 @@ import java.util.stream.Stream;
  *
  * @param stolenSeconds the time for which virtual CPUs waited for their host
  * @param processSeconds the CPU time of this process
+ * @param collectorMs the garbage collection time of this process
  */
 record MachineUsage(
     double timeSeconds,
@@ -17,6 +20,7 @@ record MachineUsage(
     double systemSeconds,
     double stolenSeconds,
     double processSeconds,
+    long collectorMs,
     long readBytes) {
   private static final double TICKS_PER_SECOND = 100;
 
@@ -29,6 +33,9 @@ record MachineUsage(
         (ticks[2] + ticks[5] + ticks[6]) / TICKS_PER_SECOND,
         ticks[7] / TICKS_PER_SECOND,
         ProcessHandle.current().info().totalCpuDuration().orElseThrow().toMillis() / 1e3,
+        ManagementFactory.getGarbageCollectorMXBeans().stream()
+            .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+            .sum(),
         readCounters("/proc/vmstat", "pgpgin", 1)[0] << 10);
   }
 
@@ -39,13 +46,14 @@ record MachineUsage(
 
   String describeSince(MachineUsage start) {
     double seconds = timeSeconds - start.timeSeconds;
-    return "%.0f s; cores: %.1f user, %.1f system, %.2f stolen, %.1f this process; %.1f GB read"
+    return "%.0f s; cores: %.1f user, %.1f system, %.2f stolen, %.1f this process; GC %d ms; %.1f GB read"
         .formatted(
             seconds,
             (userSeconds - start.userSeconds) / seconds,
             (systemSeconds - start.systemSeconds) / seconds,
             (stolenSeconds - start.stolenSeconds) / seconds,
             (processSeconds - start.processSeconds) / seconds,
+            collectorMs - start.collectorMs,
             (readBytes - start.readBytes) / 1e9);
   }
 

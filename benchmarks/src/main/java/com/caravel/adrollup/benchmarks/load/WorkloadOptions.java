@@ -2,7 +2,9 @@ package com.caravel.adrollup.benchmarks.load;
 
 import com.caravel.adrollup.workload.EventGenerator;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The size and rates of a benchmark's workload. */
@@ -36,13 +38,23 @@ public final class WorkloadOptions {
       description = "Duration of the untimed load before it (default: ${DEFAULT-VALUE}).")
   public int warmupSeconds = 10;
 
+  @Option(
+      names = "--batch-size",
+      description =
+          "Live events in one request (default: 5 ms of traffic, at most 5,000; the peers get up to 250,000).")
+  private @Nullable Integer batchSize;
+
   public EventGenerator createHistory(long endMs) {
     return new EventGenerator(seed, historyEventCount, endMs - HISTORY_DURATION.toMillis(), endMs);
   }
 
-  /** Returns the events in one request: 5 ms of traffic, within limits. */
+  /** Returns the events in one request to adrollup. */
   public int getBatchSize() {
-    return Math.clamp(eventRate / 200, 100, 5_000);
+    return getBatchSize(Math.clamp(eventRate / 200, 100, 5_000));
+  }
+
+  public int getBatchSize(int defaultSize) {
+    return Objects.requireNonNullElse(batchSize, defaultSize);
   }
 
   /** Returns the mean rate of a day whose peak is eventRate. */

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 /** A pool of connections to embedded ClickHouse, through the C API of libchdb. Thread-safe. */
 final class Chdb implements Closeable {
   private static final MemoryLayout POINTER = ValueLayout.ADDRESS;
+  // The library copies each chunk, and small ones stay in the CPU cache.
+  private static final int CHUNK_BYTES = 256 << 10;
 
   private final SymbolLookup library;
   private final List<String> arguments;
@@ -68,13 +70,14 @@ final class Chdb implements Closeable {
                   arena.allocateFrom("JSONEachRow"));
           try {
             checkError(callForPointer("chdb_stream_insert_error", stream));
-            callFunction(
-                "chdb_stream_append",
-                ValueLayout.JAVA_INT,
-                stream,
-                arena.allocateFrom(ValueLayout.JAVA_BYTE, ndjson),
-                (long) ndjson.length);
-            checkError(callForPointer("chdb_stream_insert_error", stream));
+            MemorySegment chunk = arena.allocate(CHUNK_BYTES);
+            for (int offset = 0; offset < ndjson.length; offset += CHUNK_BYTES) {
+              int length = Math.min(CHUNK_BYTES, ndjson.length - offset);
+              MemorySegment.copy(ndjson, offset, chunk, ValueLayout.JAVA_BYTE, 0, length);
+              callFunction(
+                  "chdb_stream_append", ValueLayout.JAVA_INT, stream, chunk, (long) length);
+              checkError(callForPointer("chdb_stream_insert_error", stream));
+            }
             return readResult(callForPointer("chdb_stream_done", stream));
           } finally {
             callFunction("chdb_destroy_insert_stream", null, stream);

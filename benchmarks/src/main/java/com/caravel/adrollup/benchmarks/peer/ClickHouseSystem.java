@@ -20,8 +20,10 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class ClickHouseSystem extends EmbeddedSystem {
   private static final int IDLE_POLL_COUNT = 8;
   private static final long LARGE_SCAN_ROWS = 10_000_000;
-  private static final int LARGE_SCAN_CONCURRENCY = 6;
-  private static final int LARGE_SCAN_NICE_VALUE = 5;
+  private static final int LARGE_SCAN_CONCURRENCY = 4;
+  // Neither is 0, with which a pool thread would keep the value of the thread that started it.
+  private static final int DEFAULT_NICE_VALUE = 1;
+  private static final int LARGE_SCAN_NICE_VALUE = 7;
 
   private final Chdb database;
   private final QueryQueue smallQueries = new QueryQueue(2 * CORE_COUNT);
@@ -42,6 +44,7 @@ public final class ClickHouseSystem extends EmbeddedSystem {
                 "--path=" + directory,
                 "--config-file=" + configFile,
                 "--async_insert=0",
+                "--os_threads_nice_value_query=" + DEFAULT_NICE_VALUE,
                 // Inserts are concurrent already, and each view's GROUP BY has summed its block.
                 "--max_threads=1",
                 "--optimize_on_insert=0",
@@ -131,7 +134,7 @@ public final class ClickHouseSystem extends EmbeddedSystem {
                 QUERY_TIMEOUT_SECONDS,
                 !request.has("source"),
                 isLarge ? CORE_COUNT : Math.ceilDiv(CORE_COUNT, 2),
-                isLarge ? LARGE_SCAN_NICE_VALUE : 0);
+                isLarge ? LARGE_SCAN_NICE_VALUE : DEFAULT_NICE_VALUE);
     return (isLarge ? largeScans : smallQueries).executeQuery(() -> database.executeSql(sql));
   }
 

@@ -35,7 +35,7 @@ abstract class EmbeddedSystem implements MeasuredSystem {
 
   @Override
   public int getBatchSize(WorkloadOptions workload) {
-    return Math.clamp(workload.eventRate / 4, 1, INSERT_EVENTS);
+    return workload.getBatchSize(Math.clamp(workload.eventRate / 4, 1, INSERT_EVENTS));
   }
 
   @Override
