@@ -12,11 +12,7 @@ One cluster runs all scenarios, because starting and warming 24 JVMs takes longe
 
 ## Open misses
 
-No fix has been tried for these.
-
 - **Query flood.** The simulated overload test predicted 81 to 122 ms for other advertisers; real processes gave 45 to
-  6,205 ms, and slow refusals. That test does not model CPU contention. Six central nodes and the driver each size their
-  pools for all 32 cores, so fair queues may be undone by the kernel's run queue. Planning before admission and garbage
-  collection are other candidates. Pinning each node to its own cores would tell these apart.
+  6,205 ms, and slow refusals. `query-admission.md` has the causes, the fixes and what is still missed.
 
 `mirror-lanes.md` has the causes and fixes of the misses in `narrow-link` (6.6 s) and `replay` (5.7 s).

@@ -26,4 +26,4 @@ the top-N algorithm is unchanged. It is tested for correctness with 999 simulate
 **A wrong first version.** Completeness used only the newest topology, so as not to overlook an added
 site group. Review showed that it then overlooked a group removed during the query. It now uses both.
 
-**Open.** Each later round plans and scans again. Probe and hedge intervals are constants.
+**Open.** Each later round of a top-N scans again. Probe and hedge intervals are constants.

@@ -97,6 +97,7 @@ cells a month by day and publisher is 77 million raw rows.
 
 - **Two-word keys** would double every kernel. Tuple codes and per-advertiser codes keep eleven
   dimensions and the hour within about 51 bits. Wider keys go through a shared, locked table.
+  A full table once refused the query; it now splits the pass, like a full spill buffer.
 - **Sorted dictionaries** would make string comparisons free, but a dictionary grows with every
   batch. A cached 8-byte prefix per code needs no maintenance.
 - **Spilling to disk.** Reading the rows again for another part of the keys costs a few ns per row.

@@ -40,3 +40,22 @@ A shard never has such groups, since an identity stays in one shard.
 
 The generations now share one code space per query: a value's code is the one in the first generation
 that has it, looked up on first use. Retractions cancel in the same table as their rows.
+
+## One scan per round was quadratic
+
+A merge of all groups scanned every row once per range of about 400,000 groups per shard. A shard now keeps the packed
+groups of as many later ranges as fit in memory. CPU per row for the lowest `cpm_micros` by hour and eleven dimensions,
+two equal shards, 10.5M rows in all, single runs on one thread:
+
+| Version | ns per row | Share in scans |
+|---|---|---|
+| A scan per round | 2,104 | 47%, and growing with the groups |
+| Prefetched groups | 1,850 | 5% |
+| And keys decoded a column at a time | 1,350 | |
+
+At 2.6M and 6.6M rows the second version was slower than the first (2,300 to 2,600 against 1,600 ns), because it decodes
+each key twice. Beyond the groups that fit in memory the scans still repeat, about a hundred times less often with a 30 GB heap.
+
+Ascending `ctr` and `conversion_rate` avoid the merge. A group's ratio is at least the lowest of its parts', so the
+threshold algorithm applies: 29 ns per row at 20M rows. No such bound exists for descending ratios or amounts, since a
+part may have a denominator of 0 or a negative numerator.
