@@ -24,14 +24,39 @@ so each replica pushes, and the coordinator repeats the pass until it finds noth
 
 A union cannot remove a doubled row. That replica is declared corrupt and rebuilt from a peer's files, but
 only if both peers passed the same check. Otherwise one bug in the check would stop all three replicas.
-The declaration is not persisted: after a restart before the repair, the next run finds the rows again.
+At first the declaration was not persisted, so a restarted replica answered from doubled rows until the
+next run. A marker file now outlasts restarts.
 
 ## Logs against the store
 
 Each replica could read the logs itself, which sends them over the link 3 × shards times. Reading through
-the mirrors would not test the mirrors. The run's coordinator reads each batch once and folds it again into
-every replica; a fold that changes anything is a difference, and is its repair. The cost is that this part is
-nearly a second ingest, without parsing, and that one node does it for all groups.
+the mirrors would not test the mirrors. The run's coordinator reads each batch once.
+
+| Option | Outcome |
+|---|---|
+| Fold every batch again into every replica | Built first. A replayed event costs a store 2 to 5 µs, three times over. On 8 shared cores the scenario with 20M events did not finish in 4 minutes. |
+| Compare sums of hashes per hour | Not built. An hour also holds repeats, and late events from batches outside the audit, so the sums differ in a healthy store. |
+| Send (time, body hash) pairs, sorted by advertiser and time, for a merge join | Chosen. Streams are merged by append time so that a window is dense; auditing one stream at a time would read each row 18 times. Only absent events are folded. |
+| Look events up on one or two replicas, and rely on the replica comparison | Not built. It would save a lookup per replica, but a fault on another replica would stay unseen until its hour stops changing. |
+
+The first version read each batch with an absent event again in its own round trip. After 1,054 voids, a run
+over a 70 ms link had audited only 16M events in a minute and was nearly idle. Such reads now start 24 at a
+time, and their events are folded together.
+
+## CPU per event
+
+Thread CPU time of each stage, on a compacted store of 3M events from 20 s, on a busy 2-core machine:
+
+| Stage | Runs on | ns | Roofline (estimate) |
+|---|---|---|---|
+| Decode, hash, group and sort | Coordinator | 230–270 | Decoding 70, hashing 40, one scattered write 10 |
+| Lookup | 3 replicas | 135–160 | 11 columns 10, four tuple hashes from memory 30, two table probes 10 |
+| Raw rows | 3 replicas | 110 | 40, as above without the table |
+| Rollups | 3 replicas | 45 | 8 columns 5, about 1 per rollup |
+
+Visiting advertisers in file order instead of by id cut the raw row check from 155 ns. Two guesses gained
+nothing: fetching all four tuple hashes in one loop, and decoding 2 MiB of batches before grouping their rows.
+The largest remaining step is to hash columns directly, without building rows.
 
 ## Statements
 
@@ -48,7 +73,24 @@ They run in the command, as a raw listing followed by ordinary ingest, so they n
 is already correct is skipped. A server-side job would save one round trip per event, but would need write
 credentials for the sites on central nodes.
 
+| Reading the events of a file | Outcome |
+|---|---|
+| Page through each advertiser's time ranges | Transfers all of a large advertiser's events to find a few. |
+| The same, with a list of ids | Nearly one request per event for small advertisers. 32,000 scattered events did not finish in a minute on a busy 2-core machine. |
+| 5,000 identities a request, found by a search on time | Chosen. |
+
 ## Evidence
 
 `ReconciliationTest` plants a stale rollup file, a doubled segment, a row that only one replica has, and a
 coverage that claims a batch that was never folded. Each is found by the expected comparison and repaired.
+
+## In a cluster
+
+[Billing](../docs/billing.md#measurements) has the figures. The stages sum to about 1.15 µs, and a cluster measured
+1.2 to 1.6 µs, with TLS, garbage collection and compilation.
+
+Report p99 rose by 20% although the threads have nice value 10 and cores were free. The cause is not
+established, and the phase before the measured ones had a p99 of 55 ms without any run. One candidate is
+garbage collection on the coordinator, which allocates 460 bytes an event. Hashing at the sites would remove that
+and shrink the audit's traffic; it was not built. Nor was calling the shards in parallel, which the audit needs
+before its rate can grow with the cluster.
