@@ -2,9 +2,9 @@ package com.caravel.adrollup.mirror;
 
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.transport.Lane;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +30,7 @@ final class FreshLane implements ChunkFetcher.Listener {
   private final MirrorContext context;
   private final ChunkFetcher fetcher;
   private final Runnable incrementListener;
-  private final Deque<Increment> increments = new ArrayDeque<>();
+  private final List<Increment> increments = new ArrayList<>();
   private final NavigableMap<Long, Entry> entriesBySequence = new TreeMap<>();
   private @Nullable Increment previouslyKnown;
   private long nextSequence;
@@ -127,9 +127,12 @@ final class FreshLane implements ChunkFetcher.Listener {
   public void acceptChunk(Chunk chunk) {
     entriesBySequence.put(nextSequence++, new Entry(context.getNowMs(), chunk));
     cachedBytes += chunk.getSizeBytes();
-    boolean completed =
-        increments.removeIf(
-            increment -> context.index().getCoverage().containsAll(increment.coverage()));
+    // An increment can exceed the cache, so it must not name batches that are evicted before its
+    // end.
+    Coverage cached = context.index().getCoverage();
+    increments.replaceAll(
+        increment -> new Increment(increment.timeMs(), increment.coverage().difference(cached)));
+    boolean completed = increments.removeIf(increment -> increment.coverage().isEmpty());
     if (completed || getUnreadBytes() > capacityBytes / 4) {
       incrementListener.run();
     }

@@ -25,6 +25,22 @@ class MirroringTest {
   }
 
   @Test
+  void fetchesBurstLargerThanTheCacheOnce() {
+    var fixture =
+        new ReplicationFixture(
+            1, 1, Settings.DEFAULTS.with(MirrorSettings.CACHE_SIZE.key(), "256KiB"));
+    fixture.writeFor(500);
+    fixture.writeBurst(300);
+    fixture.simulation.runFor(12_000);
+    fixture.awaitConvergence(20_000);
+    // A mirror publishes its counters once per poll interval.
+    fixture.simulation.runFor(1_000);
+
+    assertThat(fixture.getSavedBytes()).isGreaterThan(128 << 10);
+    assertThat(fixture.getLinkAmplification()).isEqualTo(1.0);
+  }
+
+  @Test
   void showsFirstWriteAfterIdlePeriodWithinTwoSeconds() {
     var fixture = new ReplicationFixture(2, 1, Settings.DEFAULTS);
     for (int idleMs = 20_000; idleMs < 21_500; idleMs += 100) {

@@ -196,6 +196,12 @@ final class ReplicationFixture {
     assertThat(totalCount).isEqualTo(savedEventCount);
   }
 
+  void writeBurst(int batchCount) {
+    for (int index = 0; index < batchCount; index++) {
+      writeBatch(getLog(siteNodes.getFirst()));
+    }
+  }
+
   long getWatermarkMs(String nodeName) {
     return getReplica(nodeName).getStore().getWatermarksMs().getOrDefault(SITE, 0L);
   }

@@ -101,14 +101,32 @@ record PlacementRun(
       answers.addAnswer(request, json.toString(StandardCharsets.UTF_8));
     }
     List<Timing> timings = new ArrayList<>();
+    List<Timing> criticalPaths = new ArrayList<>();
     for (int index = 0; index < TIMED_QUERIES_PER_SECOND * duration.toSeconds(); index++) {
       JsonNode request = queries.getQuery((long) CHECKED_QUERY_COUNT + index).request();
+      double[] before = cluster.getCpuSecondsByNode();
       long startNanos = System.nanoTime();
       executeQuery(placement, request);
       timings.add(Timing.measureSince(startNanos));
+      criticalPaths.add(
+          new Timing(0, estimateCriticalPathMs(before, cluster.getCpuSecondsByNode())));
     }
     column.addValue("Whole mix, one client, p50 ms", Timing.getPercentileMs(timings.stream(), 50));
     column.addValue("Whole mix, one client, p99 ms", Timing.getPercentileMs(timings.stream(), 99));
+    column.addValue(
+        "The same from CPU times, p50 ms", Timing.getPercentileMs(criticalPaths.stream(), 50));
+    column.addValue(
+        "The same from CPU times, p99 ms", Timing.getPercentileMs(criticalPaths.stream(), 99));
+  }
+
+  /** Adds the CPU times of the two busiest nodes: usually the coordinator and the slowest shard. */
+  private static double estimateCriticalPathMs(double[] before, double[] after) {
+    return 1e3
+        * IntStream.range(0, after.length)
+            .mapToDouble(node -> after[node] - before[node])
+            .sorted()
+            .skip(after.length - 2L)
+            .sum();
   }
 
   /** Gives the 30% of the traffic that the largest advertiser had to a small one. */

@@ -41,7 +41,7 @@ public final class ScaleCommand implements Callable<Integer> {
 
   @Option(
       names = "--events-per-shard",
-      description = "The data grows with the cluster (default: ${DEFAULT-VALUE}).")
+      description = "A third of them are the warm-up (default: ${DEFAULT-VALUE}).")
   private long eventsPerShard = 6_000_000;
 
   @Option(

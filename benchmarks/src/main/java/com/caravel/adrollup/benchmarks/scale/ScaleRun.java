@@ -34,10 +34,10 @@ final class ScaleRun {
   private static final int DASHBOARD_CLIENTS_PER_NODE = 4;
   private static final int CHECKED_DASHBOARD_COUNT = 10;
 
-  /** The timed part of a replay. Before it, connections open and code is compiled. */
-  private static final double START_FRACTION = 0.4;
+  /** The timed part of a replay. Before it, connections open and windows grow. */
+  private static final double START_FRACTION = 0.2;
 
-  private static final double END_FRACTION = 0.9;
+  private static final double END_FRACTION = 0.8;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(400);
   private static final List<ScanShape> SHAPES =
       List.of(ScanShape.FEW_GROUPS, ScanShape.MANY_GROUPS, ScanShape.UNSELECTIVE, ScanShape.TOP_N);
@@ -69,6 +69,7 @@ final class ScaleRun {
   void measureCluster(Duration queryDuration, boolean timesDashboards)
       throws IOException, InterruptedException, TimeoutException {
     measureIngest();
+    measureIdleTraffic();
     measureScans(queryDuration);
     if (timesDashboards) {
       measureDashboards(DashboardLoad.ALL, queryDuration);
@@ -76,7 +77,6 @@ final class ScaleRun {
     }
     column.addValue("Refused and repeated queries", refusalCount.doubleValue());
     column.addValue("Distinct answers checked", answers.checkAnswers(history));
-    measureIdleTraffic();
   }
 
   /**
@@ -84,15 +84,20 @@ final class ScaleRun {
    * the CPUs that are left for the sites would set the rate.
    */
   private void measureIngest() throws IOException, InterruptedException, TimeoutException {
-    double eventCount = (double) history.getEventCount();
+    // A replay that starts on uncompiled code makes mirrors time out.
+    long warmupBatchCount = plan.getBatchCount() / 3;
+    client.sendHistory(plan, 0, warmupBatchCount, TIMEOUT);
+    client.waitUntilCompacted(TIMEOUT);
+    double warmupCount = (double) warmupBatchCount * BATCH_SIZE;
+    double eventCount = (double) history.getEventCount() - warmupCount;
     cluster.setLinksCut(true);
-    client.sendHistory(plan, 0, plan.getBatchCount(), TIMEOUT);
+    client.sendHistory(plan, warmupBatchCount, plan.getBatchCount(), TIMEOUT);
     long linkBytes = cluster.fetchLinkBytes();
     double[] before = cluster.readCentralCpuSeconds();
     long startNanos = System.nanoTime();
     cluster.setLinksCut(false);
-    Progress start = waitUntilFolded(START_FRACTION * eventCount);
-    Progress end = waitUntilFolded(END_FRACTION * eventCount);
+    Progress start = waitUntilFolded(warmupCount + START_FRACTION * eventCount);
+    Progress end = waitUntilFolded(warmupCount + END_FRACTION * eventCount);
     client.waitUntilVisible(TIMEOUT);
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     linkBytes = cluster.fetchLinkBytes() - linkBytes;
