@@ -65,6 +65,7 @@ Three runs each, with one site and one shard at 120,000 events/s. Each row had i
 
 Changes 2 and 3 alone gave 3.4 to 8.8 s of freshness and drains of 7.3 and 7.5 s, but on a slower machine that
 was overloaded before any cut, so their separate gain is unknown. `separate-machines.md` has what real TCP added.
+With all of that and a faster fold, six sites on 32 cores gave 1.9 s instead of 6.6 s, and 2.8 s instead of 5.7 s.
 
 ## Failover
 

@@ -63,3 +63,8 @@ The gain of the earlier syncs is within the machines' variation. The guess that 
 they were slowest once the new replica answered, with cold code. A started replica with 500,000 events or more now
 runs cheap local reports for up to 15 s, and meanwhile reports a high load, so that coordinators prefer its peers. It
 still answers if they do not.
+
+Both targets are still missed on 32 cores with 24 nodes at 400,000 events/s: 962 MB took 4.9 s, a sixth of that disk's
+1.2 GB/s, and report p99 rose from 125 to 921 ms until the node was ready. The copy took about as long on a disk five
+times slower, and 29 MB took 4.5 s on 2 cores, so a fixed cost probably dominates at these sizes. It was not profiled.
+The watermark lag also passed 3 s meanwhile, perhaps because the cold node resumed its work as a mirror at once.
