@@ -76,3 +76,28 @@ Somebody who had not written the changes compared each test before and after.
 
 The check itself had a gap. It asked only for the large advertiser or for all, from 2020 on, so no home replica
 could have answered. Each query now has a second one for the advertiser of a write near the watermark.
+
+`IdleTrafficTest` changed later: it waits until new home replicas have copied from the shards before it measures.
+Its limits are the same, and it now also requires every home replica to answer. The traffic of that first copy has no limit.
+
+## Runs at commit c3cd5f1
+
+Six sites and two shards with TLS, on a 32-core machine. Each was run once, and passed.
+
+| Run | Seed | Events/s offered | Observations |
+|---|---|---|---|
+| Split, backup, reconciliation, home replicas, striped mirrors, faults | 492557062833150971 | 400,000 | The split took 103 s. The 8 retained backups verified, and no node logged a difference. 773 of 2,630 queries were refused with `shard_unavailable`; the reason for that share was not examined. |
+| Faults with `log_retention=0s`, as in run 5 | 5182314756167041045 | 500,000 | Row repairs took up to 68 s. A shard with two killed replicas was ready again after 88 s. |
+| Two power losses, with home replicas | -211835911095619730 at first | 400,000 | The first loss came late, during the final reads, so only the second interrupted writes. |
+
+None of them used the archive, because the check's events are at most 48 hours old. Archived rows meet faults in the
+simulator and in `ArchiveRecoveryTest` only, and the simulator does not run the archive's cleanup.
+
+## Assumptions about fsync and memory mapping
+
+- Data files and their directories are synced before a manifest names them. No failed fsync is retried on the same data.
+- A repair closes a file between blocks. A descriptor that is opened after a failed write reports it only from Linux
+  4.17, so the guarantees now require that version.
+- Mapped files are never truncated, and each block is copied and verified before it is used.
+- A read error is not treated as corruption. A scrub or a start that meets one fails, and no repair begins. Marking the
+  store corrupt at any I/O error was rejected, because running out of descriptors could then disable all three replicas.
