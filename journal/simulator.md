@@ -51,7 +51,8 @@ The simulator had home replicas in a sixth of its seeds, but about one query in 
 counted the answers that did, and it had no archive, purge or expiry. `--tiers` adds those as a separate mode,
 so that the existing seeds keep their workloads. In its first 60 seeds, 21% of the answers came from a home replica.
 
-Those seeds passed, although reading the code had shown two wrong answers. Each now has its own test.
+Those seeds passed, although reading the code had shown two wrong answers. Each now has its own test. After
+the fixes, 6,000 seeds of this mode passed, as did 100,000 new ordinary seeds and 3,000 with topology changes.
 
 | Symptom | Cause | Why 60 random seeds are not enough |
 |---|---|---|
