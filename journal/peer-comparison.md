@@ -7,11 +7,12 @@ are in docs/performance.md.
 
 | Question | Choice | Why |
 |---|---|---|
-| ClickHouse server or library | chdb 3.4.0 (ClickHouse 26.7), through its C API | No server package was available. The library saves the peer its HTTP cost, but may not schedule merges as a server does. |
+| ClickHouse server or library | chdb 3.4.0 (ClickHouse 26.7), through its C API | Debian's server is version 18.16. The library saves the peer its HTTP cost, but needs a server's thread pools configured. |
 | Time zones in SQL | Integer arithmetic on constant offsets | One translation serves both peers, and matches the reference across DST (`PeerAnswersTest`). |
 | Deduplication in the peers | None, and their history has no retries | `FINAL` made scans up to 4 times slower in the first trial, and views would still count retries twice. |
-| Grain of the views | 15 minutes | Coarser UTC buckets cannot serve every zone. At these volumes the views are large: 26 to 30 bytes per event. Hourly views were not tried. |
-| Size | 100M events | 500M did not fit the time available. |
+| Grain of the views | 15 minutes by campaign, else hours | With all six at 15 minutes they took 26 bytes per event at 100M events; now 19, fully merged. Time keys in half-hour zones read raw rows, but the six largest advertisers' dashboards are in whole-hour zones. |
+| Small page cache | A process that occupies memory, and shrinks when others grow | Evicting files does not affect mapped pages, which would favor adrollup. A cgroup needs privileges. |
+| Size | 500M events, with `log_retention=10s` | Three replicas and the live events left 13 of 80 GB free, so the site logs cannot be kept too. |
 
 ## Tuning ClickHouse's inserts
 
@@ -42,7 +43,7 @@ All 489 answers were equal. DuckDB was not measured.
 | Scans, geometric mean, million rows per CPU second | 61 | 4.6 |
 | Events per CPU second | 80,300 | 39,700 |
 
-## What is not known
+## What the first two runs left open
 
 - Both systems' latencies were far worse at 100M events: adrollup's at the peak rate, and ClickHouse's at the mean rate.
   The host delayed the virtual CPUs in that run, as it did in the first minutes of the other fresh machine of that kind.
@@ -51,3 +52,67 @@ All 489 answers were equal. DuckDB was not measured.
   its live ingest to about 500,000 events/s was not found. A server might do better.
 - "Compacted" means that no job has run for 2 s. After a 20M backfill adrollup had reached that state with no rollups
   built, so its ingest cost at small sizes leaves out deferred work. At 100M it had 3.9 bytes per event of rollups.
+
+## Why ClickHouse stalled at 500,000 events/s
+
+The guesses were a lock in the binding, a missing jemalloc and too few connections. All were wrong: the library has one
+mutex per connection and its own jemalloc. Two causes were found, and were fixed together, so their shares are unknown.
+
+1. The embedded build defaults to `background_pool_size=2`. Two threads merged seven tables. With 16, 100M events left
+   87 parts instead of 427.
+2. The machine was overloaded. At 100 queries/s, the large advertiser's ad hoc queries alone scan about 55M rows a second
+   at 100M events, and ClickHouse scanned 0.4 to 16M per CPU second. So `compare` now also has a lower query rate.
+
+Million rows per CPU second, on one thread of a busy 2-core machine, 3M rows, best of two:
+
+| | Country, device | Publisher | Selective | Unselective | Creative, placement |
+|---|---|---|---|---|---|
+| ClickHouse with `LowCardinality`, and Delta and ZSTD on time | 8.6 | 6.0 | 30 | 19 | 3.0 |
+| `Enum8`, `FixedString(2)`, plain strings, T64 and LZ4 (chosen) | 30 | 11.8 | 45 | 27 | 4.4 |
+| The same with the day as a filter, not an `indexHint` | 27 | | | | |
+| Enums, but `LowCardinality` publisher and placement, 32-bit amounts | 36 | 6.7 | 33 | 27 | 2.6 |
+| DuckDB with `VARCHAR` | 45 | 24 | 132 | 34 | |
+| With `ENUM` (chosen) | 110 | 32 | 183 | 78 | |
+
+Deriving impressions from `count(*)`, instead of three filtered counts, gained 25% in both with enums. The publisher
+column is the same in both DuckDB rows, which shows the noise.
+
+At 100M events on 32 cores (commit fe0133b, 0.05 cores stolen at most), against the untuned and disturbed run:
+
+| | ClickHouse before | After | DuckDB before | After |
+|---|---|---|---|---|
+| Events/s accepted of 1.5M, at 100 queries/s | 455,000 | 771,000 | 495,000 | |
+| At 10 queries/s; mix p99 | | 1,493,000; 411 ms | | |
+| Backfill, events per CPU second | 53,500 | 80,200 | 87,800 | 147,900 |
+| Dashboard queries/s | 141 | 336 | 141 | |
+| Scan by country and device | 7.3 | 23 | 16 | 52 |
+| Raw bytes per event | 38.1 | 34.9 | 39.7 | 39.4 |
+
+Tuning turned two met targets into misses at that commit: two scan shapes, and the raw size. The small page cache showed
+that adrollup read 186 MB a query against ClickHouse's 2.7, because each fault on a mapped file read 8 MB ahead.
+
+## The first run at 500M events
+
+Commit b34304c, with 0.3 cores stolen at most. All answers were equal.
+
+| | adrollup | ClickHouse | DuckDB |
+|---|---|---|---|
+| First-time p50 / p99, ms | 13 / 149 | 34 / 1,148 | 40 / 1,362 |
+| With a 4 GiB page cache | 282 / 7,319 | 39 / 1,619 | |
+| 10 queries/s: events/s accepted; mix and dashboard p99 | 1,500,000; 234; 87 | 1,163,000; 5,397; 1,536 | |
+| 100 queries/s | 1,501,000; 266; 181 | 438,000; refused; 7,976 | |
+| Dashboard queries/s | 951 | 141 | |
+| Live events per CPU second | 113,000 | 105,000 | |
+| Scans, geometric mean | 74 | 6.9 | 13.4 |
+
+ClickHouse was overloaded even at 10 queries/s. Three faults of the harness were then removed, without a measurement of
+each: the parallel collector copied 100 MB batches in its pauses, each batch was copied whole into new native memory, and
+a pool thread started by a large scan kept its low priority.
+
+Running large scans at nice 10 or 19, six or three at a time, was tried at 200M events. Dashboard p99 stayed between
+1.5 and 2.1 s and ingest between 1.19M and 1.32M/s, but the host stole 4 to 6 cores, so that trial decided nothing.
+Four scans at nice 7 is a guess near the setting that had worked at 100M events. A server's workload scheduler, and
+views in each advertiser's own days, were not tried.
+
+The current figures come from the next run. A first machine for it was given up before any measurement, because its
+host stole 2.9 cores from busy loops.
