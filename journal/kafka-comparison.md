@@ -2,7 +2,7 @@
 
 **Problem.** The site log replaces Kafka. Its target is an acknowledgement p99 of at most half of
 Kafka's, at equal load and with fsync before the acknowledgement. **At commit 541e88a the target is
-missed at both loads.**
+missed at both loads.** The last section has the current figures.
 
 ## Method
 
@@ -59,3 +59,21 @@ Candidates, each to be measured by itself:
 2. Parsing, encoding and compressing a request before its append.
 3. Site fsyncs that wait behind the central nodes' flushes on the shared disk.
 4. Collector pauses: the brokers have Kafka's usual 20 ms pause goal, and site nodes the default.
+
+## After the work on site cost
+
+Commit c18d89e, with the changes of [site-cost.md](site-cost.md) and a client that sends a body without copying it.
+The same command with `--kafka-compression lz4`, three runs:
+
+| Events/s, per request | System | p50 | p99 | p99 ratio |
+|---|---|---|---|---|
+| 30,000, 100 | adrollup | 3.5, 6.1, 4.3 | 4.7, 12.7, 6.8 | 0.33, 1.04, 0.46 |
+| | Kafka, lz4 | 5.7, 6.3, 6.2 | 14.3, 12.2, 14.7 | |
+| 450,000, 1,000 | adrollup | 4.9, 8.6, 5.7 | 10.4, 23.4, 12.7 | 0.24, 1.18, 0.58 |
+| | Kafka, lz4 | 14.1, 8.4, 11.0 | 42.7, 19.9, 22.0 | |
+
+The median run meets the target at the lower load and misses it at the higher. Both systems vary by a factor of two
+between runs, for a reason that was not found, so neither verdict is firm.
+
+Timers in a site node during an earlier run split a request of 1,000 events into 0.1 ms to receive, 1.4 ms to parse and
+1.8 ms to append. One fsync took 0.6 ms at the median and 1.4 to 5.3 ms at p99, so the tail is mostly the shared disk's.
