@@ -31,3 +31,16 @@ Parquet without Hadoop. Process CPU time, including start-up and compilation:
 | Parquet, 500,000 events | 12.4 |
 
 The Kafka source forwards record bytes without parsing them. Its throughput has not been measured.
+
+## Uncopied bodies, again
+
+Round trips to a trivial loopback server, with the variants interleaved on a busy 2-core machine. Medians of 1,000, in ms:
+
+| Variant | 43 KB | 430 KB |
+|---|---|---|
+| The JDK's `ofByteArray` | 0.98 | 3.56 |
+| Uncopied slices of 512 KiB (kept, in `ApiRequest` only) | 0.53 | 2.85 |
+| With a direct executor | 0.46 | 3.63 |
+| With a direct executor and blocking `send` | 0.29 | 2.58 |
+
+`ApiClient` keeps `sendAsync`, through which it bounds the time of the whole response. The producer was not measured again.

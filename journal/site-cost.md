@@ -52,3 +52,8 @@ at 300 appends a second, on a disk that other loads shared; p50 and p99 in ms:
 
 The first two 9 KB cells are slower than the 70 KB ones, so they show mostly the other loads. The remaining 0.2 to 0.3 ms
 did not justify writing every byte twice. That file system had no journal; one with a journal may gain more.
+
+## Cold start
+
+In the run that compared JVM options, the load reached 1.5M events/s after 2 s. The replicas' lag, sampled every 5 s,
+peaked at 7.6 s and was 0.4 s two samples later. That was before the final JVM options.
