@@ -64,7 +64,7 @@ public final class ShardEngine {
   /** Selects the rows that {@code query} reads, from which its cost is known. */
   public CompletableFuture<ShardPlan> planQuery(ReportQuery query, StoreSnapshot snapshot) {
     MorselScheduler selected =
-        selectScheduler(snapshot.hasArchivedRows(query.fromMs(), query.toMs()), Priority.NORMAL);
+        snapshot.hasArchivedRows(query.fromMs(), query.toMs()) ? archiveScheduler : scheduler;
     return completeOnLoop(
         planner.planQuery(query, snapshot, selected.createJob(new Cancellation())));
   }
@@ -88,7 +88,10 @@ public final class ShardEngine {
    */
   public CompletableFuture<PartialResult> execute(
       ShardPlan plan, GroupSelection selection, Cancellation cancellation, Priority priority) {
-    Job job = selectScheduler(plan.mayReadArchive, priority).createJob(cancellation);
+    Job job =
+        plan.mayReadArchive
+            ? archiveScheduler.createJob(cancellation)
+            : createJob(plan.query, cancellation, priority);
     int parallelism = loop.getParallelism(WorkerPool.QUERY);
     ReportQuery query = adaptQuery(plan.query, selection);
     Function<ReportQuery, CompletableFuture<PartialResult>> aggregator =
@@ -122,11 +125,7 @@ public final class ShardEngine {
             ? CompletableFuture.completedFuture(GroupSelection.ofReport(maxRowCount))
                 .thenComposeAsync(selection -> fetcher.fetchGroups(0, selection), loop)
             : gatherer.gatherReport(
-                query,
-                maxRowCount,
-                shardCount,
-                fetcher,
-                selectScheduler(false, priority).createJob(cancellation));
+                query, maxRowCount, shardCount, fetcher, createJob(query, cancellation, priority));
     return completeOnLoop(report);
   }
 
@@ -154,11 +153,19 @@ public final class ShardEngine {
     return query.toBuilder().metrics(List.copyOf(query.getRequiredSums())).having(List.of());
   }
 
-  private MorselScheduler selectScheduler(boolean mayReadArchive, Priority priority) {
-    if (mayReadArchive) {
-      return archiveScheduler;
+  /**
+   * A job of low priority also lowers that of its advertiser's running jobs, which began the
+   * backlog.
+   */
+  private Job createJob(ReportQuery query, Cancellation cancellation, Priority priority) {
+    Long advertiser = query.advertiser();
+    if (priority == Priority.NORMAL) {
+      return scheduler.createJob(cancellation, advertiser);
     }
-    return priority == Priority.LOW ? lowPriorityScheduler : scheduler;
+    if (advertiser != null) {
+      scheduler.moveJobs(advertiser, lowPriorityScheduler);
+    }
+    return lowPriorityScheduler.createJob(cancellation);
   }
 
   private <T> CompletableFuture<T> completeOnLoop(CompletableFuture<T> future) {

@@ -8,16 +8,20 @@ import org.jspecify.annotations.Nullable;
 
 /** The scheduling identity of one query. Thread-safe. */
 public final class Job {
-  private final MorselScheduler scheduler;
+  /** Changes when the job is {@linkplain MorselScheduler#moveJobs moved}. */
+  volatile MorselScheduler scheduler;
+
+  final @Nullable Long advertiser;
   final Cancellation cancellation;
 
   /** The service attained so far. Guarded by the scheduler. */
   long startedTaskCount;
 
-  /** True while a pool thread runs a continuation and can take a task afterwards. Same guard. */
-  boolean hasContinuingThread;
+  /** The scheduler whose thread is running a continuation, and can take a task afterwards. */
+  volatile @Nullable MorselScheduler continuingScheduler;
 
-  Job(MorselScheduler scheduler, Cancellation cancellation) {
+  Job(MorselScheduler scheduler, Cancellation cancellation, @Nullable Long advertiser) {
+    this.advertiser = advertiser;
     this.scheduler = scheduler;
     this.cancellation = cancellation;
   }

@@ -34,16 +34,33 @@ public final class MorselScheduler {
   }
 
   public Job createJob(Cancellation cancellation) {
-    return new Job(this, cancellation);
+    return createJob(cancellation, null);
+  }
+
+  /** Creates a job that {@link #moveJobs} finds by {@code advertiser}, unless that is null. */
+  public Job createJob(Cancellation cancellation, @Nullable Long advertiser) {
+    return new Job(this, cancellation, advertiser);
+  }
+
+  /**
+   * Continues the running jobs of {@code advertiser} on {@code target}, after their current tasks.
+   */
+  public synchronized void moveJobs(long advertiser, MorselScheduler target) {
+    for (Stage stage : stages) {
+      if (stage.job.advertiser != null && stage.job.advertiser == advertiser) {
+        stage.job.scheduler = target;
+      }
+    }
   }
 
   void submitStage(Stage stage) {
     int newThreadCount;
     synchronized (this) {
       stages.add(stage);
+      stage.isSuspended = false;
       int requiredThreadCount =
-          stage.getStartableTaskCount() - (stage.job.hasContinuingThread ? 1 : 0);
-      stage.job.hasContinuingThread = false;
+          stage.getStartableTaskCount() - (stage.job.continuingScheduler == this ? 1 : 0);
+      stage.job.continuingScheduler = null;
       newThreadCount = Math.min(requiredThreadCount, maxThreadCount - threadCount);
       threadCount += newThreadCount;
     }
@@ -102,15 +119,18 @@ public final class MorselScheduler {
       failure = e;
     }
     synchronized (this) {
+      stage.isSuspended = stage.job.scheduler != this;
       if (!stage.finishTask(assignment.workerIndex(), failure)) {
         return;
       }
       stages.remove(stage);
-      stage.job.hasContinuingThread = true;
     }
+    if (stage.hasRemainingTasks()) {
+      stage.job.scheduler.submitStage(stage);
+      return;
+    }
+    stage.job.continuingScheduler = this;
     stage.completeFuture();
-    synchronized (this) {
-      stage.job.hasContinuingThread = false;
-    }
+    stage.job.continuingScheduler = null;
   }
 }

@@ -4,11 +4,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The progress of one parallel stage. Guarded by the scheduler. */
+/** The progress of one parallel stage. Guarded by the scheduler to which it was last submitted. */
 final class Stage {
   final Job job;
   final StageTask task;
   final CompletableFuture<@Nullable Void> completion = new CompletableFuture<>();
+
+  /** True while the running tasks end, before the stage moves to another scheduler. */
+  boolean isSuspended;
 
   private final int taskCount;
 
@@ -33,7 +36,9 @@ final class Stage {
   }
 
   int getStartableTaskCount() {
-    return failure == null ? Math.min(idleWorkerCount, taskCount - nextTaskIndex) : 0;
+    return failure == null && !isSuspended
+        ? Math.min(idleWorkerCount, taskCount - nextTaskIndex)
+        : 0;
   }
 
   Assignment startTask() {
@@ -41,13 +46,17 @@ final class Stage {
     return new Assignment(this, idleWorkerIndexes[--idleWorkerCount], nextTaskIndex++);
   }
 
-  /** Records the end of a task, and returns true if that ends the stage. */
+  /** Records the end of a task, and returns true if the stage has ended or is ready to move. */
   boolean finishTask(int workerIndex, @Nullable RuntimeException taskFailure) {
     idleWorkerIndexes[idleWorkerCount++] = workerIndex;
     if (failure == null) {
       failure = taskFailure;
     }
     return idleWorkerCount == idleWorkerIndexes.length && getStartableTaskCount() == 0;
+  }
+
+  boolean hasRemainingTasks() {
+    return failure == null && nextTaskIndex < taskCount;
   }
 
   /** Runs the continuations. Called without the scheduler's lock, after the stage has ended. */

@@ -8,9 +8,11 @@ import com.caravel.adrollup.transport.WorkerPool;
 import com.caravel.adrollup.transport.system.ThreadEventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -39,6 +41,35 @@ class MorselSchedulerTest {
     assertThat(countAtStart).isEqualTo(countAtSubmission).isLessThan(4000);
     largeStages.forEach(simulation::await);
     assertThat(largeTaskCount).hasValue(4000);
+  }
+
+  @Test
+  void movedJobRunsEachTaskOnceAndEndsOnTheTargetPool() throws InterruptedException {
+    try (ThreadEventLoop loop = new ThreadEventLoop(_ -> {})) {
+      MorselScheduler source = new MorselScheduler(loop, WorkerPool.QUERY, 2);
+      MorselScheduler target = new MorselScheduler(loop, WorkerPool.LOW_PRIORITY_QUERY, 2);
+      for (int round = 0; round < 200; round++) {
+        int movingTaskIndex = round / 2;
+        long movedAdvertiser = round % 2;
+        Queue<Integer> taskIndexes = new ConcurrentLinkedQueue<>();
+        Job job = source.createJob(new Cancellation(), 1L);
+        CompletableFuture<String> lastThreadName =
+            job.runStage(
+                    100,
+                    4,
+                    (_, taskIndex) -> {
+                      taskIndexes.add(taskIndex);
+                      if (taskIndex == movingTaskIndex) {
+                        source.moveJobs(movedAdvertiser, target);
+                      }
+                    })
+                .thenCompose(_ -> job.runTask(() -> Thread.currentThread().getName()));
+
+        assertThat(Futures.await(lastThreadName))
+            .startsWith(movedAdvertiser == 1 ? "low_priority_query-" : "query-");
+        assertThat(taskIndexes).hasSize(100).doesNotHaveDuplicates();
+      }
+    }
   }
 
   @Test

@@ -5,6 +5,8 @@ import com.caravel.adrollup.query.QuerySettings;
 import com.caravel.adrollup.transport.Clock;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.WorkerPool;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +16,10 @@ public final class AdmissionController {
   private static final long FIXED_COST_MICROS = 500;
 
   /** The number of one advertiser's tasks, or of waiting advertisers, that is a backlog. */
-  private static final int BACKLOG_SIZE = 8000;
+  private static final int BACKLOG_SIZE = 8;
+
+  /** A backlog's size fluctuates, so its advertiser keeps the low priority for this long. */
+  private static final long LOW_PRIORITY_DURATION_MS = 1_000;
 
   private static final int ARCHIVE_SLOTS_PER_ADVERTISER = 4;
   private static final long ALL_ADVERTISERS = -1;
@@ -28,6 +33,7 @@ public final class AdmissionController {
   private final AdmissionQueue largeQueue;
   private final AdmissionQueue archiveQueue;
   private final AdmissionQueue backgroundQueue;
+  private final Map<Long, Long> backlogTimeMsByFlow = new LinkedHashMap<>();
   private boolean warmingUp;
 
   public AdmissionController(NodeEnvironment environment) {
@@ -80,7 +86,12 @@ public final class AdmissionController {
    */
   public Priority selectPriority(@Nullable Long advertiser) {
     long flowKey = getFlowKey(advertiser);
-    return smallQueue.getTaskCount(flowKey) + largeQueue.getTaskCount(flowKey) >= BACKLOG_SIZE
+    long nowMs = environment.clock().getMonotonicMs();
+    backlogTimeMsByFlow.values().removeIf(timeMs -> nowMs - timeMs >= LOW_PRIORITY_DURATION_MS);
+    if (smallQueue.getTaskCount(flowKey) + largeQueue.getTaskCount(flowKey) >= BACKLOG_SIZE) {
+      backlogTimeMsByFlow.put(flowKey, nowMs);
+    }
+    return backlogTimeMsByFlow.containsKey(flowKey)
             || smallQueue.getWaitingAdvertiserCount() >= BACKLOG_SIZE
         ? Priority.LOW
         : Priority.NORMAL;

@@ -31,17 +31,28 @@ final class IdleCoreExecutor implements Executor {
   }
 
   @Override
-  public synchronized void execute(Runnable task) {
-    queuedTasks.add(task);
+  public void execute(Runnable task) {
+    synchronized (this) {
+      queuedTasks.add(task);
+    }
     startThreads();
   }
 
+  /** Holds no lock, because a thread of low priority can take long to start another. */
   private void startThreads() {
-    while (runningCount < (int) limit && !queuedTasks.isEmpty()) {
-      Runnable task = queuedTasks.remove();
-      runningCount++;
-      threads.execute(() -> runTasks(task));
+    for (Runnable task = takeTask(); task != null; task = takeTask()) {
+      Runnable firstTask = task;
+      threads.execute(() -> runTasks(firstTask));
     }
+  }
+
+  /** Returns the next task and counts it as running, if the limit allows one. */
+  private synchronized @Nullable Runnable takeTask() {
+    if (runningCount >= (int) limit || queuedTasks.isEmpty()) {
+      return null;
+    }
+    runningCount++;
+    return queuedTasks.remove();
   }
 
   private void runTasks(Runnable firstTask) {
@@ -53,18 +64,15 @@ final class IdleCoreExecutor implements Executor {
       task.run();
       long minCpuNanos = (long) (MIN_CPU_SHARE * (System.nanoTime() - startNanos));
       task = finishTask(cpuClock.getCurrentThreadCpuTime() - startCpuNanos < minCpuNanos);
+      startThreads();
     }
   }
 
   /** Returns the calling thread's next task, if the limit allows one. */
   private synchronized @Nullable Runnable finishTask(boolean hasWaited) {
     limit = Math.clamp(limit + (hasWaited ? -1 : LIMIT_INCREMENT), getMinLimit(), maxLimit);
-    Runnable task = runningCount <= (int) limit ? queuedTasks.poll() : null;
-    if (task == null) {
-      runningCount--;
-    }
-    startThreads();
-    return task;
+    runningCount--;
+    return takeTask();
   }
 
   private int getMinLimit() {
