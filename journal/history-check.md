@@ -99,5 +99,4 @@ simulator and in `ArchiveRecoveryTest` only, and the simulator does not run the 
 - A repair closes a file between blocks. A descriptor that is opened after a failed write reports it only from Linux
   4.17, so the guarantees now require that version.
 - Mapped files are never truncated, and each block is copied and verified before it is used.
-- A read error is not treated as corruption. A scrub or a start that meets one fails, and no repair begins. Marking the
-  store corrupt at any I/O error was rejected, because running out of descriptors could then disable all three replicas.
+- A failed read of an open or mapped file starts a repair; `replica-repair.md` says why other I/O errors do not.

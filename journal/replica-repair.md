@@ -44,6 +44,20 @@ One of 15,000 simulator seeds then found an overstated watermark. A fold that ca
 behind a full memtable, and ran after the repair had reduced the coverage. Discarding a corrupt store had always had
 this fault, but 100,000 seeds had not hit it. A repair now fails all waiting folds.
 
+### Read errors
+
+A bad sector used to start no repair. A scrub failed and logged it. A mapped read raised SIGBUS, whose `InternalError`
+halted the node; a start verifies only the newest 256 MB, so the same query could halt it again and again.
+
+| Option | Verdict |
+|---|---|
+| Any `IOException` marks the store corrupt | Rejected: running out of descriptors could disable all three replicas. |
+| Only a failed read of an open descriptor does | Chosen. It has its own exception type, so no message is parsed. |
+| Catch the `InternalError` and continue | Rejected. The JVM skips the faulting load and throws later, at any point of that thread, so a fold may have used arbitrary bytes. |
+| Halt, leave a marker, and verify all files at the next start | Chosen. It also clears a transient error that hit all three replicas. |
+
+The test truncates a mapped file, which raises the same signal. No test uses a failing device.
+
 ## Speed of a rebuild
 
 Targets: half of the disk's speed, and report p99 at most doubled. `bin/benchmark scenario rebuild` ran with one site,

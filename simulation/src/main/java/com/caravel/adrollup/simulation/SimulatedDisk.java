@@ -3,6 +3,7 @@ package com.caravel.adrollup.simulation;
 import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.DiskFile;
 import com.caravel.adrollup.transport.MappedFile;
+import com.caravel.adrollup.transport.UnreadableFileException;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -104,6 +105,11 @@ public final class SimulatedDisk implements Disk {
     getFile(path).flipBit(bitIndex);
   }
 
+  /** Sets whether reads of the present file at path fail. Its mappings are not affected. */
+  public synchronized void setUnreadable(String path, boolean unreadable) throws IOException {
+    getFile(path).setUnreadable(unreadable);
+  }
+
   /** Removes a file permanently, as an operator's mistake or a file system repair would. */
   public synchronized void loseFile(String path) throws IOException {
     durableFiles.values().remove(getFile(path));
@@ -133,12 +139,12 @@ public final class SimulatedDisk implements Disk {
     }
     SimulatedFile file = new SimulatedFile();
     changeEntries(path, entries -> entries.put(path, file));
-    return new Handle(file);
+    return new Handle(path, file);
   }
 
   @Override
   public synchronized DiskFile open(String path) throws IOException {
-    return new Handle(getFile(path));
+    return new Handle(path, getFile(path));
   }
 
   @Override
@@ -246,9 +252,11 @@ public final class SimulatedDisk implements Disk {
   }
 
   private final class Handle implements DiskFile {
+    private final String path;
     private final SimulatedFile file;
 
-    Handle(SimulatedFile file) {
+    Handle(String path, SimulatedFile file) {
+      this.path = path;
       this.file = file;
     }
 
@@ -266,6 +274,9 @@ public final class SimulatedDisk implements Disk {
     @Override
     public void read(long position, ByteBuffer target) throws IOException {
       synchronized (SimulatedDisk.this) {
+        if (file.isUnreadable()) {
+          throw new UnreadableFileException(path, new InjectedDiskException("Input/output error"));
+        }
         file.read(position, target);
       }
     }

@@ -14,6 +14,7 @@ final class SimulatedFile {
   private byte[] syncedBytes = bytes;
   private int syncedSize;
   private boolean truncatedSinceSync;
+  private boolean unreadable;
   private int firstFlippedIndex = Integer.MAX_VALUE;
 
   int getSize() {
@@ -79,6 +80,14 @@ final class SimulatedFile {
       }
     }
     sync();
+  }
+
+  boolean isUnreadable() {
+    return unreadable;
+  }
+
+  void setUnreadable(boolean unreadable) {
+    this.unreadable = unreadable;
   }
 
   boolean hasFlippedBit() {

@@ -114,6 +114,42 @@ class CorruptionAndTransferTest {
     target.assertContents(events);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacesTheDayOfAnUnreadableFile(boolean restart) throws IOException {
+    StoreFixture target = createCompactedStore(2);
+    target.getSimulation().runFor(1000);
+    List<String> intactPaths = new ArrayList<>(target.listPaths(".segment"));
+    String unreadablePath = intactPaths.removeFirst();
+    target.getMachine().getDisk().setUnreadable(unreadablePath, true);
+    if (restart) {
+      target.restartAfterPowerCut();
+    } else {
+      assertThat(target.await(target.getStore().scrub())).isFalse();
+    }
+
+    assertThat(target.getStore().getCorruption()).contains(unreadablePath, "Input/output error");
+    assertThat(installSource(target, false)).isTrue();
+    target.restartAfterPowerCut();
+    assertThat(target.listPaths(".segment"))
+        .containsAll(intactPaths)
+        .doesNotContain(unreadablePath);
+    target.assertContents(events);
+  }
+
+  @Test
+  void needsNoPeerAfterTransientReadErrorAndRestart() throws IOException {
+    source.getSimulation().runFor(1000);
+    String path = source.listPaths(".segment").getFirst();
+    source.getMachine().getDisk().setUnreadable(path, true);
+    assertThat(source.await(source.getStore().scrub())).isFalse();
+    source.getSimulation().runFor(1000);
+
+    source.getMachine().getDisk().setUnreadable(path, false);
+    source.restartAfterPowerCut();
+    source.assertContents(events);
+  }
+
   @Test
   void scrubFindsMissingFile() throws IOException {
     source.getMachine().getDisk().delete(source.listPaths(".segment").getFirst());

@@ -16,6 +16,7 @@ import com.caravel.adrollup.transport.system.LocalDisk;
 import com.caravel.adrollup.transport.system.ThreadEventLoop;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
@@ -37,7 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Runs a store on real threads and mapped files. */
 class ThreadedStoreTest {
   private final CompletableFuture<Throwable> haltCause = new CompletableFuture<>();
-  private final ThreadEventLoop loop = new ThreadEventLoop(haltCause::complete);
+  private ThreadEventLoop loop = new ThreadEventLoop(haltCause::complete);
   private final SplittableRandom random = new SplittableRandom(11);
   private final RandomEvents generator = new RandomEvents(random);
 
@@ -114,6 +115,33 @@ class ThreadedStoreTest {
         .hasCauseInstanceOf(CorruptStoreException.class);
     assertThat(store.getCorruption())
         .contains(positionPercent > 90 ? "filter word" : "block checksum");
+  }
+
+  /** A page beyond the end of a truncated file raises SIGBUS, as a bad sector does. */
+  @Test
+  void unreadableMappedPageHaltsAndLeavesMarkerForNextStart(@TempDir Path directory)
+      throws Exception {
+    CompletableFuture<Throwable> mappingError = new CompletableFuture<>();
+    loop.close();
+    loop = new ThreadEventLoop(mappingError::complete);
+    ShardStore store = openStore(directory);
+    List<EventBatch> batches = List.of(EventBatch.of(generator.createEvents(100)));
+    callOnLoop(
+            () -> store.fold(batches, Coverage.EMPTY, Map.of()).thenCompose(_ -> store.compact()))
+        .get();
+    String name;
+    try (FileSnapshot files = store.pinFiles()) {
+      name = files.getDescriptor().files().get(1).name();
+    }
+    Files.write(directory.resolve("store").resolve(name), new byte[0]);
+
+    var _ = callOnLoop(() -> store.fold(batches, Coverage.EMPTY, Map.of()));
+
+    assertThat(mappingError.get(1, TimeUnit.MINUTES)).isInstanceOf(InternalError.class);
+    assertThat(directory.resolve("store/corrupt")).exists();
+    loop.close();
+    loop = new ThreadEventLoop(haltCause::complete);
+    assertThat(openStore(directory).getCorruption()).contains(name);
   }
 
   private <T> CompletableFuture<T> callOnLoop(Supplier<CompletableFuture<T>> call) {

@@ -44,9 +44,7 @@ public interface Disk {
 
   default byte[] readAll(String path) throws IOException {
     try (DiskFile file = open(path)) {
-      byte[] contents = new byte[Math.toIntExact(file.size())];
-      file.read(0, ByteBuffer.wrap(contents));
-      return contents;
+      return file.readAll();
     }
   }
 

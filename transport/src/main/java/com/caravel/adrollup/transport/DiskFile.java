@@ -9,7 +9,11 @@ public interface DiskFile extends Closeable {
   /** Appends and consumes the remaining bytes of source. After a failure, a prefix may be there. */
   void append(ByteBuffer source) throws IOException;
 
-  /** Fills the remainder of target from position, or throws EOFException. */
+  /**
+   * Fills the remainder of target from position, or throws EOFException.
+   *
+   * @throws UnreadableFileException if the device reports an error
+   */
   void read(long position, ByteBuffer target) throws IOException;
 
   long size() throws IOException;
@@ -18,4 +22,10 @@ public interface DiskFile extends Closeable {
   void sync() throws IOException;
 
   void truncate(long size) throws IOException;
+
+  default byte[] readAll() throws IOException {
+    byte[] contents = new byte[Math.toIntExact(size())];
+    read(0, ByteBuffer.wrap(contents));
+    return contents;
+  }
 }

@@ -25,6 +25,15 @@ public interface EventLoop extends Executor {
   /** Stops the node as a crash would, after a failure such as an fsync error. */
   void halt(Throwable cause);
 
+  /**
+   * Runs listener, which may block, just before the node halts because a page of a mapped file was
+   * unreadable. The JVM reports that some time after the access has returned arbitrary bytes, so
+   * the process cannot continue. Only real mappings fail in this way.
+   */
+  default void addMappingErrorListener(Runnable listener) {}
+
+  default void removeMappingErrorListener(Runnable listener) {}
+
   /** Ends a chain of futures: halts the node if future fails, so that no exception is dropped. */
   default void haltOnFailure(CompletableFuture<?> future) {
     var _ =

@@ -18,6 +18,7 @@ import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.ObjectStorage;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +38,7 @@ final class StoreState {
 
   private final NodeEnvironment environment;
   private final StoreDirectory directory;
+  private final Runnable mappingErrorListener = this::recordMappingError;
   private volatile StoreView view =
       StoreView.createFlushed(
           new Version(Contents.createEmpty(Progress.EMPTY)), Progress.EMPTY, ConflictLog.EMPTY);
@@ -54,6 +56,7 @@ final class StoreState {
             environment, new Archive(environment, storageFactory), this::reportCorruption);
     settings = environment.settings();
     limits = StoreLimits.fromSettings(settings);
+    environment.loop().addMappingErrorListener(mappingErrorListener);
   }
 
   EventLoop getLoop() {
@@ -198,6 +201,7 @@ final class StoreState {
   synchronized void close() {
     if (!closed) {
       closed = true;
+      getLoop().removeMappingErrorListener(mappingErrorListener);
       view.version().release();
     }
   }
@@ -212,6 +216,14 @@ final class StoreState {
             .collect(Collectors.toCollection(TreeSet::new));
     manifest.listFiles().forEach(entry -> unusedNames.remove(entry.name()));
     return unusedNames;
+  }
+
+  /** Makes the next start verify every file, and so find the unreadable one. */
+  private synchronized void recordMappingError() {
+    writeMarker(
+        Objects.requireNonNullElse(
+            corruption,
+            CorruptionMarker.describeReadError("a page of a mapped file is unreadable")));
   }
 
   private boolean writeMarker(String description) {

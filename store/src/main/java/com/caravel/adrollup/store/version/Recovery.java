@@ -4,6 +4,7 @@ import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.transport.Disk;
+import com.caravel.adrollup.transport.UnreadableFileException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -38,21 +39,30 @@ public record Recovery(
       manifest = Objects.requireNonNullElse(Manifest.FILE.read(disk), manifest);
       deleteUnusedFiles(disk, manifest);
       CorruptionMarker marker = CorruptionMarker.read(disk);
-      if (marker != null) {
+      if (marker == null) {
+        verifyNewestFiles(disk, manifest, VERIFIED_BYTES);
+      } else if (marker.isReadError()) {
+        verifyNewestFiles(disk, manifest, Long.MAX_VALUE);
+        CorruptionMarker.delete(disk);
+      } else {
         return createCorrupt(disk, manifest, marker.description());
       }
-      verifyNewestFiles(disk, manifest);
       return new Recovery(manifest.openFiles(directory), null, List.of());
     } catch (IOException e) {
       return createCorrupt(disk, manifest, describeCorruption(e));
     }
   }
 
-  /** Describes a failure that shows a file to be corrupt or missing, and rethrows any other. */
+  /**
+   * Describes a failure that shows a file to be corrupt, missing or unreadable, and rethrows any
+   * other.
+   */
   public static String describeCorruption(IOException failure) throws IOException {
     return switch (failure) {
       case NoSuchFileException missing -> "File %s is missing".formatted(missing.getFile());
       case CorruptFileException _, EOFException _ -> String.valueOf(failure.getMessage());
+      case UnreadableFileException _ ->
+          CorruptionMarker.describeReadError(String.valueOf(failure.getMessage()));
       default -> throw failure;
     };
   }
@@ -76,8 +86,9 @@ public record Recovery(
     }
   }
 
-  private static void verifyNewestFiles(Disk disk, Manifest manifest) throws IOException {
-    long remainingBytes = VERIFIED_BYTES;
+  private static void verifyNewestFiles(Disk disk, Manifest manifest, long maxBytes)
+      throws IOException {
+    long remainingBytes = maxBytes;
     for (FileEntry entry : manifest.listFiles().reversed()) {
       if (entry.sizeBytes() <= remainingBytes) {
         Manifest.verifyFile(disk, entry);

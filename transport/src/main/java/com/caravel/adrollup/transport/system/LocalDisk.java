@@ -87,7 +87,9 @@ public final class LocalDisk implements Disk {
   /** Needs no write access, so that a backup can be restored from a read-only file system. */
   @Override
   public byte[] readAll(String path) throws IOException {
-    return Files.readAllBytes(resolvePath(path));
+    try (DiskFile file = new LocalFile(path, FileChannel.open(resolvePath(path)))) {
+      return file.readAll();
+    }
   }
 
   @Override

@@ -1,9 +1,11 @@
 package com.caravel.adrollup.transport.system;
 
 import com.caravel.adrollup.transport.DiskFile;
+import com.caravel.adrollup.transport.UnreadableFileException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 
 /** A file of the local file system. */
@@ -31,7 +33,7 @@ final class LocalFile implements DiskFile {
   public void read(long position, ByteBuffer target) throws IOException {
     long endPosition = position + target.remaining();
     while (target.hasRemaining()) {
-      int byteCount = channel.read(sliceTransfer(target), endPosition - target.remaining());
+      int byteCount = readTransfer(endPosition - target.remaining(), sliceTransfer(target));
       if (byteCount < 0) {
         throw new EOFException("File %s ends before position=%d".formatted(path, endPosition));
       }
@@ -58,6 +60,16 @@ final class LocalFile implements DiskFile {
   @Override
   public void close() throws IOException {
     channel.close();
+  }
+
+  private int readTransfer(long position, ByteBuffer target) throws IOException {
+    try {
+      return channel.read(target, position);
+    } catch (ClosedChannelException e) {
+      throw e;
+    } catch (IOException e) {
+      throw new UnreadableFileException(path, e);
+    }
   }
 
   private static ByteBuffer sliceTransfer(ByteBuffer buffer) {

@@ -8,8 +8,10 @@ import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -29,6 +31,7 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
   private final Map<WorkerPool, WorkerThreads> workers = new EnumMap<>(WorkerPool.class);
   private final Executor lowPriorityExecutor;
   private final Consumer<Throwable> haltAction;
+  private final Set<Runnable> mappingErrorListeners = new CopyOnWriteArraySet<>();
   private final AtomicBoolean stopped = new AtomicBoolean();
 
   /**
@@ -89,8 +92,24 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
   @Override
   public void halt(Throwable cause) {
     if (stopped.compareAndSet(false, true)) {
-      haltAction.accept(cause);
+      try {
+        if (isMappingError(cause)) {
+          mappingErrorListeners.forEach(Runnable::run);
+        }
+      } finally {
+        haltAction.accept(cause);
+      }
     }
+  }
+
+  @Override
+  public void addMappingErrorListener(Runnable listener) {
+    mappingErrorListeners.add(listener);
+  }
+
+  @Override
+  public void removeMappingErrorListener(Runnable listener) {
+    mappingErrorListeners.remove(listener);
   }
 
   /** Discards pending tasks. Running ones are not interrupted, which would close their files. */
@@ -113,6 +132,12 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
     } catch (RuntimeException | Error e) {
       halt(e);
     }
+  }
+
+  /** The JVM turns SIGBUS into an InternalError, which names neither file nor address. */
+  private static boolean isMappingError(@Nullable Throwable failure) {
+    return failure != null
+        && (failure instanceof InternalError || isMappingError(failure.getCause()));
   }
 
   private static ThreadFactory createWorkerFactory(WorkerPool pool) {
