@@ -20,17 +20,20 @@ import java.util.function.IntToLongFunction;
 final class ShardPlanner {
   private static final long DAY_MS = Duration.ofDays(1).toMillis();
   private static final int MAX_TASK_COUNT = 1024;
+  private static final int ADVERTISER_DAYS_PER_TASK = 4;
 
   private final DictionaryCache dictionaries = new DictionaryCache();
 
   /**
-   * Plans a query of one advertiser in one task. A query of all advertisers has thousands of scans
-   * a day, so its range is split at UTC midnights, which no rollup cell crosses.
+   * Plans a query in parallel, by splitting its range at UTC midnights, which no rollup cell
+   * crosses. A query of all advertisers has thousands of scans a day. One of a single advertiser
+   * has few, but waits for several page faults in each file that is not cached.
    */
   CompletableFuture<ShardPlan> planQuery(ReportQuery query, StoreSnapshot snapshot, Job job) {
     long firstDay = Math.floorDiv(query.fromMs(), DAY_MS);
     long dayCount = Math.ceilDiv(query.toMs(), DAY_MS) - firstDay;
-    int taskCount = query.advertiser() == null ? Math.clamp(dayCount, 1, MAX_TASK_COUNT) : 1;
+    int daysPerTask = query.advertiser() == null ? 1 : ADVERTISER_DAYS_PER_TASK;
+    int taskCount = Math.clamp(Math.ceilDiv(dayCount, daysPerTask), 1, MAX_TASK_COUNT);
     IntToLongFunction startMs =
         task ->
             task == 0

@@ -1,9 +1,24 @@
 package com.caravel.adrollup.store;
 
 import com.caravel.adrollup.store.column.BlockCache;
+import com.caravel.adrollup.store.column.ColumnPrefetcher;
 
 /**
  * One thread's cache of the last verified block of each column. Create one per task and use it for
  * any number of scans. It allocates on demand, up to about 16 KB per column.
  */
-public final class ReadBuffers extends BlockCache {}
+public final class ReadBuffers extends BlockCache {
+  private final ColumnPrefetcher rawPrefetcher = new ColumnPrefetcher();
+  private final ColumnPrefetcher rollupPrefetcher = new ColumnPrefetcher();
+
+  /** Returns the announced reads of rollups or of raw rows, whose columns differ. */
+  public ColumnPrefetcher getPrefetcher(boolean isRollup) {
+    return isRollup ? rollupPrefetcher : rawPrefetcher;
+  }
+
+  /** Forgets all calls of {@link Scan#announceRead}. */
+  public void clearAnnouncedReads() {
+    rawPrefetcher.clearRanges();
+    rollupPrefetcher.clearRanges();
+  }
+}

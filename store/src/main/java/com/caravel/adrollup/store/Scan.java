@@ -41,6 +41,20 @@ public interface Scan {
   }
 
   /**
+   * Declares that buffers will read the non-empty range [startRow, endRow), so that disk reads can
+   * start early.
+   */
+  default void announceRead(ReadBuffers buffers, int startRow, int endRow) {}
+
+  /**
+   * Returns the first row in [startRow, endRow) whose time is at least timeMs, or else endRow. Only
+   * for a non-empty range of a scan that {@linkplain #isTimeOrdered is time-ordered}.
+   */
+  default int findRow(ReadBuffers buffers, int startRow, int endRow, long timeMs) {
+    throw new IllegalStateException("The scan is not time-ordered");
+  }
+
+  /**
    * Divides the rows [startRow, endRow) into non-empty scans whose time bounds lie in one bucket.
    *
    * @param bucketEnd maps a row's time to the exclusive end of its bucket

@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 public final class RowBatch {
   public static final int MAX_CAPACITY = 1024;
 
-  private static final long UNKNOWN_TIME = Long.MIN_VALUE;
   private static final int TYPE_COLUMN = DimensionGroup.COUNT;
   private static final int FIRST_MEASURE_COLUMN = TYPE_COLUMN + 1;
   private static final List<Measure> MEASURES =
@@ -32,7 +31,7 @@ public final class RowBatch {
           Measure.COST_MICROS,
           Measure.REVENUE_MICROS);
 
-  private final ReadBuffers buffers = new ReadBuffers();
+  final ReadBuffers buffers = new ReadBuffers();
   private final StoreDictionary dictionary;
   private final TimeIndex timeIndex;
   private final int capacity;
@@ -47,11 +46,10 @@ public final class RowBatch {
   private @Nullable Scan scan;
   private int endRow;
 
-  /** The time of the row before {@link #endRow}, once it has been read. */
-  private long lastTimeMs;
+  /** The time code of all rows from this batch to {@link #commonTimeEndRow}. */
+  private int commonTimeCode;
 
-  /** The time code of all rows from this batch to {@link #endRow}, or -1 if none is known. */
-  private int remainingTimeCode;
+  private int commonTimeEndRow;
 
   private int startRow;
   private int rowCount;
@@ -71,8 +69,7 @@ public final class RowBatch {
   void startScan(Scan newScan, int newEndRow) {
     scan = newScan;
     endRow = newEndRow;
-    lastTimeMs = UNKNOWN_TIME;
-    remainingTimeCode = -1;
+    commonTimeEndRow = 0;
   }
 
   void moveTo(int newStartRow, int newRowCount) {
@@ -191,23 +188,25 @@ public final class RowBatch {
     return selectValues(sumIndex);
   }
 
+  /** Returns the time code of all rows of the batch, or -1 if they may have several. */
   private int findCommonTimeCode() {
+    if (startRow + rowCount <= commonTimeEndRow) {
+      return commonTimeCode;
+    }
     Scan source = getScan();
-    if (remainingTimeCode < 0) {
-      remainingTimeCode = timeIndex.findCommonCode(source.getMinTimeMs(), source.getMaxTimeMs());
-    }
-    if (remainingTimeCode >= 0 || !source.isTimeOrdered()) {
-      return remainingTimeCode;
-    }
-    if (lastTimeMs == UNKNOWN_TIME) {
-      lastTimeMs = source.readTimeMs(buffers, endRow - 1);
+    commonTimeCode = timeIndex.findCommonCode(source.getMinTimeMs(), source.getMaxTimeMs());
+    if (commonTimeCode >= 0 || !source.isTimeOrdered()) {
+      commonTimeEndRow = endRow;
+      return commonTimeCode;
     }
     long firstTimeMs = source.readTimeMs(buffers, startRow);
-    remainingTimeCode = timeIndex.findCommonCode(firstTimeMs, lastTimeMs);
-    return remainingTimeCode >= 0
-        ? remainingTimeCode
-        : timeIndex.findCommonCode(
-            firstTimeMs, source.readTimeMs(buffers, startRow + rowCount - 1));
+    int lastRow = startRow + rowCount - 1;
+    commonTimeCode = timeIndex.findCommonCode(firstTimeMs, source.readTimeMs(buffers, lastRow));
+    if (commonTimeCode >= 0) {
+      commonTimeEndRow =
+          source.findRow(buffers, lastRow, endRow, timeIndex.findBucketEndMs(firstTimeMs));
+    }
+    return commonTimeCode;
   }
 
   private boolean markDecoded(int column) {

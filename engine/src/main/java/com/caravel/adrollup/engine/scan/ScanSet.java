@@ -71,6 +71,11 @@ public final class ScanSet {
    * action}.
    */
   public void forEachBatch(long startUnit, long endUnit, RowBatch batch, Runnable action) {
+    batch.buffers.clearAnnouncedReads();
+    forEachRange(
+        startUnit,
+        endUnit,
+        (scan, startRow, endRow) -> scan.announceRead(batch.buffers, startRow, endRow));
     forEachRange(
         startUnit,
         endUnit,

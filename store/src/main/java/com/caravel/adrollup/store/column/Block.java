@@ -103,21 +103,22 @@ final class Block {
       throw newSource.reportCorruption("block index entry", newEntryOffset);
     }
     if (!sequential || offset < windowOffset || offset + length > windowOffset + windowLength) {
-      int readAheadBytes =
-          sequential && adjacentCount > 0 ? Math.min(4 * windowLength, MAX_WINDOW_BYTES) : 0;
       prefetchedEnd = sequential ? prefetchedEnd : 0;
-      if (readAheadBytes >= MIN_PREFETCHING_WINDOW_BYTES && offset >= prefetchedEnd) {
-        long lastEntry =
-            newSource
-                .getBytes()
-                .get(LittleEndian.LONG_LAYOUT, newEntryOffset + (long) adjacentCount * Long.BYTES);
-        prefetchedEnd = tableOffset + (lastEntry >>> Character.SIZE) + (char) lastEntry;
-        newSource.prefetchBytes(offset, prefetchedEnd);
+      long windowEnd = offset + length;
+      if (sequential && adjacentCount > 0) {
+        long lastEntryOffset = newEntryOffset + (long) adjacentCount * Long.BYTES;
+        long adjacentEnd =
+            Math.clamp(
+                readEndOffset(newSource, tableOffset, lastEntryOffset), windowEnd, newEntryOffset);
+        windowEnd =
+            Math.clamp(
+                offset + Math.min(4 * windowLength, MAX_WINDOW_BYTES), windowEnd, adjacentEnd);
+        if (windowEnd - offset >= MIN_PREFETCHING_WINDOW_BYTES && offset >= prefetchedEnd) {
+          prefetchBlocks(newSource, tableOffset, newEntryOffset, lastEntryOffset);
+          prefetchedEnd = adjacentEnd;
+        }
       }
-      copyWindow(
-          newSource,
-          offset,
-          (int) Math.min(Math.max(length, readAheadBytes), newEntryOffset - offset));
+      copyWindow(newSource, offset, (int) (windowEnd - offset));
     }
     blockStart = (int) (offset - windowOffset);
     if (Checksums.computeChecksum(bytes, blockStart + Integer.BYTES, length - Integer.BYTES)
@@ -138,6 +139,23 @@ final class Block {
     source = newSource;
     entryOffset = newEntryOffset;
     hasExceptionNumbers = false;
+  }
+
+  /**
+   * Starts to read from the disk the adjacent blocks that an inclusive range of index entries
+   * names.
+   */
+  static void prefetchBlocks(
+      ByteSource source, long tableOffset, long firstEntryOffset, long lastEntryOffset) {
+    long firstEntry = source.getBytes().get(LittleEndian.LONG_LAYOUT, firstEntryOffset);
+    source.prefetchBytes(
+        tableOffset + (firstEntry >>> Character.SIZE),
+        readEndOffset(source, tableOffset, lastEntryOffset));
+  }
+
+  private static long readEndOffset(ByteSource source, long tableOffset, long entryOffset) {
+    long entry = source.getBytes().get(LittleEndian.LONG_LAYOUT, entryOffset);
+    return tableOffset + (entry >>> Character.SIZE) + (char) entry;
   }
 
   private void copyWindow(ByteSource newSource, long offset, int length) {

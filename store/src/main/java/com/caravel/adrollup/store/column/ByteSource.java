@@ -14,16 +14,10 @@ public final class ByteSource {
     void readBytes(long offset, byte[] target, int length);
   }
 
-  /** After this many ranges were found cached, only one prefetch in as many makes a system call. */
-  private static final int CACHE_CHECK_INTERVAL = 16;
-
   private final String name;
   private final @Nullable PrefixReader prefix;
   private final MemorySegment bytes;
   private final Consumer<String> corruptionListener;
-
-  /** The prefetches since the last one of an uncached range. Lost updates are harmless. */
-  private int cachedRangeCount;
 
   public ByteSource(String name, MemorySegment bytes, Consumer<String> corruptionListener) {
     this(name, null, bytes, corruptionListener);
@@ -56,14 +50,7 @@ public final class ByteSource {
   /** Starts to read from the disk those of the bytes [start, end) that are mapped. */
   public void prefetchBytes(long start, long end) {
     long mappedEnd = Math.min(end, bytes.byteSize());
-    if (!bytes.isMapped()
-        || mappedEnd <= Math.max(0, start)
-        || (cachedRangeCount++ > CACHE_CHECK_INTERVAL
-            && cachedRangeCount % CACHE_CHECK_INTERVAL != 0)) {
-      return;
-    }
-    if (!bytes.asSlice(mappedEnd - 1, 1).isLoaded()) {
-      cachedRangeCount = 0;
+    if (bytes.isMapped() && mappedEnd > Math.max(0, start)) {
       PageAdvice.prefetchPages(bytes, Math.max(0, start), mappedEnd);
     }
   }

@@ -5,6 +5,7 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,15 @@ final class PageAdvice {
   private static final long MAX_PAGE_BYTES = 64 << 10;
   private static final @Nullable MethodHandle POSIX_MADVISE = findFunction();
 
+  /** One prefetch in this many checks whether its range is in the page cache. */
+  private static final int SAMPLE_INTERVAL = 16;
+
+  /** After this many cached samples in a row, prefetches are skipped until an uncached one. */
+  private static final int MAX_CACHED_SAMPLE_COUNT = 1024;
+
+  /** The samples since the last uncached one, in any file. Lost updates are harmless. */
+  private static int cachedSampleCount;
+
   private PageAdvice() {}
 
   /** Makes a page fault read one page. By default it reads megabytes of unneeded columns. */
@@ -31,6 +41,13 @@ final class PageAdvice {
 
   /** Starts to read the bytes [start, end) of file, without waiting. */
   static void prefetchPages(MemorySegment file, long start, long end) {
+    if (ThreadLocalRandom.current().nextInt(SAMPLE_INTERVAL) == 0) {
+      boolean isCached = file.asSlice((start + end) / 2, 1).isLoaded();
+      cachedSampleCount = isCached ? Math.min(cachedSampleCount + 1, MAX_CACHED_SAMPLE_COUNT) : 0;
+    }
+    if (cachedSampleCount == MAX_CACHED_SAMPLE_COUNT) {
+      return;
+    }
     for (long offset = start; offset < end; offset += MAX_PREFETCH_BYTES) {
       advisePages(file, offset, Math.min(end, offset + MAX_PREFETCH_BYTES), POSIX_MADV_WILLNEED);
     }

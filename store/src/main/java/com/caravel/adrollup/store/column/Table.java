@@ -19,9 +19,13 @@ public final class Table {
   /** The column whose blocks often have few distinct values that are far apart. */
   public static final int PALETTE_COLUMN = 1;
 
+  /** One read of a table of up to this size costs less than separate reads of its columns. */
+  private static final int MAX_SMALL_TABLE_BYTES = 32 << 10;
+
   private final ByteSource source;
   private final long offset;
   private final long indexOffset;
+  private final long endOffset;
   private final int rowCount;
   private final int blockCount;
   private final int firstSlot;
@@ -30,10 +34,10 @@ public final class Table {
     this.source = source;
     this.firstSlot = firstSlot;
     offset = location.offset();
+    endOffset = offset + location.length();
     rowCount = location.rowCount();
     blockCount = Math.ceilDiv(rowCount, Block.ROW_COUNT);
-    indexOffset =
-        offset + location.length() - (long) location.columnCount() * blockCount * Long.BYTES;
+    indexOffset = endOffset - (long) location.columnCount() * blockCount * Long.BYTES;
   }
 
   public static Table open(ByteSource source, TableLocation location) {
@@ -136,6 +140,37 @@ public final class Table {
     return findRow(cache, low, high, key);
   }
 
+  /** Starts to read the whole table from the disk if it is small, and returns whether it is. */
+  boolean prefetchIfSmall() {
+    boolean isSmall = endOffset - offset <= MAX_SMALL_TABLE_BYTES;
+    if (isSmall) {
+      source.prefetchBytes(offset, endOffset);
+    }
+    return isSmall;
+  }
+
+  /** Starts to read the index entries of the rows [startRow, endRow) of column from the disk. */
+  void prefetchIndex(int column, int startRow, int endRow) {
+    source.prefetchBytes(
+        getEntryOffset(column, startRow / Block.ROW_COUNT),
+        getEntryOffset(column, Math.ceilDiv(endRow, Block.ROW_COUNT)));
+  }
+
+  /** Starts to read the blocks of those rows from the disk. Waits for their index entries. */
+  void prefetchBlocks(int column, int startRow, int endRow) {
+    int endBlock = Math.ceilDiv(endRow, Block.ROW_COUNT);
+    for (int block = startRow / Block.ROW_COUNT; block < endBlock; ) {
+      int lastBlock = Math.min(endBlock - 1, block | (TableWriter.STRIPE_BLOCK_COUNT - 1));
+      Block.prefetchBlocks(
+          source, offset, getEntryOffset(column, block), getEntryOffset(column, lastBlock));
+      block = lastBlock + 1;
+    }
+  }
+
+  private long getEntryOffset(int column, int blockIndex) {
+    return indexOffset + ((long) column * blockCount + blockIndex) * Long.BYTES;
+  }
+
   private Block loadBlock(BlockCache cache, int column, int row, boolean readsAhead) {
     int blockIndex = Objects.checkIndex(row, rowCount) / Block.ROW_COUNT;
     int lastStripeBlock =
@@ -144,7 +179,7 @@ public final class Table {
     block.load(
         source,
         offset,
-        indexOffset + ((long) column * blockCount + blockIndex) * Long.BYTES,
+        getEntryOffset(column, blockIndex),
         Math.min(Block.ROW_COUNT, rowCount - blockIndex * Block.ROW_COUNT),
         readsAhead ? lastStripeBlock - blockIndex : 0);
     return block;

@@ -142,6 +142,23 @@ public final class TableScan implements Scan {
   }
 
   @Override
+  public void announceRead(ReadBuffers buffers, int startRow, int stopRow) {
+    buffers.getPrefetcher(isRollup()).addRange(table, firstRow + startRow, firstRow + stopRow);
+  }
+
+  @Override
+  public int findRow(ReadBuffers buffers, int startRow, int stopRow, long timeMs) {
+    return table.findRowInBounds(
+            buffers,
+            firstRow + startRow,
+            firstRow + stopRow,
+            timeMs,
+            readTimeMs(buffers, startRow),
+            readTimeMs(buffers, stopRow - 1))
+        - firstRow;
+  }
+
+  @Override
   public List<Scan> splitByBucket(
       ReadBuffers buffers, int startRow, int stopRow, LongUnaryOperator bucketEnd) {
     List<Scan> parts = new ArrayList<>();
@@ -157,19 +174,19 @@ public final class TableScan implements Scan {
 
   @Override
   public long readTimeMs(ReadBuffers buffers, int row) {
+    buffers.getPrefetcher(isRollup()).prefetchColumn(Columns.TIME);
     return table.getValue(buffers, Columns.TIME, firstRow + row);
   }
 
   @Override
   public void readTimesMs(ReadBuffers buffers, int startRow, int rowCount, long[] target) {
-    table.readLongs(buffers, Columns.TIME, firstRow + startRow, rowCount, target);
+    readLongs(buffers, Columns.TIME, startRow, rowCount, target);
   }
 
   @Override
   public void readTupleCodes(
       ReadBuffers buffers, DimensionGroup group, int startRow, int rowCount, int[] target) {
-    table.readInts(
-        buffers, Columns.FIRST_CODE + group.getIndex(), firstRow + startRow, rowCount, target);
+    readInts(buffers, Columns.FIRST_CODE + group.getIndex(), startRow, rowCount, target);
   }
 
   @Override
@@ -177,7 +194,7 @@ public final class TableScan implements Scan {
     if (isRollup()) {
       throw new IllegalStateException("A rollup scan has no type codes");
     }
-    table.readInts(buffers, Columns.TYPE, firstRow + startRow, rowCount, target);
+    readInts(buffers, Columns.TYPE, startRow, rowCount, target);
   }
 
   @Override
@@ -185,16 +202,27 @@ public final class TableScan implements Scan {
       ReadBuffers buffers, Measure measure, int startRow, int rowCount, long[] target) {
     int typeCode = Measures.getCountedTypeCode(measure);
     if (typeCode >= 0 && !isRollup()) {
-      table.readLongs(buffers, Columns.TYPE, firstRow + startRow, rowCount, target);
+      readLongs(buffers, Columns.TYPE, startRow, rowCount, target);
       Measures.convertTypesToCounts(target, rowCount, typeCode);
       return 1;
     }
     int amountColumn = measure == Measure.COST_MICROS ? Columns.COST : Columns.REVENUE;
-    return table.readLongs(
+    return readLongs(
         buffers,
         typeCode >= 0 ? Columns.FIRST_COUNT + typeCode : amountColumn,
-        firstRow + startRow,
+        startRow,
         rowCount,
         target);
+  }
+
+  private void readInts(ReadBuffers buffers, int column, int startRow, int rowCount, int[] target) {
+    buffers.getPrefetcher(isRollup()).prefetchColumn(column);
+    table.readInts(buffers, column, firstRow + startRow, rowCount, target);
+  }
+
+  private int readLongs(
+      ReadBuffers buffers, int column, int startRow, int rowCount, long[] target) {
+    buffers.getPrefetcher(isRollup()).prefetchColumn(column);
+    return table.readLongs(buffers, column, firstRow + startRow, rowCount, target);
   }
 }
