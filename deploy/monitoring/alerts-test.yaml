@@ -31,6 +31,9 @@ tests:
       - {series: 'adrollup_backup_last_success_timestamp_seconds{instance="n",job="adrollup"}', values: 0+60x45}
       - {series: 'adrollup_backup_interval_seconds{instance="n",job="adrollup"}', values: 60+0x45}
       - {series: 'adrollup_archive_failures_total{instance="n",job="adrollup"}', values: 2+0x45}
+      - {series: 'adrollup_archive_corrupt_segments{instance="n",job="adrollup"}', values: 0+0x45}
+      - {series: 'adrollup_archive_pinned_segments{instance="n",job="adrollup"}', values: 0+0x45}
+      - {series: 'adrollup_backup_reclaim_pending{instance="n",job="adrollup"}', values: 0+0x45}
       - {series: 'adrollup_reconciliation_differences{instance="n",job="adrollup"}', values: 0+0x45}
       - {series: 'adrollup_reconciliation_last_success_timestamp_seconds{instance="n",job="adrollup"}', values: 0+60x45}
     promql_expr_test:
@@ -66,6 +69,8 @@ tests:
       - {series: 'adrollup_backup_last_success_timestamp_seconds{instance="n",job="adrollup"}', values: 0+0x45}
       - {series: 'adrollup_backup_interval_seconds{instance="n",job="adrollup"}', values: 60+0x45}
       - {series: 'adrollup_archive_failures_total{instance="n",job="adrollup"}', values: 0+60x45}
+      - {series: 'adrollup_archive_corrupt_segments{instance="n",job="adrollup"}', values: 1+0x45}
+      - {series: 'adrollup_backup_reclaim_pending{instance="n",job="adrollup"}', values: 1+0x1450}
       - {series: 'adrollup_reconciliation_differences{instance="n",job="adrollup"}', values: 2+0x250}
     alert_rule_test:
       - alertname: NodeDown
@@ -163,6 +168,16 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: n, job: adrollup}
             exp_annotations: {summary: "Requests of n to the archive fail"}
+      - alertname: ArchiveCorrupt
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: n, job: adrollup}
+            exp_annotations: {summary: "Archived rows of n are missing or corrupt"}
+      - alertname: StorageNotReclaimed
+        eval_time: 1445m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "A takeover or a drill keeps objects that this cluster does not need"}
       - alertname: ReconciliationDifferences
         eval_time: 45m
         exp_alerts:

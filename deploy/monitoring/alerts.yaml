@@ -147,6 +147,19 @@ groups:
         annotations:
           summary: "Requests of {{ $labels.instance }} to the archive fail"
 
+      - alert: ArchiveCorrupt
+        expr: adrollup_archive_corrupt_segments > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Archived rows of {{ $labels.instance }} are missing or corrupt"
+
+      - alert: StorageNotReclaimed
+        expr: max(adrollup_backup_reclaim_pending) > 0 or max(adrollup_archive_pinned_segments) > 0
+        for: 1d
+        labels: {severity: warning}
+        annotations:
+          summary: "A takeover or a drill keeps objects that this cluster does not need"
+
       - alert: ReconciliationDifferences
         expr: max(adrollup_reconciliation_differences) > 0
         labels: {severity: warning}

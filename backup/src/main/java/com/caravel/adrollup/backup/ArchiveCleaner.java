@@ -1,15 +1,13 @@
 package com.caravel.adrollup.backup;
 
-import com.caravel.adrollup.backup.storage.ObjectStorages;
 import com.caravel.adrollup.model.error.ServiceException;
-import com.caravel.adrollup.model.settings.CommonSettings;
+import com.caravel.adrollup.model.settings.LineageSettings;
 import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.replica.HomeReplica;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.replica.ReplicaStatus;
 import com.caravel.adrollup.store.archive.ArchiveId;
-import com.caravel.adrollup.store.archive.ArchiveRepository;
 import com.caravel.adrollup.store.archive.ArchiveSettings;
 import com.caravel.adrollup.transport.Access;
 import com.caravel.adrollup.transport.Empty;
@@ -20,19 +18,18 @@ import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Deletes the archived segments that no replica and no backup has referred to for {@code
- * archive_deletion_delay}. Repairs and restores copy references, so no node owns a segment. The
- * first central node does the work, and only while all central nodes are ready.
+ * Runs the {@link ArchiveSweeper} on schedule. Repairs and restores copy references, so no node
+ * owns a segment. The first central node does the work, and only while all central nodes are ready.
  */
 public final class ArchiveCleaner implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveCleaner.class);
@@ -44,16 +41,14 @@ public final class ArchiveCleaner implements AutoCloseable {
       new Endpoint<>(
           "backup.list_archive_references", Empty.class, References.class, Access.CENTRAL);
 
-  record References(long topologyVersion, List<ArchiveId> ids) {}
+  record References(long topologyVersion, List<ArchiveId> ids, List<Long> watermarksMs) {}
 
   private final NodeEnvironment environment;
   private final Replica replica;
   private final HomeReplica homeReplica;
   private final Thread thread;
-
-  /** The monotonic time since which each segment was unreferenced in every sweep. */
-  private final Map<ArchiveId, Long> unreferencedTimesMs = new HashMap<>();
-
+  private final ArchiveSweeper sweeper =
+      new ArchiveSweeper(id -> LOGGER.info("Deleted the unreferenced archive_id={}", id));
   private volatile boolean closed;
 
   public ArchiveCleaner(NodeEnvironment environment, Replica replica, HomeReplica homeReplica) {
@@ -72,6 +67,11 @@ public final class ArchiveCleaner implements AutoCloseable {
     thread.start();
   }
 
+  /** Returns the number of segments that this node's last sweep kept only for drills. */
+  public int getPinnedCount() {
+    return sweeper.getPinnedCount();
+  }
+
   @Override
   public void close() {
     closed = true;
@@ -88,7 +88,12 @@ public final class ArchiveCleaner implements AutoCloseable {
     }
     List<ArchiveId> ids = new ArrayList<>(replica.getStore().listArchiveReferences());
     ids.addAll(homeReplica.listArchiveReferences());
-    return new References(environment.topology().version(), ids);
+    return new References(
+        environment.topology().version(),
+        ids,
+        status.groups().stream()
+            .map(group -> Objects.requireNonNullElse(group.watermarkMs(), 0L))
+            .toList());
   }
 
   private void runSchedule() {
@@ -109,34 +114,25 @@ public final class ArchiveCleaner implements AutoCloseable {
   }
 
   private void runSweep(Topology topology) throws InterruptedException {
-    String url = topology.settings().get(ArchiveSettings.URL);
-    if (url.isEmpty()
+    ClusterStorage storage = new ClusterStorage(topology);
+    if (!storage.hasArchiveUrl()
+        || LineageSettings.isDrill(topology.settings())
         || !topology.getCentralNodes().getFirst().name().equals(environment.nodeName())) {
-      unreferencedTimesMs.clear();
+      sweeper.resetState();
       return;
     }
     try {
-      var archive = new ArchiveRepository(ObjectStorages.openStorage(url), topology.clusterId());
-      Set<ArchiveId> unreferenced = findUnreferenced(archive, topology);
-      unreferencedTimesMs.keySet().retainAll(unreferenced);
-      long nowMs = environment.clock().getMonotonicMs();
-      for (ArchiveId id : unreferenced) {
-        // One sweep can miss a reference that moves between two nodes meanwhile.
-        Long sinceMs = unreferencedTimesMs.putIfAbsent(id, nowMs);
-        if (sinceMs != null
-            && nowMs - sinceMs >= topology.settings().getMillis(ArchiveSettings.DELETION_DELAY)) {
-          archive.deleteSegment(id);
-          LOGGER.info("Deleted the unreferenced archive_id={}", id);
-        }
-      }
+      sweeper.runSweep(
+          storage, () -> collectReferences(topology), environment.clock().getMonotonicMs());
     } catch (IOException | RuntimeException e) {
       LOGGER.warn("The archive's cleanup is postponed: {}", Futures.unwrap(e).toString());
     }
   }
 
-  private Set<ArchiveId> findUnreferenced(ArchiveRepository archive, Topology topology)
+  private ArchiveSweeper.NodeReferences collectReferences(Topology topology)
       throws IOException, InterruptedException {
-    Set<ArchiveId> ids = new HashSet<>(archive.listSegments());
+    Set<ArchiveId> ids = new HashSet<>();
+    List<Long> watermarksMs = new ArrayList<>();
     for (NodeSpec node : topology.getCentralNodes()) {
       References references =
           Futures.await(
@@ -154,27 +150,10 @@ public final class ArchiveCleaner implements AutoCloseable {
             "node=%s has topology_version=%d, expected %d"
                 .formatted(node.name(), references.topologyVersion(), topology.version()));
       }
-      references.ids().forEach(ids::remove);
+      ids.addAll(references.ids());
+      watermarksMs.addAll(references.watermarksMs());
     }
-    // A node keeps the references of a running backup until the manifest is written.
-    String backupUrl = topology.settings().get(CommonSettings.BACKUP_URL);
-    if (!ids.isEmpty() && !backupUrl.isEmpty()) {
-      removeBackedUpIds(BackupRepository.open(backupUrl), ids);
-    }
-    return ids;
-  }
-
-  private static void removeBackedUpIds(BackupRepository repository, Set<ArchiveId> ids)
-      throws IOException {
-    List<BackupId> backups = repository.listBackups();
-    if (backups.isEmpty()) {
-      throw new IOException("backup_url has no backup; its share may not be mounted");
-    }
-    for (BackupId backup : backups) {
-      BackupManifest manifest = repository.findIntactManifest(backup);
-      if (manifest != null) {
-        manifest.archiveIds().forEach(ids::remove);
-      }
-    }
+    return new ArchiveSweeper.NodeReferences(
+        ids, Collections.min(watermarksMs), Collections.max(watermarksMs));
   }
 }

@@ -7,15 +7,18 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Names a backup, as {@code SHARD.SEQUENCE.NODE}.
+ * Names a backup, as {@code SHARD.LINEAGE.SEQUENCE.NODE}.
  *
+ * @param lineage keeps a node from touching the objects of its namesake in another lineage
  * @param sequence orders the backups of one shard, so that no clock decides which one is deleted
  * @param node the replica that wrote the backup
  */
-public record BackupId(int shard, long sequence, String node) {
-  static final Pattern TEXT_FORM = Pattern.compile("(\\d{1,9})\\.(\\d{1,18})\\.([\\w-]+)");
+public record BackupId(int shard, int lineage, long sequence, String node) {
+  static final Pattern TEXT_FORM =
+      Pattern.compile("(\\d{1,9})\\.(\\d{1,9})\\.(\\d{1,18})\\.([\\w-]+)");
   static final Comparator<BackupId> ORDER =
       Comparator.comparingInt(BackupId::shard)
+          .thenComparingInt(BackupId::lineage)
           .thenComparingLong(BackupId::sequence)
           .thenComparing(BackupId::node);
 
@@ -23,15 +26,26 @@ public record BackupId(int shard, long sequence, String node) {
   public static BackupId parse(String text) {
     Matcher match = TEXT_FORM.matcher(text);
     if (!match.matches()) {
-      throw new IllegalArgumentException("backup=%s is not SHARD.SEQUENCE.NODE".formatted(text));
+      throw new IllegalArgumentException(
+          "backup=%s is not SHARD.LINEAGE.SEQUENCE.NODE".formatted(text));
     }
     return new BackupId(
-        Integer.parseInt(match.group(1)), Long.parseLong(match.group(2)), match.group(3));
+        Integer.parseInt(match.group(1)),
+        Integer.parseInt(match.group(2)),
+        Long.parseLong(match.group(3)),
+        match.group(4));
+  }
+
+  /** The node of one lineage, which alone writes and prunes its backups. */
+  record Author(int lineage, String node) {}
+
+  Author getAuthor() {
+    return new Author(lineage, node);
   }
 
   @JsonValue
   @Override
   public String toString() {
-    return shard + "." + sequence + "." + node;
+    return shard + "." + lineage + "." + sequence + "." + node;
   }
 }

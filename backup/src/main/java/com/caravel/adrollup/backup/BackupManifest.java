@@ -39,11 +39,15 @@ public record BackupManifest(
 
   /** Throws unless the backup belongs to the cluster of topology. */
   public void checkCluster(Topology topology) throws IOException {
-    if (!clusterId.equals(topology.clusterId())) {
+    if (!clusterId.equals(topology.getStorageClusterId())) {
       throw new IOException(
           "backup=%s has cluster_id=%s, expected %s"
-              .formatted(id, clusterId, topology.clusterId()));
+              .formatted(id, clusterId, topology.getStorageClusterId()));
     }
+  }
+
+  List<String> listChunkDigests() {
+    return files.stream().flatMap(file -> file.chunks().stream()).toList();
   }
 
   public long computeSizeBytes() {

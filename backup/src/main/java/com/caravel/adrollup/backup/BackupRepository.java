@@ -1,19 +1,11 @@
 package com.caravel.adrollup.backup;
 
-import com.caravel.adrollup.backup.BackupManifest.StoredFile;
 import com.caravel.adrollup.backup.storage.ObjectStorages;
 import com.caravel.adrollup.metadata.DocumentId;
-import com.caravel.adrollup.store.archive.ArchiveId;
-import com.caravel.adrollup.store.archive.ArchiveRepository;
-import com.caravel.adrollup.store.version.Manifest;
 import com.caravel.adrollup.transport.CorruptFileException;
-import com.caravel.adrollup.transport.Disk;
-import com.caravel.adrollup.transport.DiskFile;
 import com.caravel.adrollup.transport.ObjectStorage;
 import com.caravel.adrollup.transport.StateFile;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,8 +17,8 @@ import org.slf4j.LoggerFactory;
  * The backups of one cluster. Methods block.
  *
  * <p>Format version 1: {@code manifests/ID} is a {@link BackupManifest} in the encoding of {@link
- * StateFile}, written after its chunks; {@code chunks/NODE/DIGEST} is a part of a file. A node
- * writes and deletes only its own objects, so the storage needs no lock or conditional write.
+ * StateFile}, written after its chunks; {@code chunks/LINEAGE.NODE/DIGEST} is a part of a file. A
+ * node writes and deletes only its own objects, so the storage needs no lock or conditional write.
  */
 public record BackupRepository(ObjectStorage storage) {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackupRepository.class);
@@ -76,125 +68,58 @@ public record BackupRepository(ObjectStorage storage) {
     return null;
   }
 
-  /** Reads every object of the backups once, and describes each missing or corrupt one. */
-  public List<String> verifyBackups(List<BackupId> ids) throws IOException {
-    List<String> problems = new ArrayList<>();
-    Set<String> intactKeys = new HashSet<>();
-    for (BackupId id : ids) {
-      List<IOException> failures = findFailures(id, intactKeys);
-      // Its node may have deleted an expired backup meanwhile.
-      if (!failures.isEmpty() && listBackups().contains(id)) {
-        failures.forEach(failure -> problems.add("backup=%s: %s".formatted(id, failure)));
-      }
-    }
-    return problems;
-  }
-
-  /** Copies a backup into a data directory without a store. It may be interrupted and repeated. */
-  public void restoreBackup(BackupManifest manifest, Disk disk) throws IOException {
-    if (disk.exists(Manifest.FILE.path())) {
-      throw new IOException("data_dir already holds a store; move its contents away first");
-    }
-    for (StoredFile file : manifest.files()) {
-      String directory = Disk.getParent(file.path());
-      String temporaryPath = file.path() + ".tmp";
-      disk.createDirectory(directory);
-      try (DiskFile target = disk.create(temporaryPath)) {
-        for (String digest : file.chunks()) {
-          target.append(ByteBuffer.wrap(readChunk(manifest.id().node(), digest)));
-        }
-        target.sync();
-      }
-      disk.rename(temporaryPath, file.path());
-      disk.syncDirectory(directory);
-    }
-  }
-
   void writeManifest(BackupManifest manifest) throws IOException {
     StateFile<BackupManifest> file = getManifestFile(manifest.id());
     storage.putObject(file.path(), file.encode(manifest));
   }
 
-  Set<String> listChunks(String nodeName) throws IOException {
-    return new HashSet<>(storage.listNames(getChunkDirectory(nodeName)));
+  Set<String> listChunks(BackupId.Author author) throws IOException {
+    return new HashSet<>(storage.listNames(getChunkDirectory(author)));
   }
 
-  void writeChunk(String nodeName, String digest, byte[] contents) throws IOException {
-    storage.putObject(getChunkKey(nodeName, digest), contents);
+  void writeChunk(BackupId.Author author, String digest, byte[] contents) throws IOException {
+    storage.putObject(getChunkKey(author, digest), contents);
   }
 
   /**
-   * Deletes the backups of nodeName that are not among the shard's newest retainedCount, and its
-   * unreferenced chunks. Only that node may call this, and not while it writes a backup.
+   * Deletes the backups of author that are not among the newest retainedCount of its shard and
+   * lineage, and its unreferenced chunks. Only the author may call this, and not while it writes a
+   * backup.
    */
-  void deleteExpiredBackups(int shardId, String nodeName, int retainedCount) throws IOException {
-    List<BackupId> ids = listBackups(shardId);
-    Set<String> unusedChunks = listChunks(nodeName);
+  void deleteExpiredBackups(int shardId, BackupId.Author author, int retainedCount)
+      throws IOException {
+    List<BackupId> ids =
+        listBackups(shardId).stream().filter(id -> id.lineage() == author.lineage()).toList();
+    Set<String> unusedChunks = listChunks(author);
     for (int index = 0; index < ids.size(); index++) {
       BackupId id = ids.get(index);
-      if (!id.node().equals(nodeName)) {
+      if (!id.getAuthor().equals(author)) {
         continue;
       }
       if (index < ids.size() - retainedCount) {
-        storage.deleteObject(getManifestFile(id).path());
+        deleteManifest(id);
       } else {
         BackupManifest manifest = findIntactManifest(id);
         if (manifest != null) {
-          listChunkDigests(manifest).forEach(unusedChunks::remove);
+          manifest.listChunkDigests().forEach(unusedChunks::remove);
         }
       }
     }
-    for (String digest : unusedChunks) {
-      storage.deleteObject(getChunkKey(nodeName, digest));
+    deleteChunks(author, unusedChunks);
+  }
+
+  void deleteManifest(BackupId id) throws IOException {
+    storage.deleteObject(getManifestFile(id).path());
+  }
+
+  void deleteChunks(BackupId.Author author, Set<String> digests) throws IOException {
+    for (String digest : digests) {
+      storage.deleteObject(getChunkKey(author, digest));
     }
   }
 
-  private List<IOException> findFailures(BackupId id, Set<String> intactKeys) {
-    BackupManifest manifest;
-    try {
-      manifest = readManifest(id);
-    } catch (IOException e) {
-      return List.of(e);
-    }
-    List<IOException> failures = findMissingSegments(manifest, intactKeys);
-    for (String digest : listChunkDigests(manifest)) {
-      String key = getChunkKey(id.node(), digest);
-      try {
-        if (!intactKeys.contains(key)) {
-          readChunk(id.node(), digest);
-          intactKeys.add(key);
-        }
-      } catch (IOException e) {
-        failures.add(e);
-      }
-    }
-    return failures;
-  }
-
-  private static List<IOException> findMissingSegments(
-      BackupManifest manifest, Set<String> intactKeys) {
-    List<IOException> failures = new ArrayList<>();
-    for (ArchiveId archiveId : manifest.archiveIds()) {
-      try {
-        if (!intactKeys.contains(archiveId.toString())) {
-          new ArchiveRepository(
-                  ObjectStorages.openStorage(manifest.archiveUrl()), manifest.clusterId())
-              .checkSegmentExists(archiveId);
-          intactKeys.add(archiveId.toString());
-        }
-      } catch (IOException e) {
-        failures.add(e);
-      }
-    }
-    return failures;
-  }
-
-  private static List<String> listChunkDigests(BackupManifest manifest) {
-    return manifest.files().stream().flatMap(file -> file.chunks().stream()).toList();
-  }
-
-  private byte[] readChunk(String nodeName, String digest) throws IOException {
-    String key = getChunkKey(nodeName, digest);
+  byte[] readChunk(BackupId.Author author, String digest) throws IOException {
+    String key = getChunkKey(author, digest);
     byte[] contents = storage.getObject(key);
     if (!DocumentId.computeDigest(contents).equals(digest)) {
       throw new CorruptFileException(key, "its SHA-256 digest differs from its name");
@@ -206,11 +131,11 @@ public record BackupRepository(ObjectStorage storage) {
     return new StateFile<>(MANIFEST_DIRECTORY + "/" + id, 1, BackupManifest.class);
   }
 
-  private static String getChunkDirectory(String nodeName) {
-    return "chunks/" + nodeName;
+  private static String getChunkDirectory(BackupId.Author author) {
+    return "chunks/" + author.lineage() + "." + author.node();
   }
 
-  private static String getChunkKey(String nodeName, String digest) {
-    return getChunkDirectory(nodeName) + "/" + digest;
+  private static String getChunkKey(BackupId.Author author, String digest) {
+    return getChunkDirectory(author) + "/" + digest;
   }
 }

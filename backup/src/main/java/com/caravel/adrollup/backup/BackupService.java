@@ -18,6 +18,7 @@ import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -36,8 +37,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class BackupService implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackupService.class);
-  private static final long MIN_POLL_INTERVAL_MS = 500;
-  private static final long MAX_POLL_INTERVAL_MS = 30_000;
   // Keeps a series of statements from displacing all older backups.
   private static final int MAX_BACKUPS_PER_INTERVAL = 12;
   private static final long REPORT_TIMEOUT_MS = 10_000;
@@ -49,6 +48,7 @@ public final class BackupService implements AutoCloseable {
   private final Semaphore wakeups = new Semaphore(0);
   private final AtomicLong requestCount = new AtomicLong();
   private final Thread thread;
+  private final long startMonotonicMs;
   private volatile boolean closed;
 
   // Only the background thread writes these. It writes completedRequest last.
@@ -73,6 +73,7 @@ public final class BackupService implements AutoCloseable {
     this.replica = replica;
     this.documents = documents;
     shard = environment.topology().getShardOfNode(environment.nodeName());
+    startMonotonicMs = environment.clock().getMonotonicMs();
     thread = Thread.ofPlatform().daemon().name("backup").unstarted(this::runSchedule);
   }
 
@@ -106,7 +107,7 @@ public final class BackupService implements AutoCloseable {
         requestCount.get(),
         request,
         requestError,
-        error);
+        isConfigured() ? error : null);
   }
 
   @Override
@@ -123,8 +124,7 @@ public final class BackupService implements AutoCloseable {
         }
         var _ =
             wakeups.tryAcquire(
-                Math.clamp(getIntervalMs() / 4, MIN_POLL_INTERVAL_MS, MAX_POLL_INTERVAL_MS),
-                TimeUnit.MILLISECONDS);
+                BackupSettings.getPollIntervalMs(environment.settings()), TimeUnit.MILLISECONDS);
         wakeups.drainPermits();
       }
     } catch (InterruptedException e) {
@@ -136,20 +136,15 @@ public final class BackupService implements AutoCloseable {
     long request = requestCount.get();
     boolean requested = request > completedRequest;
     try {
-      BackupRepository repository = openRepository();
-      if (requested || (replica.getStatus().ready() && (isDue() || hasNewStatement()))) {
-        writeBackup(repository);
+      ClusterStorage storage = new ClusterStorage(environment.topology()).withoutArchive();
+      if (storage.isSuperseded()) {
+        new SupersededHeartbeat(storage)
+            .writeToken(environment.nodeName(), environment.random().nextLong());
+        storage.checkOwnership();
       }
-      BackupManifest manifest = newest;
-      if (manifest != null) {
-        reportCoverage(manifest.coverage());
-        if (!manifest.id().equals(lastCleanupBackup)) {
-          repository.deleteExpiredBackups(
-              shard.id(),
-              environment.nodeName(),
-              environment.settings().get(BackupSettings.RETAINED_COUNT));
-          lastCleanupBackup = manifest.id();
-        }
+      BackupRepository repository = openRepository(storage);
+      if (requested || hasReachedSite()) {
+        updateBackups(storage, repository, requested);
       }
       error = null;
     } catch (IOException | RuntimeException e) {
@@ -162,16 +157,47 @@ public final class BackupService implements AutoCloseable {
     }
   }
 
-  /** Opens the configured repository, and reads the shard's newest intact manifest. */
-  private BackupRepository openRepository() throws IOException {
+  private void updateBackups(ClusterStorage storage, BackupRepository repository, boolean requested)
+      throws IOException, InterruptedException {
+    var author = new BackupId.Author(storage.getLineage(), environment.nodeName());
+    if (requested || (replica.getStatus().ready() && (isDue(author) || hasNewStatement()))) {
+      writeBackup(repository, author);
+    }
+    BackupManifest manifest = newest;
+    if (manifest == null) {
+      return;
+    }
+    // Sites delete what is reported, so a later lineage's restore must be able to see this backup.
+    storage.checkOwnership();
+    reportCoverage(manifest.coverage());
+    if (!manifest.id().equals(lastCleanupBackup)) {
+      repository.deleteExpiredBackups(
+          shard.id(), author, environment.settings().get(BackupSettings.RETAINED_COUNT));
+      lastCleanupBackup = manifest.id();
+    }
+  }
+
+  /**
+   * Returns whether a watermark is later than the start of this process. An isolated copy of the
+   * node has none, and must leave the original's objects alone.
+   */
+  private boolean hasReachedSite() {
     Clock clock = environment.clock();
-    String configuredUrl = environment.settings().get(CommonSettings.BACKUP_URL);
+    long startTimeMs = clock.getWallTimeMs() - (clock.getMonotonicMs() - startMonotonicMs);
+    return replica.getStatus().groups().stream()
+        .anyMatch(group -> Objects.requireNonNullElse(group.watermarkMs(), 0L) > startTimeMs);
+  }
+
+  /** Opens the configured repository, and reads the shard's newest intact manifest. */
+  private BackupRepository openRepository(ClusterStorage storage) throws IOException {
+    Clock clock = environment.clock();
+    String configuredUrl = storage.topology().settings().get(CommonSettings.BACKUP_URL);
     if (!configuredUrl.equals(url)) {
       url = configuredUrl;
       newest = null;
       scheduleStartMs = clock.getMonotonicMs();
     }
-    BackupRepository repository = BackupRepository.open(url);
+    BackupRepository repository = storage.openBackups();
     List<BackupId> ids = repository.listBackups(shard.id());
     lastSequence = ids.isEmpty() ? 0 : ids.getLast().sequence();
     // Sites delete what the newest backup covers, so each round checks that it is still intact.
@@ -190,12 +216,12 @@ public final class BackupService implements AutoCloseable {
     return repository;
   }
 
-  private boolean isDue() {
+  private boolean isDue(BackupId.Author author) {
     BackupManifest manifest = newest;
     int replicaIndex = shard.replicas().indexOf(environment.nodeName());
     int intervalCount = replicaIndex;
-    if (manifest != null) {
-      intervalCount = manifest.id().node().equals(environment.nodeName()) ? 1 : 3 + replicaIndex;
+    if (manifest != null && manifest.id().lineage() == author.lineage()) {
+      intervalCount = manifest.id().getAuthor().equals(author) ? 1 : 3 + replicaIndex;
     }
     return environment.clock().getMonotonicMs() - scheduleStartMs
         >= intervalCount * getIntervalMs();
@@ -216,7 +242,8 @@ public final class BackupService implements AutoCloseable {
         .anyMatch(id -> id.version() == 0 && !paths.contains(DocumentStore.getPath(id)));
   }
 
-  private void writeBackup(BackupRepository repository) throws IOException, InterruptedException {
+  private void writeBackup(BackupRepository repository, BackupId.Author author)
+      throws IOException, InterruptedException {
     // This throws unless the replica is intact and has caught up.
     replica.pinSnapshot().close();
     BackupManifest previous = newest;
@@ -233,9 +260,9 @@ public final class BackupService implements AutoCloseable {
           "The replica lacks batches of backup=%s; it must catch up or be restored first"
               .formatted(previous.id()));
     }
-    BackupId id = new BackupId(shard.id(), lastSequence + 1, environment.nodeName());
+    BackupId id = new BackupId(shard.id(), author.lineage(), lastSequence + 1, author.node());
     BackupWriter writer =
-        new BackupWriter(repository, id.node(), previous == null ? List.of() : previous.files());
+        new BackupWriter(repository, author, previous == null ? List.of() : previous.files());
     writer.addDocuments(documents);
     try (FileSnapshot snapshot = replica.getStore().pinFiles()) {
       writer.addStore(snapshot, environment.disk());

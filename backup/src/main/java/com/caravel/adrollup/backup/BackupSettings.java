@@ -1,6 +1,7 @@
 package com.caravel.adrollup.backup;
 
 import com.caravel.adrollup.model.settings.Setting;
+import com.caravel.adrollup.model.settings.Settings;
 import java.time.Duration;
 import java.util.List;
 
@@ -16,7 +17,15 @@ public final class BackupSettings {
           BackupSettings::parseRetainedCount);
   public static final List<Setting<?>> ALL = List.of(INTERVAL, RETAINED_COUNT);
 
+  private static final long MIN_POLL_INTERVAL_MS = 500;
+  private static final long MAX_POLL_INTERVAL_MS = 30_000;
+
   private BackupSettings() {}
+
+  /** Returns the time between a replica's looks at the repository. */
+  static long getPollIntervalMs(Settings settings) {
+    return Math.clamp(settings.getMillis(INTERVAL) / 4, MIN_POLL_INTERVAL_MS, MAX_POLL_INTERVAL_MS);
+  }
 
   private static int parseRetainedCount(String text) {
     int count = Integer.parseInt(text);

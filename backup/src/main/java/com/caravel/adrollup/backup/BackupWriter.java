@@ -27,17 +27,17 @@ final class BackupWriter {
   private static final int CHUNK_BYTES = 16 << 20;
 
   private final BackupRepository repository;
-  private final String nodeName;
+  private final BackupId.Author author;
   private final Set<String> storedChunks;
   private final Map<String, StoredFile> previousFilesByPath = new HashMap<>();
   private final List<StoredFile> files = new ArrayList<>();
   private long uploadedBytes;
 
-  BackupWriter(BackupRepository repository, String nodeName, List<StoredFile> previousFiles)
+  BackupWriter(BackupRepository repository, BackupId.Author author, List<StoredFile> previousFiles)
       throws IOException {
     this.repository = repository;
-    this.nodeName = nodeName;
-    storedChunks = repository.listChunks(nodeName);
+    this.author = author;
+    storedChunks = repository.listChunks(author);
     previousFiles.forEach(file -> previousFilesByPath.put(file.path(), file));
   }
 
@@ -107,7 +107,7 @@ final class BackupWriter {
   private String uploadChunk(byte[] contents) throws IOException {
     String digest = DocumentId.computeDigest(contents);
     if (storedChunks.add(digest)) {
-      repository.writeChunk(nodeName, digest, contents);
+      repository.writeChunk(author, digest, contents);
       uploadedBytes += contents.length;
     }
     return digest;

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.server;
 
 import com.caravel.adrollup.model.settings.CommonSettings;
+import com.caravel.adrollup.model.settings.LineageSettings;
 import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.settings.Setting;
 import com.caravel.adrollup.server.auth.AuthSettings;
@@ -48,6 +49,7 @@ public final class Features {
     List<Setting<?>> settings = new ArrayList<>(CommonSettings.ALL);
     settings.addAll(AuthSettings.ALL);
     settings.addAll(RetentionSettings.ALL);
+    settings.addAll(LineageSettings.ALL);
     ALL.forEach(feature -> settings.addAll(feature.getSettings()));
     return settings;
   }

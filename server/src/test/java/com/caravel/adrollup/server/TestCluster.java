@@ -172,7 +172,7 @@ public final class TestCluster implements AutoCloseable {
   /**
    * Returns ports below the ephemeral range, so that no outgoing connection takes one meanwhile.
    */
-  private static Set<Integer> findFreePorts(int count) throws IOException {
+  public static Set<Integer> findFreePorts(int count) throws IOException {
     Set<Integer> ports = new LinkedHashSet<>();
     while (ports.size() < count) {
       try (ServerSocket socket =

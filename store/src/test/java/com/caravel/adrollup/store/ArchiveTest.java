@@ -19,14 +19,18 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ArchiveTest {
   private static final long DAY_MS = Duration.ofDays(1).toMillis();
+  private static final long CLOCK_OFFSET_MS =
+      RandomEvents.FIRST_TIME_MS - Simulation.START_TIME_MS + 200 * DAY_MS;
   private static final long SETTLING_TIME_MS = 60_000;
 
   private final MemoryStorage storage = new MemoryStorage();
@@ -160,6 +164,44 @@ class ArchiveTest {
     }
   }
 
+  @Test
+  void scrubReportsMissingAndCorruptObjectsUntilTheyAreRestored() {
+    startArchivedStore(1);
+    Map<String, byte[]> intactObjects = new TreeMap<>(storage.getObjects());
+    List<String> keys =
+        fixture.getStore().listArchiveReferences().stream()
+            .flatMap(id -> intactObjects.keySet().stream().filter(key -> key.endsWith(id + ".0")))
+            .sorted()
+            .toList();
+    assertThat(runScrubInterval(1)).isZero();
+
+    storage.getObjects().remove(keys.get(0));
+    byte[] corrupt = intactObjects.get(keys.get(1)).clone();
+    corrupt[0] ^= 1;
+    storage.getObjects().put(keys.get(1), corrupt);
+    storage.getObjects().put(keys.get(2), intactObjects.get(keys.get(0)));
+    assertThat(runScrubInterval(2)).isEqualTo(3);
+    fixture.restartAfterPowerCut();
+    settleStore();
+    assertThat(fixture.getStore().getArchiveStatus().corruptSegmentCount()).isEqualTo(3);
+
+    storage.getObjects().putAll(intactObjects);
+    fixture.getSimulation().runFor(Duration.ofMinutes(6).toMillis());
+    assertThat(fixture.getStore().getArchiveStatus().corruptSegmentCount()).isZero();
+  }
+
+  /**
+   * Moves the clock to the end of the given scrub interval, and returns the corrupt segment count.
+   */
+  private int runScrubInterval(int intervalNumber) {
+    fixture
+        .getMachine()
+        .setClockOffsetMs(
+            CLOCK_OFFSET_MS + intervalNumber * settings.getMillis(ArchiveSettings.SCRUB_INTERVAL));
+    settleStore();
+    return fixture.getStore().getArchiveStatus().corruptSegmentCount();
+  }
+
   private void startStore(long seed) {
     random = new SplittableRandom(seed);
     generator = new RandomEvents(random);
@@ -169,9 +211,7 @@ class ArchiveTest {
             .with(StoreSettings.FLUSH_INTERVAL.key(), "200ms");
     fixture = new StoreFixture(seed, settings);
     fixture.setArchiveStorage(storage);
-    fixture
-        .getMachine()
-        .setClockOffsetMs(RandomEvents.FIRST_TIME_MS - Simulation.START_TIME_MS + 200 * DAY_MS);
+    fixture.getMachine().setClockOffsetMs(CLOCK_OFFSET_MS);
   }
 
   private void startArchivedStore(long seed) {

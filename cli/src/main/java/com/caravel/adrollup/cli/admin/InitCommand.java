@@ -5,6 +5,7 @@ import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.server.setup.ClusterDirectory;
 import com.caravel.adrollup.server.setup.ClusterInitializer;
+import com.caravel.adrollup.server.setup.DrillLayout;
 import com.caravel.adrollup.server.setup.HostList;
 import com.caravel.adrollup.server.setup.NodeOptions;
 import java.io.IOException;
@@ -58,22 +59,20 @@ public final class InitCommand implements Callable<Integer> {
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A cluster setting.")
   private Map<String, String> settings = new TreeMap<>();
 
+  @Option(
+      names = "--drill-of",
+      paramLabel = "DIR",
+      description =
+          "Creates an isolated copy of this cluster's central nodes, for restoring its backups.")
+  private @Nullable Path originalDirectory;
+
   @Override
   public Integer call() throws IOException {
     ClusterDirectory directory = directoryOption.getDirectory();
-    Topology layout =
-        HostList.parse(Files.readAllLines(hostsFile))
-            .createTopology(UUID.randomUUID().toString(), new Settings(settings));
     Topology topology =
-        new ClusterInitializer(directory, certificateDirectory)
-            .initializeCluster(
-                layout,
-                node ->
-                    new NodeOptions(
-                        nodeDataDirectory.resolve(node.name()),
-                        nodeLogDirectory.resolve(node.name() + "-audit.log"),
-                        Map.of()));
-    for (NodeSpec node : topology.nodes()) {
+        initializeDirectory(new ClusterInitializer(directory, certificateDirectory));
+    for (NodeSpec node :
+        originalDirectory == null ? topology.nodes() : topology.getCentralNodes()) {
       System.out.printf(
           "%-16s %-36s %s%n",
           node.name(), node.url(), directory.getNodeConfigFile(node.name()).getParent());
@@ -82,5 +81,25 @@ public final class InitCommand implements Callable<Integer> {
         "%nCopy each directory to its host, and run there: adrollup node --config DIRECTORY/node.json%nBack up %s, and keep it off the nodes.%n",
         directory.root().resolve("keys"));
     return 0;
+  }
+
+  private Topology initializeDirectory(ClusterInitializer initializer) throws IOException {
+    HostList hosts = HostList.parse(Files.readAllLines(hostsFile));
+    String clusterId = UUID.randomUUID().toString();
+    if (originalDirectory == null) {
+      return initializer.initializeCluster(
+          hosts.createTopology(clusterId, new Settings(settings)), this::createNodeOptions);
+    }
+    Topology original = new ClusterDirectory(originalDirectory).readTopology();
+    return initializer.initializeDrill(
+        DrillLayout.createTopology(original, "drill-" + clusterId, hosts.getNodes(), settings),
+        this::createNodeOptions);
+  }
+
+  private NodeOptions createNodeOptions(NodeSpec node) {
+    return new NodeOptions(
+        nodeDataDirectory.resolve(node.name()),
+        nodeLogDirectory.resolve(node.name() + "-audit.log"),
+        Map.of());
   }
 }

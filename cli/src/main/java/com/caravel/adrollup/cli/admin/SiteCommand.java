@@ -39,11 +39,13 @@ public final class SiteCommand {
       @Mixin DirectoryOption directoryOption,
       @Parameters(paramLabel = "SITE", description = "The site's name.") String site)
       throws IOException, InterruptedException {
-    callGroups(
-        directoryOption.getDirectory(),
-        site,
-        "/v1/topology/installation",
-        directoryOption.getDirectory().readTopology());
+    installTopology(directoryOption.getDirectory(), site);
+  }
+
+  /** Gives each group of site the topology of directory. */
+  public static void installTopology(ClusterDirectory directory, String site)
+      throws IOException, InterruptedException {
+    callGroups(directory, site, "/v1/topology/installation", directory.readTopology());
   }
 
   /** Posts body to one node of each of the site's groups, which passes it on to its peers. */

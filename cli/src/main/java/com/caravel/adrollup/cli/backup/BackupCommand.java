@@ -4,9 +4,14 @@ import com.caravel.adrollup.backup.BackupId;
 import com.caravel.adrollup.backup.BackupManifest;
 import com.caravel.adrollup.backup.BackupRepository;
 import com.caravel.adrollup.backup.BackupStatus;
+import com.caravel.adrollup.backup.BackupVerifier;
+import com.caravel.adrollup.backup.ClusterStorage;
+import com.caravel.adrollup.backup.DrillPins;
+import com.caravel.adrollup.backup.storage.ObjectStorages;
 import com.caravel.adrollup.cli.admin.DirectoryOption;
 import com.caravel.adrollup.cli.admin.OperatorConnections;
 import com.caravel.adrollup.cli.query.TextTable;
+import com.caravel.adrollup.cli.topology.TakeOverCommand;
 import com.caravel.adrollup.client.ApiClient;
 import com.caravel.adrollup.client.ApiRequest;
 import com.caravel.adrollup.model.Json;
@@ -30,7 +35,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code adrollup backup}. */
-@Command(name = "backup", description = "Creates, lists, verifies and restores backups.")
+@Command(
+    name = "backup",
+    description = "Creates, lists, verifies and restores backups.",
+    subcommands = {TakeOverCommand.class, ReclaimCommand.class})
 public final class BackupCommand {
   private static final String URL_DESCRIPTION = "The value of the setting backup_url.";
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
@@ -62,16 +70,18 @@ public final class BackupCommand {
           .put("files", manifest == null ? 0 : manifest.files().size())
           .put("bytes", manifest == null ? 0 : manifest.computeSizeBytes());
     }
-    PrintWriter output = new PrintWriter(System.out, true, System.out.charset());
-    TextTable.printRows(rows, output);
-    output.flush();
+    printRows(rows);
   }
 
-  @Command(name = "verify", description = "Reads every backup and checks its digests.")
+  @Command(
+      name = "verify",
+      description = "Reads every backup and its archived rows, and checks them.")
   void verifyBackups(
       @Parameters(paramLabel = "URL", description = URL_DESCRIPTION) String url,
       @Option(names = "--backup", paramLabel = "ID", description = "Only this backup.")
-          @Nullable String id)
+          @Nullable String id,
+      @Option(names = "--skip-archive", description = "Does not read archived rows.")
+          boolean skipArchive)
       throws IOException {
     BackupRepository repository = openRepository(url);
     List<BackupId> ids =
@@ -81,7 +91,9 @@ public final class BackupCommand {
     if (ids.isEmpty()) {
       throw new IOException("URL=%s has no backup%s".formatted(url, id == null ? "" : "=" + id));
     }
-    List<String> problems = repository.verifyBackups(ids);
+    List<String> problems =
+        new BackupVerifier(repository, skipArchive ? null : ObjectStorages::openStorage)
+            .verifyBackups(ids);
     problems.forEach(System.out::println);
     if (!problems.isEmpty()) {
       throw new IOException("Missing or corrupt objects: " + problems.size());
@@ -89,7 +101,9 @@ public final class BackupCommand {
     System.out.println("Intact backups: " + ids.size());
   }
 
-  @Command(name = "restore", description = "Fills the empty data_dir of a stopped central node.")
+  @Command(
+      name = "restore",
+      description = "Fills the empty data_dir of a stopped central node of a takeover or a drill.")
   void restoreNode(
       @Parameters(paramLabel = "URL", description = URL_DESCRIPTION) String url,
       @Option(
@@ -110,8 +124,44 @@ public final class BackupCommand {
             openRepository(url),
             id == null ? null : BackupId.parse(id));
     System.out.printf(
-        "Restored backup %s of %s. Start the node to replay later events from the sites%n",
+        "Restored backup %s of %s. Start this node and its empty peers%n",
         manifest.id(), Instant.ofEpochMilli(manifest.createdAtMs()));
+  }
+
+  @Command(name = "list-drills", description = "Lists the drills that keep archived rows.")
+  void listDrills(@Mixin DirectoryOption directoryOption) throws IOException {
+    ArrayNode rows = Json.MAPPER.createArrayNode();
+    ClusterStorage storage = new ClusterStorage(directoryOption.getDirectory().readTopology());
+    if (storage.hasArchiveUrl()) {
+      for (DrillPins.Pin pin : new DrillPins(storage.openArchive()).readPins()) {
+        rows.addObject()
+            .put("drill", pin.drillId())
+            .put("backup", pin.backup().toString())
+            .put("backup_created_at", Instant.ofEpochMilli(pin.backupTimeMs()).toString())
+            .put("archived_segments", pin.archiveIds().size());
+      }
+    }
+    printRows(rows);
+  }
+
+  @Command(
+      name = "end-drill",
+      description = "Lets the cleanup delete the archived rows of a drill.")
+  void endDrill(
+      @Mixin DirectoryOption directoryOption,
+      @Parameters(paramLabel = "DRILL", description = "As 'list-drills' prints it.") String drillId)
+      throws IOException {
+    ClusterStorage storage = new ClusterStorage(directoryOption.getDirectory().readTopology());
+    if (new DrillPins(storage.openArchive()).deletePins(drillId) == 0) {
+      throw new IOException("DRILL=%s keeps no archived rows".formatted(drillId));
+    }
+    System.out.println("Ended " + drillId);
+  }
+
+  private static void printRows(ArrayNode rows) {
+    PrintWriter output = new PrintWriter(System.out, true, System.out.charset());
+    TextTable.printRows(rows, output);
+    output.flush();
   }
 
   /** Unlike the setting, a command's argument may be a relative directory. */

@@ -17,7 +17,7 @@ import picocli.CommandLine.Parameters;
     name = "retention",
     description = "Deletes old events, or those of one advertiser, permanently.")
 public final class RetentionCommand {
-  private static final String YES_DESCRIPTION = "Confirms the deletion, which cannot be undone.";
+  static final String YES_DESCRIPTION = "Confirms the deletion, which cannot be undone.";
 
   @Command(name = "expire", description = "Raises the retention floors.")
   void expireEvents(
@@ -61,7 +61,7 @@ public final class RetentionCommand {
                         settings, RetentionSettings.PURGED_ADVERTISERS, advertiser)));
   }
 
-  private static void checkConfirmed(boolean confirmed) {
+  static void checkConfirmed(boolean confirmed) {
     if (!confirmed) {
       throw new IllegalArgumentException("The deletion cannot be undone; confirm it with --yes");
     }

@@ -2,6 +2,7 @@ package com.caravel.adrollup.cli.status;
 
 import static com.caravel.adrollup.cli.status.Quantities.formatDuration;
 
+import com.caravel.adrollup.backup.BackupStatus;
 import com.caravel.adrollup.log.SiteLogStatus;
 import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.settings.Settings;
@@ -85,13 +86,11 @@ final class Diagnosis {
               .formatted(node.name(), node.error()));
     }
     node.findLog().ifPresent(log -> checkLog(node.name(), log));
-    node.findArchive()
-        .map(ArchiveStatus::error)
+    node.findArchive().ifPresent(archive -> checkArchive(node.name(), archive));
+    node.findBackup()
+        .map(BackupStatus::error)
         .ifPresent(
-            error ->
-                problems.add(
-                    "%s failed to use the archive within the last minute, which delays reports and corrections of archived days: %s"
-                        .formatted(node.name(), error)));
+            error -> problems.add("%s cannot back its shard up: %s".formatted(node.name(), error)));
     node.findReplica()
         .map(ReplicaStatus::repair)
         .ifPresent(
@@ -115,6 +114,19 @@ final class Diagnosis {
     if (status != null && status.topologyVersion() < view.getTopology().version()) {
       problems.add(
           "%s still has topology version %d".formatted(node.name(), status.topologyVersion()));
+    }
+  }
+
+  private void checkArchive(String nodeName, ArchiveStatus archive) {
+    if (archive.error() != null) {
+      problems.add(
+          "%s failed to use the archive within the last minute, which delays reports and corrections of archived days: %s"
+              .formatted(nodeName, archive.error()));
+    }
+    if (archive.corruptSegmentCount() > 0) {
+      problems.add(
+          "%d archived segments of %s are missing or corrupt; its log names the objects"
+              .formatted(archive.corruptSegmentCount(), nodeName));
     }
   }
 

@@ -1,8 +1,10 @@
 package com.caravel.adrollup.cli.status;
 
+import com.caravel.adrollup.backup.BackupStatus;
 import com.caravel.adrollup.log.SiteLogStatus;
 import com.caravel.adrollup.replica.ReplicaStatus;
 import com.caravel.adrollup.server.backup.ArchiveFeature;
+import com.caravel.adrollup.server.backup.BackupFeature;
 import com.caravel.adrollup.server.health.NodeStatus;
 import com.caravel.adrollup.server.replica.ReplicaFeature;
 import com.caravel.adrollup.server.sitelog.SiteLogFeature;
@@ -33,6 +35,11 @@ record NodeView(String name, @Nullable NodeStatus status, @Nullable String error
   Optional<ReplicaStatus> findReplica() {
     return Optional.ofNullable(status)
         .map(node -> node.findSection(ReplicaFeature.REPLICA_SECTION, ReplicaStatus.class));
+  }
+
+  Optional<BackupStatus> findBackup() {
+    return Optional.ofNullable(status)
+        .map(node -> node.findSection(BackupFeature.STATUS_SECTION, BackupStatus.class));
   }
 
   Optional<ArchiveStatus> findArchive() {

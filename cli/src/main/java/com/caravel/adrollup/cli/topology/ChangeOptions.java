@@ -1,11 +1,8 @@
 package com.caravel.adrollup.cli.topology;
 
 import com.caravel.adrollup.cli.admin.DirectoryOption;
-import com.caravel.adrollup.cli.local.ClusterFile;
-import com.caravel.adrollup.cli.local.LocalCluster;
 import com.caravel.adrollup.server.setup.ClusterDirectory;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +11,9 @@ import picocli.CommandLine.Option;
 
 /** The options of every command that publishes topology versions. */
 public final class ChangeOptions {
+  static final String CERTIFICATES_DESCRIPTION =
+      "Your own NODE.crt and NODE.key files for new nodes. Default: issue them.";
+
   @Mixin private DirectoryOption directoryOption = new DirectoryOption();
 
   @Option(
@@ -23,10 +23,7 @@ public final class ChangeOptions {
           "Stop waiting after this time; the same command continues the change. Default: no limit.")
   private @Nullable Duration timeout;
 
-  @Option(
-      names = "--certificates",
-      paramLabel = "DIR",
-      description = "Your own NODE.crt and NODE.key files for new nodes. Default: issue them.")
+  @Option(names = "--certificates", paramLabel = "DIR", description = CERTIFICATES_DESCRIPTION)
   private @Nullable Path certificateDirectory;
 
   @Option(
@@ -37,12 +34,7 @@ public final class ChangeOptions {
 
   public ChangeExecutor createExecutor() throws IOException {
     ClusterDirectory directory = directoryOption.getDirectory();
-    if (!Files.exists(directory.root().resolve(ClusterFile.FILE_NAME))) {
-      return new ChangeExecutor(
-          directory, new HostProvisioner(directory, certificateDirectory), timeout, skipVote);
-    }
-    LocalCluster cluster = new LocalCluster(directory.root());
     return new ChangeExecutor(
-        directory, new LocalProvisioner(cluster, cluster.openConfiguration()), timeout, skipVote);
+        directory, Provisioner.create(directory, certificateDirectory), timeout, skipVote);
   }
 }

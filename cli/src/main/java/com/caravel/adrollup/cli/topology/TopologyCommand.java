@@ -10,7 +10,7 @@ import com.caravel.adrollup.control.change.TopologyChange;
 import com.caravel.adrollup.control.change.UpdateSettings;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.StreamId;
-import com.caravel.adrollup.model.settings.RetentionSettings;
+import com.caravel.adrollup.model.settings.ManagedSettings;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.NodeSpec;
@@ -197,7 +197,7 @@ public final class TopologyCommand {
           Map<String, String> changes)
       throws IOException, InterruptedException {
     new Settings(changes).validate(Features.getAllSettings());
-    RetentionSettings.checkAbsent(changes.keySet());
+    ManagedSettings.checkAbsent(changes.keySet());
     options
         .createExecutor()
         .executeChange(new UpdateSettings(settings -> settings.withAll(changes)));

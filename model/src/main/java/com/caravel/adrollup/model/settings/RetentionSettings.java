@@ -2,7 +2,6 @@ package com.caravel.adrollup.model.settings;
 
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.coverage.Coverage;
-import com.caravel.adrollup.model.error.ServiceException;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.LocalDate;
@@ -54,16 +53,6 @@ public final class RetentionSettings {
           INGEST_FLOOR, RAW_FLOOR, ROLLUP_FLOOR, BARRIER, PURGED_ADVERTISERS, INHERITING_SHARDS);
 
   private RetentionSettings() {}
-
-  /** Throws if keys has one of these settings, whose direct change would skip the safety checks. */
-  public static void checkAbsent(Set<String> keys) {
-    for (Setting<?> setting : ALL) {
-      if (keys.contains(setting.key())) {
-        throw ServiceException.invalidRequest(
-            "invalid_setting", "Change %s with 'adrollup retention'".formatted(setting.key()));
-      }
-    }
-  }
 
   /** Returns settings with id added to the value of setting. */
   public static Settings addId(Settings settings, Setting<Set<Long>> setting, long id) {

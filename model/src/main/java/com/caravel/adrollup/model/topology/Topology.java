@@ -1,6 +1,7 @@
 package com.caravel.adrollup.model.topology;
 
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.settings.LineageSettings;
 import com.caravel.adrollup.model.settings.Settings;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -85,6 +86,15 @@ public record Topology(
   /** Returns a generation that no node of any name has had, for a node that the successor adds. */
   public int getNextGeneration() {
     return Math.toIntExact(version + 1);
+  }
+
+  /**
+   * Returns the id under which backups and archived rows are stored; in a drill, the original's.
+   */
+  public String getStorageClusterId() {
+    return LineageSettings.isDrill(settings)
+        ? settings.get(LineageSettings.DRILL_SOURCE)
+        : clusterId;
   }
 
   /** Returns the shards that answer queries. Their ranges partition the hash space. */

@@ -25,16 +25,25 @@ public final class ArchiveFeature implements Feature {
     cleaner.start();
     node.addResource(cleaner);
     node.addStatusSection(STATUS_SECTION, () -> getStatus(replica));
-    node.getMetrics().addSource(sink -> collectMetrics(sink, getStatus(replica)));
+    node.getMetrics().addSource(sink -> collectMetrics(sink, getStatus(replica), cleaner));
   }
 
   private static ArchiveStatus getStatus(Replica replica) {
     return replica.getStatus().store() == null
-        ? new ArchiveStatus(0, 0, 0, null)
+        ? new ArchiveStatus(0, 0, 0, 0, null)
         : replica.getStore().getArchiveStatus();
   }
 
-  private static void collectMetrics(MetricSink sink, ArchiveStatus status) {
+  private static void collectMetrics(
+      MetricSink sink, ArchiveStatus status, ArchiveCleaner cleaner) {
+    sink.addGauge(
+        "adrollup_archive_corrupt_segments",
+        "Archived segments of this replica with a missing or corrupt object.",
+        status.corruptSegmentCount());
+    sink.addGauge(
+        "adrollup_archive_pinned_segments",
+        "Segments that this node's last cleanup kept only for drills.",
+        cleaner.getPinnedCount());
     sink.addGauge(
         "adrollup_archive_bytes",
         "Raw rows that this replica keeps only in the archive.",

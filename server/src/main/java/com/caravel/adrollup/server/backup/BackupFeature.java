@@ -3,10 +3,11 @@ package com.caravel.adrollup.server.backup;
 import com.caravel.adrollup.backup.BackupService;
 import com.caravel.adrollup.backup.BackupSettings;
 import com.caravel.adrollup.backup.BackupStatus;
+import com.caravel.adrollup.backup.ClusterStorage;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.settings.Setting;
-import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.metrics.MetricSink;
@@ -18,6 +19,9 @@ import java.util.Map;
 /** Runs backups on central nodes. */
 public final class BackupFeature implements Feature {
   public static final String PATH = "/v1/backup";
+
+  /** The name of the status section that holds a {@link BackupStatus}. */
+  public static final String STATUS_SECTION = "backup";
 
   @Override
   public List<Setting<?>> getSettings() {
@@ -36,6 +40,7 @@ public final class BackupFeature implements Feature {
             node.getComponent(DocumentStore.class));
     service.start();
     node.addResource(service);
+    node.addStatusSection(STATUS_SECTION, service::getStatus);
     node.getRouter()
         .addRoute(
             "POST",
@@ -46,10 +51,10 @@ public final class BackupFeature implements Feature {
         .addRoute(
             "GET", PATH, Scope.MONITOR, exchange -> exchange.sendJson(200, service.getStatus()));
     node.getMetrics()
-        .addSource(sink -> collectMetrics(sink, service, node.getEnvironment().settings()));
+        .addSource(sink -> collectMetrics(sink, service, node.getEnvironment().topology()));
   }
 
-  private static void collectMetrics(MetricSink sink, BackupService service, Settings settings) {
+  private static void collectMetrics(MetricSink sink, BackupService service, Topology topology) {
     if (!service.isConfigured()) {
       return;
     }
@@ -61,7 +66,11 @@ public final class BackupFeature implements Feature {
     sink.addGauge(
         "adrollup_backup_interval_seconds",
         "The setting backup_interval.",
-        settings.getMillis(BackupSettings.INTERVAL) / 1e3);
+        topology.settings().getMillis(BackupSettings.INTERVAL) / 1e3);
+    sink.addGauge(
+        "adrollup_backup_reclaim_pending",
+        "1 from a takeover until the earlier lineage's storage is reclaimed.",
+        new ClusterStorage(topology).isReclaimed() ? 0 : 1);
     sink.addCounter(
         "adrollup_backup_uploaded_bytes_total",
         "Bytes that this node's completed backups have uploaded.",

@@ -3,6 +3,8 @@ package com.caravel.adrollup.server.backup;
 import com.caravel.adrollup.backup.BackupId;
 import com.caravel.adrollup.backup.BackupManifest;
 import com.caravel.adrollup.backup.BackupRepository;
+import com.caravel.adrollup.backup.BackupRestorer;
+import com.caravel.adrollup.backup.ClusterStorage;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.server.config.ConfigFiles;
 import com.caravel.adrollup.server.config.NodeConfig;
@@ -11,7 +13,7 @@ import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.system.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
+import java.security.SecureRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Fills the data directory of a stopped central node from a backup. */
@@ -26,26 +28,11 @@ public final class NodeRestore {
       throws IOException {
     Topology topology =
         ConfigFiles.readJson("topology_file", config.topologyFile(), Topology.class);
-    int shardId = topology.getShardOfNode(config.name()).id();
-    List<BackupId> ids = repository.listBackups(shardId);
-    if (ids.isEmpty() || (selectedId != null && !ids.contains(selectedId))) {
-      throw new IOException(
-          "node=%s belongs to shard=%d, whose backups are %s"
-              .formatted(config.name(), shardId, ids));
-    }
-    BackupManifest manifest =
-        selectedId == null
-            ? repository.findNewestManifest(ids)
-            : repository.readManifest(selectedId);
-    if (manifest == null) {
-      throw new IOException("The manifests of the backups %s are all corrupt".formatted(ids));
-    }
-    manifest.checkCluster(topology);
+    var restorer = new BackupRestorer(new ClusterStorage(topology), repository, config.name());
     Path dataDirectory = Path.of(config.dataDir());
     Disk disk = new LocalDisk(dataDirectory);
     try (var _ = DataDirectoryLock.acquireLock(dataDirectory)) {
-      repository.restoreBackup(manifest, disk);
+      return restorer.restoreBackup(selectedId, disk, new SecureRandom().nextLong());
     }
-    return manifest;
   }
 }

@@ -1,6 +1,6 @@
 package com.caravel.adrollup.server.setup;
 
-import com.caravel.adrollup.model.settings.RetentionSettings;
+import com.caravel.adrollup.model.settings.ManagedSettings;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Topology;
@@ -15,6 +15,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -54,17 +55,29 @@ public final class ClusterInitializer {
    */
   public Topology initializeCluster(Topology layout, Function<NodeSpec, NodeOptions> optionsByNode)
       throws IOException {
+    ManagedSettings.checkAbsent(layout.settings().asMap().keySet());
+    return writeCluster(layout, layout.nodes(), optionsByNode);
+  }
+
+  /** Like {@link #initializeCluster}, for a layout from {@link DrillLayout}. */
+  public Topology initializeDrill(Topology layout, Function<NodeSpec, NodeOptions> optionsByNode)
+      throws IOException {
+    return writeCluster(layout, layout.getCentralNodes(), optionsByNode);
+  }
+
+  private Topology writeCluster(
+      Topology layout, List<NodeSpec> nodes, Function<NodeSpec, NodeOptions> optionsByNode)
+      throws IOException {
     if (directory.isInitialized()) {
       throw ConfigFiles.createError(
           "--data-dir", directory.root(), "it already holds a cluster, whose keys would be lost");
     }
-    RetentionSettings.checkAbsent(layout.settings().asMap().keySet());
     layout.settings().validate(Features.getAllSettings());
     writeAuthority(layout.clusterId());
     ClusterDirectory.createKey(directory.getTopologyKeyFile());
     JWKSet tokenKeys =
         new JWKSet(ClusterDirectory.createKey(directory.getTokenKeyFile()).toPublicJWK());
-    for (NodeSpec node : layout.nodes()) {
+    for (NodeSpec node : nodes) {
       writeNodeCredentials(node);
       writeNodeConfig(node, optionsByNode.apply(node));
     }
@@ -77,14 +90,16 @@ public final class ClusterInitializer {
                 layout.nodes(),
                 layout.groups(),
                 layout.shards(),
-                settings));
+                settings,
+                layout.dataLosses(),
+                layout.retiredGroups()));
     directory.writeTopology(topology);
     return topology;
   }
 
   /** Writes the next topology version with changed settings, which nodes read when they start. */
   public Topology updateSettings(Map<String, String> changes) throws IOException {
-    RetentionSettings.checkAbsent(changes.keySet());
+    ManagedSettings.checkAbsent(changes.keySet());
     Topology current = directory.readTopology();
     Settings settings = current.settings().withAll(changes);
     if (settings.equals(current.settings())) {

@@ -58,6 +58,11 @@ public final class HostList {
     return new HostList().createNode(name, role, fields);
   }
 
+  /** Returns a node of generation 1 for each host, by site. */
+  public List<NodeSpec> getNodes() {
+    return nodesBySite.values().stream().flatMap(List::stream).toList();
+  }
+
   /** Returns version 1, in which each three consecutive hosts of a site form a group or a shard. */
   public Topology createTopology(String clusterId, Settings settings) {
     if (!nodesBySite.containsKey(Topology.CENTRAL_SITE) || nodesBySite.size() < 2) {
@@ -84,13 +89,7 @@ public final class HostList {
             }
           }
         });
-    return new Topology(
-        clusterId,
-        1,
-        nodesBySite.values().stream().flatMap(List::stream).toList(),
-        groups,
-        shards,
-        settings);
+    return new Topology(clusterId, 1, getNodes(), groups, shards, settings);
   }
 
   private void addHost(String[] fields) {

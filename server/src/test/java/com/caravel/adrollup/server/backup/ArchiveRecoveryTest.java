@@ -1,17 +1,21 @@
 package com.caravel.adrollup.server.backup;
 
 import static com.caravel.adrollup.server.backup.RecoverySteps.CENTRAL_NODES;
+import static com.caravel.adrollup.server.backup.RecoverySteps.changeSetting;
 import static com.caravel.adrollup.server.backup.RecoverySteps.createBackup;
 import static com.caravel.adrollup.server.backup.RecoverySteps.destroyCentralNodes;
 import static com.caravel.adrollup.server.backup.RecoverySteps.sendEvents;
 import static com.caravel.adrollup.server.backup.RecoverySteps.startCentralNodes;
+import static com.caravel.adrollup.server.backup.RecoverySteps.takeOver;
+import static com.caravel.adrollup.server.backup.RecoverySteps.verifyBackups;
+import static com.caravel.adrollup.server.backup.RecoverySteps.waitUntilArchived;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.backup.BackupId;
 import com.caravel.adrollup.backup.BackupRepository;
-import com.caravel.adrollup.backup.storage.ObjectStorages;
+import com.caravel.adrollup.backup.ClusterStorage;
 import com.caravel.adrollup.log.SiteLog;
-import com.caravel.adrollup.replica.Replica;
+import com.caravel.adrollup.model.settings.LineageSettings;
 import com.caravel.adrollup.server.TestCluster;
 import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.billing.BillingCluster;
@@ -54,11 +58,7 @@ class ArchiveRecoveryTest {
             "200ms");
     try (BillingCluster cluster = new BillingCluster(root, settings)) {
       sendEvents(cluster, 0, EVENT_COUNT);
-      TestCluster.waitUntil(
-          () ->
-              CENTRAL_NODES.stream()
-                  .allMatch(
-                      name -> getStore(cluster, name).getArchiveStatus().archivedBytes() > 0));
+      waitUntilArchived(cluster);
       BackupId backup = createBackup(cluster, "central-1").newestBackup();
       BackupRepository backups = BackupRepository.open(storage.toString());
       List<ArchiveId> backedUpIds = backups.readManifest(backup).archiveIds();
@@ -71,8 +71,9 @@ class ArchiveRecoveryTest {
 
       // Restoring and rebuilding need no archived row.
       destroyCentralNodes(cluster);
-      Files.move(archive, storage.resolve("unmounted"));
-      assertThat(backups.verifyBackups(List.of(backup))).isNotEmpty();
+      ClusterStorage successor = takeOver(cluster);
+      Files.move(archive.resolve("archive-v1"), storage.resolve("offline"));
+      assertThat(verifyBackups(backups, List.of(backup))).isNotEmpty();
       NodeRestore.restoreNode(cluster.nodes.readConfig("central-2"), backups, null);
       startCentralNodes(cluster);
       cluster.sendEvents(
@@ -105,7 +106,7 @@ class ArchiveRecoveryTest {
       assertThat(refusal.statusCode()).as(refusal.body()).isEqualTo(503);
       assertThat(refusal.body()).contains("archive").doesNotContain(storage.toString());
 
-      Files.move(storage.resolve("unmounted"), archive);
+      Files.move(storage.resolve("offline"), archive.resolve("archive-v1"));
       query.put("min_watermark", System.currentTimeMillis());
       JsonNode row = cluster.fetchJson("central-1", "/v1/query", query).at("/rows/0");
       assertThat(row.path("clicks").asLong()).isEqualTo(EVENT_COUNT);
@@ -113,16 +114,15 @@ class ArchiveRecoveryTest {
           .isEqualTo(EVENT_COUNT * (EVENT_COUNT - 1L) / 2 + CORRECTED_COST_MICROS);
 
       // The two destroyed replicas that had no backup leave their objects unreferenced.
-      var repository =
-          new ArchiveRepository(
-              ObjectStorages.openStorage(archive.toString()),
-              backups.readManifest(backup).clusterId());
+      ArchiveRepository repository = successor.openArchive();
+      assertThat(repository.listSegments()).hasSizeGreaterThan(backedUpIds.size());
+      changeSetting(cluster, LineageSettings.RECLAIMED.key(), "1");
       TestCluster.waitUntil(() -> backedUpIds.containsAll(repository.listSegments()));
-      assertThat(backups.verifyBackups(List.of(backup))).isEmpty();
+      assertThat(verifyBackups(backups, List.of(backup))).isEmpty();
     }
   }
 
   private static ShardStore getStore(BillingCluster cluster, String nodeName) {
-    return cluster.nodes.getContext(nodeName).getComponent(Replica.class).getStore();
+    return RecoverySteps.getStore(cluster.nodes.getContext(nodeName));
   }
 }

@@ -8,6 +8,8 @@ import static com.caravel.adrollup.server.backup.RecoverySteps.destroyCentralNod
 import static com.caravel.adrollup.server.backup.RecoverySteps.removeDataDirectory;
 import static com.caravel.adrollup.server.backup.RecoverySteps.sendEvents;
 import static com.caravel.adrollup.server.backup.RecoverySteps.startCentralNodes;
+import static com.caravel.adrollup.server.backup.RecoverySteps.takeOver;
+import static com.caravel.adrollup.server.backup.RecoverySteps.verifyBackups;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -94,9 +96,16 @@ class DisasterRecoveryTest {
 
       destroyCentralNodes(cluster);
       sendEvents(cluster, 5_100, 5_200);
+      assertThatThrownBy(() -> NodeRestore.restoreNode(config, repository, null))
+          .hasMessageContaining("backup take-over");
+      takeOver(cluster);
       NodeRestore.restoreNode(config, repository, null);
       assertThatThrownBy(() -> NodeRestore.restoreNode(config, repository, null))
           .hasMessageContaining("already holds a store");
+      assertThatThrownBy(
+              () ->
+                  NodeRestore.restoreNode(cluster.nodes.readConfig("central-3"), repository, null))
+          .hasMessageContaining("another restore");
       startCentralNodes(cluster);
       for (String nodeName : CENTRAL_NODES) {
         assertTotals(cluster, nodeName, 5_200);
@@ -107,7 +116,7 @@ class DisasterRecoveryTest {
             .isEqualTo("Acme");
       }
       assertThat(createBackup(cluster, "central-2").requestError()).isNull();
-      assertThat(repository.verifyBackups(repository.listBackups())).isEmpty();
+      assertThat(verifyBackups(repository, repository.listBackups())).isEmpty();
     }
   }
 
@@ -133,13 +142,14 @@ class DisasterRecoveryTest {
       cluster.nodes.stopNode(author);
       TestCluster.waitUntil(() -> !repository.listBackups().getLast().node().equals(author));
       config = cluster.nodes.readConfig(author);
+      takeOver(cluster);
     }
     List<BackupId> ids = repository.listBackups();
-    assertThat(repository.verifyBackups(ids)).isEmpty();
+    assertThat(verifyBackups(repository, ids)).isEmpty();
 
     String digest = repository.readManifest(ids.getLast()).files().getLast().chunks().getFirst();
-    Files.writeString(storage.resolve("chunks", ids.getLast().node(), digest), "corrupt");
-    assertThat(repository.verifyBackups(List.of(ids.getLast())))
+    Files.writeString(storage.resolve("chunks", "0." + ids.getLast().node(), digest), "corrupt");
+    assertThat(verifyBackups(repository, List.of(ids.getLast())))
         .singleElement()
         .asString()
         .contains(digest);
@@ -184,7 +194,7 @@ class DisasterRecoveryTest {
       BackupStatus next = createBackup(cluster, "central-1");
       assertThat(next.requestError()).isNull();
       assertThat(next.newestBackup().sequence()).isGreaterThan(corruptId.sequence());
-      assertThat(repository.verifyBackups(repository.listBackups()))
+      assertThat(verifyBackups(repository, repository.listBackups()))
           .singleElement()
           .asString()
           .contains(corruptId.toString());
@@ -194,6 +204,7 @@ class DisasterRecoveryTest {
               "manifests", createBackup(cluster, "central-1").newestBackup().toString()),
           "corrupt");
       destroyCentralNodes(cluster);
+      takeOver(cluster);
       assertThat(
               NodeRestore.restoreNode(cluster.nodes.readConfig("central-1"), repository, null).id())
           .isEqualTo(next.newestBackup());

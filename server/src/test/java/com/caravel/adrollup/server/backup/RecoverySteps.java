@@ -2,12 +2,28 @@ package com.caravel.adrollup.server.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.caravel.adrollup.backup.BackupId;
+import com.caravel.adrollup.backup.BackupRepository;
 import com.caravel.adrollup.backup.BackupStatus;
+import com.caravel.adrollup.backup.BackupVerifier;
+import com.caravel.adrollup.backup.ClusterStorage;
+import com.caravel.adrollup.backup.Takeover;
+import com.caravel.adrollup.backup.storage.ObjectStorages;
+import com.caravel.adrollup.control.TopologyService;
 import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.topology.NodeSpec;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.server.Features;
 import com.caravel.adrollup.server.TestCluster;
 import com.caravel.adrollup.server.billing.BillingCluster;
 import com.caravel.adrollup.server.config.NodeConfig;
+import com.caravel.adrollup.server.node.NodeContext;
+import com.caravel.adrollup.server.setup.ClusterDirectory;
+import com.caravel.adrollup.server.setup.ClusterInitializer;
+import com.caravel.adrollup.server.setup.NodeOptions;
+import com.caravel.adrollup.store.ShardStore;
+import com.caravel.adrollup.transport.Futures;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -58,6 +74,59 @@ final class RecoverySteps {
     for (String nodeName : CENTRAL_NODES) {
       removeDataDirectory(cluster.nodes.readConfig(nodeName));
     }
+  }
+
+  /** Starts a lineage on the same addresses, and returns its storage. */
+  static ClusterStorage takeOver(BillingCluster cluster) throws IOException {
+    ClusterDirectory directory = cluster.nodes.getDirectory();
+    Topology previous = directory.readTopology();
+    Topology topology =
+        Takeover.startLineage(new ClusterStorage(previous), previous.getCentralNodes(), 1);
+    for (NodeSpec node : topology.getCentralNodes()) {
+      new ClusterInitializer(directory).writeNodeConfig(node, createNodeOptions(directory, node));
+    }
+    directory.writeTopology(directory.signTopology(topology));
+    return new ClusterStorage(directory.readTopology());
+  }
+
+  static NodeOptions createNodeOptions(ClusterDirectory directory, NodeSpec node) {
+    return new NodeOptions(
+        directory.root().resolve("data", node.name()),
+        directory.root().resolve("audit", node.name() + ".log"),
+        Map.of());
+  }
+
+  static List<String> verifyBackups(BackupRepository repository, List<BackupId> ids)
+      throws IOException {
+    return new BackupVerifier(repository, ObjectStorages::openStorage).verifyBackups(ids);
+  }
+
+  static ShardStore getStore(NodeContext node) {
+    return node.getComponent(Replica.class).getStore();
+  }
+
+  static void waitUntilArchived(BillingCluster cluster) throws Exception {
+    for (String nodeName : CENTRAL_NODES) {
+      TestCluster.waitUntil(
+          () ->
+              getStore(cluster.nodes.getContext(nodeName)).getArchiveStatus().archivedBytes() > 0);
+    }
+  }
+
+  static void changeSetting(BillingCluster cluster, String key, String value) throws Exception {
+    Topology topology = cluster.nodes.getDirectory().readTopology();
+    Topology successor =
+        cluster
+            .nodes
+            .getDirectory()
+            .signTopology(topology.withSettings(topology.settings().with(key, value)));
+    Futures.await(
+        cluster
+            .nodes
+            .getContext("central-1")
+            .getComponent(TopologyService.class)
+            .publishTopology(successor, true));
+    cluster.nodes.getDirectory().writeTopology(successor);
   }
 
   static void removeDataDirectory(NodeConfig config) throws IOException {

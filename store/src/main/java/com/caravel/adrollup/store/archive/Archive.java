@@ -45,6 +45,7 @@ public final class Archive {
 
   private final NodeEnvironment environment;
   private final ObjectStorage.Factory storageFactory;
+  private final ArchiveScrubber scrubber;
   private final PageCache cache = new PageCache();
   private final Map<ArchiveId, Integer> referenceCounts = new ConcurrentHashMap<>();
   private final AtomicBoolean unreachable = new AtomicBoolean();
@@ -55,6 +56,11 @@ public final class Archive {
   public Archive(NodeEnvironment environment, ObjectStorage.Factory storageFactory) {
     this.environment = environment;
     this.storageFactory = storageFactory;
+    scrubber = new ArchiveScrubber(environment, this::isIntact);
+  }
+
+  public ArchiveScrubber getScrubber() {
+    return scrubber;
   }
 
   /** Returns whether failure, which may be wrapped, is one of the archive. */
@@ -118,9 +124,26 @@ public final class Archive {
     return findError(RETRY_DELAY_MS) == null;
   }
 
-  public ArchiveStatus createStatus(long archivedBytes) {
+  public ArchiveStatus createStatus(List<ArchivedRange> ranges) {
     return new ArchiveStatus(
-        archivedBytes, readBytes.get(), failureCount.get(), findError(ERROR_REPORT_DURATION_MS));
+        ranges.stream().mapToLong(ArchivedRange::sizeBytes).sum(),
+        readBytes.get(),
+        failureCount.get(),
+        scrubber.countCorruptSegments(ranges),
+        findError(ERROR_REPORT_DURATION_MS));
+  }
+
+  private boolean isIntact(ArchiveId id) {
+    return sendRequest(
+        repository -> {
+          try {
+            repository.verifySegment(id);
+            return true;
+          } catch (NoSuchFileException | CorruptFileException e) {
+            LOG.error("An object of archive_id={} is missing or corrupt: {}", id, e.toString());
+            return false;
+          }
+        });
   }
 
   private byte[] getPage(ArchivedRange range, int pageIndex) {
@@ -161,7 +184,7 @@ public final class Archive {
       throw new IOException("archive_url is empty, but the store has archived rows");
     }
     return new ArchiveRepository(
-        storageFactory.openStorage(url), environment.topology().clusterId());
+        storageFactory.openStorage(url), environment.topology().getStorageClusterId());
   }
 
   private void scheduleProbe() {

@@ -31,7 +31,13 @@ public final class ArchiveSettings {
           "24h",
           "Time for which archived rows stay once no replica or backup refers to them.");
 
-  public static final List<Setting<?>> ALL = List.of(URL, AFTER, DELETION_DELAY);
+  public static final Setting<Duration> SCRUB_INTERVAL =
+      Setting.ofDuration(
+          "archive_scrub_interval",
+          "7d",
+          "Time in which a replica reads and verifies all its archived rows once.");
+
+  public static final List<Setting<?>> ALL = List.of(URL, AFTER, DELETION_DELAY, SCRUB_INTERVAL);
 
   private ArchiveSettings() {}
 }

@@ -6,7 +6,12 @@ import org.jspecify.annotations.Nullable;
  * A replica's use of the archive. Counters start at 0 when the store opens.
  *
  * @param archivedBytes the size of the row blocks that the replica keeps only in the archive
+ * @param corruptSegmentCount the segments of which the scrub found an object missing or corrupt
  * @param error the latest failure, if the storage is unreachable or has failed within a minute
  */
 public record ArchiveStatus(
-    long archivedBytes, long readBytes, long failureCount, @Nullable String error) {}
+    long archivedBytes,
+    long readBytes,
+    long failureCount,
+    int corruptSegmentCount,
+    @Nullable String error) {}

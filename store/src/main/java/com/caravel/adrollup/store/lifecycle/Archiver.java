@@ -1,10 +1,14 @@
 package com.caravel.adrollup.store.lifecycle;
 
 import com.caravel.adrollup.model.settings.CommonSettings;
+import com.caravel.adrollup.model.settings.LineageSettings;
 import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.store.archive.Archive;
+import com.caravel.adrollup.store.archive.ArchiveId;
 import com.caravel.adrollup.store.archive.ArchiveJob;
 import com.caravel.adrollup.store.archive.ArchivePolicy;
 import com.caravel.adrollup.store.archive.ArchiveSettings;
+import com.caravel.adrollup.store.archive.ArchivedRange;
 import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.version.Partition;
 import com.caravel.adrollup.store.version.Version;
@@ -31,6 +35,7 @@ final class Archiver {
     Version version = state.getView().version();
     Settings settings = state.getDirectory().environment().settings();
     if (settings.get(ArchiveSettings.URL).isEmpty()
+        || LineageSettings.isDrill(settings)
         || !state.getDirectory().archive().isHealthy()) {
       return CompletableFuture.completedFuture(false);
     }
@@ -48,6 +53,16 @@ final class Archiver {
             partition ->
                 runJob(new ArchiveJob(state.getDirectory(), partition, policy.retention())))
         .orElseGet(() -> CompletableFuture.completedFuture(false));
+  }
+
+  /** Verifies an archived segment if one is due, and completes with whether it did. */
+  CompletableFuture<Boolean> runScrubStep() {
+    Archive archive = state.getDirectory().archive();
+    List<ArchiveId> ids =
+        state.getView().version().getArchivedRanges().stream().map(ArchivedRange::id).toList();
+    return ids.isEmpty() || !archive.isHealthy()
+        ? CompletableFuture.completedFuture(false)
+        : state.getLoop().offload(WorkerPool.ARCHIVE, () -> archive.getScrubber().runStep(ids));
   }
 
   /** A wrong clock can move rows early, which costs time but changes no answer. */

@@ -14,7 +14,6 @@ import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.store.StoreStatus;
 import com.caravel.adrollup.store.archive.ArchiveId;
 import com.caravel.adrollup.store.archive.ArchiveStatus;
-import com.caravel.adrollup.store.archive.ArchivedRange;
 import com.caravel.adrollup.store.compaction.CompactionJob;
 import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.file.StoreDirectory;
@@ -64,8 +63,9 @@ public final class LogStructuredStore implements ShardStore {
     flusher = new Flusher(state, compactor::addPartitions);
     scheduler = new WriteScheduler(state, foldExecutor, flusher, compactor);
     compactor.addPartitions(state.getView().version().getContents().partitions());
-    new PeriodicTask(state, "archiving of a segment", new Archiver(state, compactor)::runStep)
-        .scheduleStep();
+    Archiver archiver = new Archiver(state, compactor);
+    new PeriodicTask(state, "archiving of a segment", archiver::runStep).scheduleStep();
+    new PeriodicTask(state, "scrub of the archive", archiver::runScrubStep).scheduleStep();
     new PeriodicTask(
             state,
             "purge of a dictionary",
@@ -185,10 +185,7 @@ public final class LogStructuredStore implements ShardStore {
     return state
         .getDirectory()
         .archive()
-        .createStatus(
-            state.getView().version().getArchivedRanges().stream()
-                .mapToLong(ArchivedRange::sizeBytes)
-                .sum());
+        .createStatus(state.getView().version().getArchivedRanges());
   }
 
   @Override

@@ -1,0 +1,107 @@
+package com.caravel.adrollup.backup;
+
+import com.caravel.adrollup.store.archive.ArchiveId;
+import com.caravel.adrollup.store.archive.ArchiveRepository;
+import com.caravel.adrollup.store.archive.ArchiveSettings;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Deletes the archived segments that no replica, backup or drill has referred to for {@code
+ * archive_deletion_delay}. Methods block, and calls must not overlap.
+ */
+final class ArchiveSweeper {
+  /** What all central nodes refer to, and the range of their watermarks for all site groups. */
+  record NodeReferences(Set<ArchiveId> ids, long minWatermarkMs, long maxWatermarkMs) {}
+
+  interface ReferenceSource {
+    NodeReferences collectReferences() throws IOException, InterruptedException;
+  }
+
+  /** The monotonic time and the newest watermark when a segment was first unreferenced. */
+  private record Mark(long timeMs, long watermarkMs) {}
+
+  private final Map<ArchiveId, Mark> marks = new HashMap<>();
+  private final Consumer<ArchiveId> deletionListener;
+  private volatile int pinnedCount;
+
+  ArchiveSweeper(Consumer<ArchiveId> deletionListener) {
+    this.deletionListener = deletionListener;
+  }
+
+  /** Returns the number of segments that the last sweep kept only for drills. Thread-safe. */
+  int getPinnedCount() {
+    return pinnedCount;
+  }
+
+  /** Forgets earlier sweeps, so that every segment's delay starts again. */
+  void resetState() {
+    marks.clear();
+    pinnedCount = 0;
+  }
+
+  void runSweep(ClusterStorage storage, ReferenceSource nodes, long nowMs)
+      throws IOException, InterruptedException {
+    if (!storage.isReclaimed()) {
+      resetState();
+      throw new IOException(
+          "an earlier lineage may need any segment until 'adrollup backup reclaim' has run");
+    }
+    // A reference passes from a node to a backup, and from there to a pin or a later lineage. Each
+    // holder has it before the previous one drops it, so reading them in this order misses none.
+    ArchiveRepository archive = storage.openArchive();
+    Set<ArchiveId> ids = new LinkedHashSet<>(archive.listSegments());
+    NodeReferences references = nodes.collectReferences();
+    ids.removeAll(references.ids());
+    if (!ids.isEmpty() && storage.hasBackupUrl()) {
+      removeBackedUpIds(storage.openBackups(), ids);
+    }
+    int unusedCount = ids.size();
+    new DrillPins(archive).readPins().forEach(pin -> pin.archiveIds().forEach(ids::remove));
+    pinnedCount = unusedCount - ids.size();
+    storage.checkOwnership();
+    long delayMs = storage.topology().settings().getMillis(ArchiveSettings.DELETION_DELAY);
+    for (ArchiveId id : updateMarks(ids, references, nowMs, delayMs)) {
+      archive.deleteSegment(id);
+      deletionListener.accept(id);
+    }
+  }
+
+  /** Marks the unreferenced ids, and returns those whose delay has ended. */
+  private List<ArchiveId> updateMarks(
+      Set<ArchiveId> ids, NodeReferences references, long nowMs, long delayMs) {
+    marks.keySet().retainAll(ids);
+    List<ArchiveId> expiredIds = new ArrayList<>();
+    for (ArchiveId id : ids) {
+      // One sweep can miss a reference that moves between two nodes meanwhile. Watermarks advance
+      // neither on nodes that have lost their data, nor on an isolated copy of the nodes' disks.
+      Mark mark = marks.putIfAbsent(id, new Mark(nowMs, references.maxWatermarkMs()));
+      if (mark != null
+          && nowMs - mark.timeMs() >= delayMs
+          && references.minWatermarkMs() > mark.watermarkMs()) {
+        expiredIds.add(id);
+      }
+    }
+    return expiredIds;
+  }
+
+  private static void removeBackedUpIds(BackupRepository repository, Set<ArchiveId> ids)
+      throws IOException {
+    List<BackupId> backups = repository.listBackups();
+    if (backups.isEmpty()) {
+      throw new IOException("backup_url has no backup; its share may not be mounted");
+    }
+    for (BackupId backup : backups) {
+      BackupManifest manifest = repository.findIntactManifest(backup);
+      if (manifest != null) {
+        manifest.archiveIds().forEach(ids::remove);
+      }
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package com.caravel.adrollup.backup;
+
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.topology.NodeSpec;
+import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.model.topology.Topology;
+import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The backups of earlier lineages and of shards that were split, which no node prunes. Methods
+ * block.
+ */
+public record ObsoleteBackups(ClusterStorage storage, List<BackupId> ids) {
+  /**
+   * Finds them. Throws unless every active shard has a verified backup in the current lineage that
+   * holds all their batches.
+   */
+  public static ObsoleteBackups findBackups(ClusterStorage storage) throws IOException {
+    storage.checkOwnership();
+    BackupRepository repository = storage.openBackups();
+    List<BackupId> ids =
+        repository.listBackups().stream().filter(id -> isObsolete(storage, id)).toList();
+    Coverage required = Coverage.EMPTY;
+    for (BackupId id : ids) {
+      BackupManifest manifest = repository.findIntactManifest(id);
+      if (manifest != null) {
+        manifest.checkCluster(storage.topology());
+        required = required.union(manifest.coverage());
+      }
+    }
+    for (Shard shard : storage.topology().getActiveShards()) {
+      checkSuccessor(
+          storage, shard.id(), required.difference(storage.topology().getLostCoverage()));
+    }
+    return new ObsoleteBackups(storage, ids);
+  }
+
+  /** Deletes the manifests last, so that a repetition finds the remaining chunks. */
+  public void deleteBackups() throws IOException {
+    BackupRepository repository = storage.openBackups();
+    Set<BackupId.Author> authors = new LinkedHashSet<>();
+    ids.forEach(id -> authors.add(id.getAuthor()));
+    for (NodeSpec node : storage.topology().getCentralNodes()) {
+      // An interrupted first backup leaves chunks without a manifest.
+      for (int lineage = 0; lineage < storage.getLineage(); lineage++) {
+        authors.add(new BackupId.Author(lineage, node.name()));
+      }
+      authors.remove(new BackupId.Author(storage.getLineage(), node.name()));
+    }
+    for (BackupId.Author author : authors) {
+      repository.deleteChunks(author, repository.listChunks(author));
+    }
+    for (BackupId id : ids) {
+      repository.deleteManifest(id);
+    }
+  }
+
+  private static boolean isObsolete(ClusterStorage storage, BackupId id) {
+    Topology topology = storage.topology();
+    // A higher shard id may belong to a split that has started since the topology was read.
+    return id.lineage() < storage.getLineage()
+        || (id.lineage() == storage.getLineage()
+            && topology.findShard(id.shard()) == null
+            && id.shard() < topology.shards().getLast().id());
+  }
+
+  private static void checkSuccessor(ClusterStorage storage, int shardId, Coverage required)
+      throws IOException {
+    BackupRepository repository = storage.openBackups();
+    BackupManifest newest = repository.findNewestManifest(repository.listBackups(shardId));
+    if (newest == null
+        || newest.id().lineage() != storage.getLineage()
+        || !newest.coverage().containsAll(required)) {
+      throw new IOException(
+          "shard=%d has no backup in lineage=%d with every batch of the earlier backups; run 'adrollup backup create'"
+              .formatted(shardId, storage.getLineage()));
+    }
+    List<String> problems =
+        new BackupVerifier(repository, null).verifyBackups(List.of(newest.id()));
+    if (!problems.isEmpty()) {
+      throw new IOException(problems.getFirst());
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package com.caravel.adrollup.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.caravel.adrollup.simulation.MemoryStorage;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class OwnershipTest {
+  private static final int SEED_COUNT = Integer.getInteger("ownership.seeds", 60);
+
+  @Test
+  void noHistoryRemovesANeededObjectAndStorageIsReclaimed() {
+    Map<String, Integer> eventCounts = new TreeMap<>();
+    for (int seed = 1; seed <= SEED_COUNT; seed++) {
+      try {
+        OwnershipRun run = new OwnershipRun(seed, eventCounts);
+        run.runHistory();
+        run.checkReclamation();
+      } catch (Exception | AssertionError e) {
+        throw new AssertionError("seed=" + seed, e);
+      }
+    }
+    System.out.println(eventCounts);
+    assertThat(eventCounts)
+        .hasSize(5)
+        .allSatisfy((_, count) -> assertThat(count).isGreaterThan(SEED_COUNT / 2));
+  }
+
+  @Test
+  void isolatedCopyOfTheNodesDeletesNothing() throws Exception {
+    ClusterStorage storage = OwnershipRun.createStorage(new MemoryStorage());
+    ModelCluster original = new ModelCluster(storage, List.of());
+    original.writeBackup(1);
+    ModelCluster copy = new ModelCluster(storage, original.segments);
+    original.replaceSegment(1);
+    for (int sweep = 0; sweep < 3; sweep++) {
+      copy.sweepArchive(1_000);
+    }
+    assertThat(storage.openArchive().listSegments()).hasSize(1).isEqualTo(original.segments);
+  }
+
+  @Test
+  void reclaimNeedsAnIntactBackupWithEveryBatch() throws Exception {
+    MemoryStorage contents = new MemoryStorage();
+    ClusterStorage original = OwnershipRun.createStorage(contents);
+    new ModelCluster(original, List.of()).writeBackup(5);
+    var successor =
+        new ClusterStorage(Takeover.startLineage(original, List.of(), 1), original.factory());
+    ModelCluster cluster = new ModelCluster(successor, List.of());
+    assertThatThrownBy(() -> ObsoleteBackups.findBackups(original))
+        .hasMessageContaining("lineage=1 has taken over");
+    assertThatThrownBy(() -> ObsoleteBackups.findBackups(successor))
+        .hasMessageContaining("no backup in lineage=1");
+    cluster.writeBackup(4);
+    assertThatThrownBy(() -> ObsoleteBackups.findBackups(successor))
+        .hasMessageContaining("with every batch");
+    cluster.writeBackup(6);
+    assertThat(ObsoleteBackups.findBackups(successor).ids())
+        .containsExactly(BackupId.parse("0.0.5.central-1"));
+    contents.getObjects().keySet().removeIf(key -> key.startsWith("chunks/1."));
+    assertThatThrownBy(() -> ObsoleteBackups.findBackups(successor))
+        .hasMessageContaining("chunks/1.central-1");
+  }
+}

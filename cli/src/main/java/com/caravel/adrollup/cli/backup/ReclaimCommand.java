@@ -1,0 +1,46 @@
+package com.caravel.adrollup.cli.backup;
+
+import com.caravel.adrollup.backup.ClusterStorage;
+import com.caravel.adrollup.backup.ObsoleteBackups;
+import com.caravel.adrollup.backup.SupersededHeartbeat;
+import com.caravel.adrollup.cli.topology.ChangeExecutor;
+import com.caravel.adrollup.cli.topology.ChangeOptions;
+import com.caravel.adrollup.control.change.UpdateSettings;
+import com.caravel.adrollup.model.settings.LineageSettings;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code adrollup backup reclaim}. */
+@Command(
+    name = "reclaim",
+    description =
+        "Deletes the backups from before a takeover or a split, and resumes the archive's cleanup.")
+final class ReclaimCommand implements Callable<Integer> {
+  @Mixin private ChangeOptions options = new ChangeOptions();
+
+  @Option(names = "--yes", description = RetentionCommand.YES_DESCRIPTION)
+  private boolean confirmed;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ChangeExecutor executor = options.createExecutor();
+    ClusterStorage storage = new ClusterStorage(executor.observeCluster().topology());
+    ObsoleteBackups backups = ObsoleteBackups.findBackups(storage);
+    System.out.println("Obsolete backups: " + backups.ids());
+    RetentionCommand.checkConfirmed(confirmed);
+    if (!storage.isReclaimed()) {
+      new SupersededHeartbeat(storage).checkStopped();
+      executor.executeChange(
+          new UpdateSettings(
+              settings ->
+                  settings.with(
+                      LineageSettings.RECLAIMED.key(), Integer.toString(storage.getLineage()))));
+    }
+    backups.deleteBackups();
+    System.out.println("Deleted backups: " + backups.ids().size());
+    return 0;
+  }
+}

@@ -1,0 +1,203 @@
+package com.caravel.adrollup.cli.topology;
+
+import com.caravel.adrollup.backup.ClusterStorage;
+import com.caravel.adrollup.backup.Takeover;
+import com.caravel.adrollup.cli.admin.DirectoryOption;
+import com.caravel.adrollup.cli.admin.OperatorConnections;
+import com.caravel.adrollup.cli.admin.SiteCommand;
+import com.caravel.adrollup.client.ApiClient;
+import com.caravel.adrollup.control.TopologyRules;
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.settings.ManagedSettings;
+import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.model.topology.NodeSpec;
+import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.model.topology.ShardState;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.model.topology.TopologyBuilder;
+import com.caravel.adrollup.server.Features;
+import com.caravel.adrollup.server.auth.Scope;
+import com.caravel.adrollup.server.setup.ClusterDirectory;
+import com.caravel.adrollup.server.topology.TopologyFeature;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/**
+ * {@code adrollup backup take-over}. It needs no central node, so it publishes through the sites.
+ */
+@Command(
+    name = "take-over",
+    description =
+        "Replaces every shard of which no replica answers with nodes that you then restore.")
+public final class TakeOverCommand implements Callable<Integer> {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+  private static final int MAX_CONCURRENT_CALLS = 256;
+
+  @Mixin private DirectoryOption directoryOption = new DirectoryOption();
+
+  @Option(
+      names = "--host",
+      paramLabel = "HOST",
+      description =
+          "A new machine, as 'HOST [HTTP_PORT RPC_PORT]'; one per lost node. Default: the same addresses.")
+  private List<String> hosts = new ArrayList<>();
+
+  @Option(
+      names = "--set",
+      paramLabel = "KEY=VALUE",
+      description = "A cluster setting, such as the backup_url of a surviving copy of the bucket.")
+  private Map<String, String> settings = new TreeMap<>();
+
+  @Option(
+      names = "--certificates",
+      paramLabel = "DIR",
+      description = ChangeOptions.CERTIFICATES_DESCRIPTION)
+  private @Nullable Path certificateDirectory;
+
+  @Option(names = "--yes", description = "Confirms that the nodes which do not answer are lost.")
+  private boolean confirmed;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    new Settings(settings).validate(Features.getAllSettings());
+    ManagedSettings.checkAbsent(settings.keySet());
+    ClusterDirectory directory = directoryOption.getDirectory();
+    Set<String> answeringNodes = synchronizeDirectory(directory);
+    Topology current = directory.readTopology();
+    var storage = new ClusterStorage(current.withSettings(current.settings().withAll(settings)));
+    List<String> lostNodes = findLostNodes(storage, answeringNodes);
+    Provisioner provisioner = Provisioner.create(directory, certificateDirectory);
+    List<NodeSpec> replacements = createReplacements(current, lostNodes, provisioner);
+    if (!confirmed) {
+      throw new IllegalArgumentException(
+          "This replaces the nodes %s, and stops the backups of every other copy of the cluster; confirm it with --yes"
+              .formatted(lostNodes));
+    }
+    Topology successor =
+        directory.signTopology(
+            Takeover.startLineage(storage, replacements, new SecureRandom().nextLong()));
+    for (String nodeName : lostNodes) {
+      provisioner.configureNode(successor, successor.getNode(nodeName));
+    }
+    directory.writeTopology(successor);
+    publishTopology(directory);
+    System.out.printf(
+        "Started lineage %d. Install %s from %s, run 'adrollup backup restore' on one replica of each of their shards, and start them%n",
+        new ClusterStorage(successor).getLineage(), lostNodes, directory.root().resolve("config"));
+    return 0;
+  }
+
+  /** Stores the newest topology that any node has, and returns the nodes that answer. */
+  private static Set<String> synchronizeDirectory(ClusterDirectory directory) throws IOException {
+    Topology known = directory.readTopology();
+    List<Optional<Topology>> answers =
+        known.nodes().stream()
+            .gather(
+                Gatherers.mapConcurrent(
+                    MAX_CONCURRENT_CALLS, node -> fetchTopology(directory, node)))
+            .toList();
+    Topology newest =
+        answers.stream()
+            .flatMap(Optional::stream)
+            .max(Comparator.comparingLong(Topology::version))
+            .orElseThrow(
+                () ->
+                    new IOException(
+                        "No node answers, so this machine may be cut off; a takeover needs a site"));
+    if (newest.version() > known.version()) {
+      directory.verifyTopology(newest);
+      directory.writeTopology(newest);
+      return synchronizeDirectory(directory);
+    }
+    return IntStream.range(0, answers.size())
+        .filter(index -> answers.get(index).isPresent())
+        .mapToObj(index -> known.nodes().get(index).name())
+        .collect(Collectors.toSet());
+  }
+
+  private static Optional<Topology> fetchTopology(ClusterDirectory directory, NodeSpec node) {
+    try (ApiClient client =
+        new ApiClient(
+            OperatorConnections.createConfig(directory, List.of(node), Scope.MONITOR),
+            REQUEST_TIMEOUT,
+            Duration.ZERO)) {
+      return Optional.of(
+          Json.MAPPER.treeToValue(client.getJson(TopologyFeature.TOPOLOGY_PATH), Topology.class));
+    } catch (IOException e) {
+      System.out.printf("%s does not answer: %s%n", node.name(), e.getMessage());
+      return Optional.empty();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("Interrupted while calling node=" + node.name(), e);
+    }
+  }
+
+  private static List<String> findLostNodes(ClusterStorage storage, Set<String> answeringNodes)
+      throws IOException {
+    List<String> lostNodes = new ArrayList<>();
+    for (Shard shard : storage.topology().shards()) {
+      if (!Collections.disjoint(shard.replicas(), answeringNodes)) {
+        continue;
+      }
+      if (shard.state() == ShardState.ACTIVE
+          && storage.openBackups().listBackups(shard.id()).isEmpty()) {
+        throw new IOException("backup_url has no backup of shard=" + shard.id());
+      }
+      lostNodes.addAll(shard.replicas());
+    }
+    // An intact cluster may take the storage back after a mistaken or interrupted takeover.
+    if (lostNodes.isEmpty() && !storage.isSuperseded()) {
+      throw new IOException(
+          "A replica of every shard answers. Use 'adrollup topology replace' for single nodes, "
+              + "and stop the nodes of a shard that has lost all its data");
+    }
+    return lostNodes;
+  }
+
+  private List<NodeSpec> createReplacements(
+      Topology topology, List<String> lostNodes, Provisioner provisioner) throws IOException {
+    if (!hosts.isEmpty() && hosts.size() != lostNodes.size()) {
+      throw new IllegalArgumentException(
+          "--host is given %d times, expected once for each of %s"
+              .formatted(hosts.size(), lostNodes));
+    }
+    TopologyBuilder builder = new TopologyBuilder(topology);
+    for (int index = 0; index < hosts.size(); index++) {
+      builder.putNode(
+          provisioner.createNode(lostNodes.get(index), NodeRole.CENTRAL, hosts.get(index)));
+    }
+    Topology layout = builder.build();
+    TopologyRules.checkTopology(layout);
+    return lostNodes.stream().map(layout::getNode).toList();
+  }
+
+  private static void publishTopology(ClusterDirectory directory) throws InterruptedException {
+    for (String site : directory.readTopology().getSites()) {
+      try {
+        SiteCommand.installTopology(directory, site);
+      } catch (IOException e) {
+        System.out.printf(
+            "%s will learn of the takeover from the new nodes: %s%n", site, e.getMessage());
+      }
+    }
+  }
+}

@@ -1,0 +1,27 @@
+package com.caravel.adrollup.model.settings;
+
+import com.caravel.adrollup.model.error.ServiceException;
+import java.util.List;
+import java.util.Set;
+
+/** The settings that only their own commands change, because those make safety checks. */
+public final class ManagedSettings {
+  private ManagedSettings() {}
+
+  /** Throws {@code invalid_setting} if keys has one of these settings. */
+  public static void checkAbsent(Set<String> keys) {
+    checkAbsent(keys, RetentionSettings.ALL, "retention");
+    checkAbsent(keys, List.of(LineageSettings.LINEAGE), "backup take-over");
+    checkAbsent(keys, List.of(LineageSettings.RECLAIMED), "backup reclaim");
+    checkAbsent(keys, List.of(LineageSettings.DRILL_SOURCE), "init --drill-of");
+  }
+
+  private static void checkAbsent(Set<String> keys, List<Setting<?>> settings, String command) {
+    for (Setting<?> setting : settings) {
+      if (keys.contains(setting.key())) {
+        throw ServiceException.invalidRequest(
+            "invalid_setting", "Change %s with 'adrollup %s'".formatted(setting.key(), command));
+      }
+    }
+  }
+}
