@@ -102,9 +102,9 @@ final class LogReader {
   }
 
   private CompletableFuture<SegmentIndex> loadIndex(Segment segment) {
-    SegmentIndex openIndex = store.getOrCreateLog(segment.stream()).findOpenIndex(segment);
-    if (openIndex != null) {
-      return CompletableFuture.completedFuture(openIndex);
+    SegmentIndex knownIndex = store.getOrCreateLog(segment.stream()).findIndex(segment);
+    if (knownIndex != null) {
+      return CompletableFuture.completedFuture(knownIndex);
     }
     CompletableFuture<SegmentIndex> index =
         sealedIndexes.computeIfAbsent(

@@ -57,6 +57,7 @@ final class StreamLog {
   private final NavigableMap<Long, LogRecord> queuedRecords = new TreeMap<>();
   private @Nullable CompletableFuture<Void> nextCommit;
   private List<LogRecord> latestRun = List.of();
+  private Map<Segment, SegmentIndex> lastSealedIndex = Map.of();
 
   StreamLog(NodeEnvironment environment, StreamId stream, Listener listener) {
     this.environment = environment;
@@ -86,9 +87,12 @@ final class StreamLog {
     return segment != null || next == null ? segment : next.getValue();
   }
 
-  @Nullable SegmentIndex findOpenIndex(Segment segment) {
+  /**
+   * Returns the index of an open segment, or of the last sealed one, whose end mirrors still read.
+   */
+  @Nullable SegmentIndex findIndex(Segment segment) {
     OpenFile openFile = openFilesByStart.get(segment.start());
-    return openFile == null ? null : openFile.index();
+    return openFile == null ? lastSealedIndex.get(segment) : openFile.index();
   }
 
   /** Returns the consecutive records of the last durable write, until a segment is sealed. */
@@ -208,6 +212,7 @@ final class StreamLog {
               .thenAccept(
                   renamed -> {
                     openFilesByStart.remove(renamed.start());
+                    lastSealedIndex = Map.of(renamed, openFile.index());
                     latestRun = List.of();
                     putSegment(renamed);
                   });

@@ -2,10 +2,16 @@ package com.caravel.adrollup.cli.local;
 
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.server.config.ConfigFiles;
 import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
+import java.io.InputStream;
 import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
 
 /** Divides one machine among the JVMs of a local cluster. */
@@ -29,16 +35,13 @@ final class JvmOptions {
           "-XX:Tier4CompileThreshold=150000",
           "-XX:Tier4BackEdgeThreshold=400000");
 
-  // A site node takes few, large requests, so its code would stay in the profiling tier for many
-  // minutes. A bounded young generation reuses memory that is already mapped
-  // (journal/site-cost.md).
-  private static final List<String> LARGE_MACHINE_SITE_OPTIONS =
-      List.of("-XX:CompileThresholdScaling=0.1", "-XX:MaxNewSize=192m");
+  private static final String DIRECTIVES_FILE_NAME = "site-compiler-directives.json";
 
   private JvmOptions() {}
 
   /** Returns the defaults, then ADROLLUP_SITE_JAVA_OPTS or ADROLLUP_CENTRAL_JAVA_OPTS. */
-  static List<String> getNodeOptions(Topology topology, NodeRole role) {
+  static List<String> getNodeOptions(Topology topology, NodeRole role, Path runDirectory)
+      throws IOException {
     boolean central = role == NodeRole.CENTRAL;
     long nodeCount = topology.nodes().stream().filter(node -> node.role() == role).count();
     long memoryMib =
@@ -60,7 +63,7 @@ final class JvmOptions {
       options.addAll(
           List.of(
               "-Xms" + heapMib / 2 + "m", "-XX:+UseTransparentHugePages", VECTOR_MODULE_OPTION));
-      options.addAll(central ? List.of() : LARGE_MACHINE_SITE_OPTIONS);
+      options.addAll(central ? List.of() : prepareSiteOptions(nodeCount, runDirectory));
     }
     if (Runtime.getRuntime().availableProcessors() >= SERVER_CORE_COUNT) {
       // Otherwise the first use of heap pages happens within collector pauses.
@@ -74,6 +77,38 @@ final class JvmOptions {
         .filter(option -> !option.isEmpty())
         .forEach(options::add);
     return options;
+  }
+
+  /** Returns the options that bin/adrollup gives every JVM. */
+  static List<String> readCommonOptions() throws IOException {
+    return readResource("jvm.options").lines().toList();
+  }
+
+  /**
+   * Returns the options of one of nodeCount site nodes on a large machine (journal/site-cost.md).
+   * Low thresholds end the profiling of code that runs once per request, and the directives leave
+   * that code to C1, because every node would otherwise spend a minute of CPU time on it in C2.
+   */
+  private static List<String> prepareSiteOptions(long nodeCount, Path runDirectory)
+      throws IOException {
+    Path directivesFile = runDirectory.resolve(DIRECTIVES_FILE_NAME);
+    ConfigFiles.writeText(directivesFile, readResource(DIRECTIVES_FILE_NAME));
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    return List.of(
+        "-XX:CompileThresholdScaling=0.1",
+        "-XX:+UnlockDiagnosticVMOptions",
+        "-XX:CompilerDirectivesFile=" + directivesFile,
+        // A bounded young generation reuses memory that is already mapped.
+        "-XX:MaxNewSize=192m",
+        "-XX:ActiveProcessorCount="
+            + Math.clamp(2L * coreCount / nodeCount, SMALL_MACHINE_CORE_COUNT, coreCount));
+  }
+
+  private static String readResource(String name) throws IOException {
+    try (InputStream input =
+        Objects.requireNonNull(JvmOptions.class.getResourceAsStream("/" + name))) {
+      return new String(input.readAllBytes(), StandardCharsets.UTF_8);
+    }
   }
 
   /** Returns this JVM's start-up cache, which cannot be combined with the Vector API's module. */

@@ -83,7 +83,7 @@ public final class LocalCluster {
           for (NodeSpec node : nodes) {
             startUnlessRunning(
                 node.name(),
-                JvmOptions.getNodeOptions(topology, node.role()),
+                JvmOptions.getNodeOptions(topology, node.role(), directory.root().resolve("run")),
                 "node",
                 "--config",
                 directory.getNodeConfigFile(node.name()).toString());

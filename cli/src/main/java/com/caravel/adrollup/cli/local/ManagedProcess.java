@@ -4,13 +4,10 @@ import com.caravel.adrollup.cli.Main;
 import com.caravel.adrollup.server.config.ConfigFiles;
 import com.caravel.adrollup.transport.system.JvmCommands;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 
@@ -44,7 +41,7 @@ public record ManagedProcess(Path dataDirectory, String name) {
 
   /** Runs this program with arguments in a new JVM. */
   void start(List<String> jvmOptions, String... arguments) throws IOException {
-    List<String> jvmArguments = new ArrayList<>(readJvmOptions());
+    List<String> jvmArguments = new ArrayList<>(JvmOptions.readCommonOptions());
     jvmArguments.addAll(jvmOptions);
     jvmArguments.addAll(List.of("-cp", System.getProperty("java.class.path")));
     ConfigFiles.writeText(
@@ -98,13 +95,5 @@ public record ManagedProcess(Path dataDirectory, String name) {
 
   private static String quoteArgument(String argument) {
     return '"' + argument.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
-  }
-
-  /** Returns the options that bin/adrollup gives every JVM. */
-  private static List<String> readJvmOptions() throws IOException {
-    try (InputStream input =
-        Objects.requireNonNull(Main.class.getResourceAsStream("/jvm.options"))) {
-      return new String(input.readAllBytes(), StandardCharsets.UTF_8).lines().toList();
-    }
   }
 }
