@@ -1,5 +1,7 @@
 package com.caravel.adrollup.store.column;
 
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The last block that one thread loaded for each column slot. Not thread-safe. */
@@ -11,9 +13,21 @@ public class BlockCache {
 
   private static final int SLOT_COUNT = 24;
 
-  private final @Nullable Block[] blocks = new Block[SLOT_COUNT];
-
+  private final int maxFileCount;
+  private final @Nullable Block[] sharedBlocks = new Block[SLOT_COUNT];
+  private final Map<ByteSource, @Nullable Block[]> blocksByFile = new HashMap<>();
+  private @Nullable ByteSource lastSource;
+  private @Nullable Block[] blocks = sharedBlocks;
   private int[] scratch = new int[0];
+
+  public BlockCache() {
+    this(0);
+  }
+
+  /** Creates a cache in which the first maxFileCount files do not evict each other's blocks. */
+  public BlockCache(int maxFileCount) {
+    this.maxFileCount = maxFileCount;
+  }
 
   /** Returns an array with room for one block's values. */
   final int[] getScratch() {
@@ -23,12 +37,23 @@ public class BlockCache {
     return scratch;
   }
 
-  final Block getBlock(int slot) {
+  final Block getBlock(ByteSource source, int slot) {
+    if (maxFileCount > 0 && source != lastSource) {
+      selectSource(source);
+    }
     Block block = blocks[slot];
     if (block == null) {
       block = new Block();
       blocks[slot] = block;
     }
     return block;
+  }
+
+  private void selectSource(ByteSource source) {
+    if (blocksByFile.size() < maxFileCount && source.getBytes().isMapped()) {
+      blocksByFile.computeIfAbsent(source, _ -> new Block[SLOT_COUNT]);
+    }
+    blocks = blocksByFile.getOrDefault(source, sharedBlocks);
+    lastSource = source;
   }
 }

@@ -9,19 +9,25 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells the operating system which pages of a mapped file to read. The advice never changes a
- * result, so it is skipped for other memory and without posix_madvise, and its errors are ignored.
+ * Tells the operating system how memory will be accessed. The advice never changes a result, so it
+ * is skipped without madvise, and its errors are ignored.
  */
-final class PageAdvice {
-  private static final int POSIX_MADV_RANDOM = 1;
-  private static final int POSIX_MADV_WILLNEED = 3;
+public final class PageAdvice {
+  /** The size of a transparent huge page on x86-64, and on AArch64 with 4 KiB pages. */
+  public static final long HUGE_PAGE_BYTES = 2 << 20;
+
+  private static final int MADV_RANDOM = 1;
+  private static final int MADV_WILLNEED = 3;
+  private static final int MADV_DONTNEED = 4;
+  private static final int LINUX_MADV_HUGEPAGE = 14;
+  private static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
 
   /** Linux may ignore the rest of a longer prefetch. */
   private static final long MAX_PREFETCH_BYTES = 128 << 10;
 
   private static final long MIN_PAGE_BYTES = 4 << 10;
   private static final long MAX_PAGE_BYTES = 64 << 10;
-  private static final @Nullable MethodHandle POSIX_MADVISE = findFunction();
+  private static final @Nullable MethodHandle MADVISE = findFunction();
 
   /** One prefetch in this many checks whether its range is in the page cache. */
   private static final int SAMPLE_INTERVAL = 16;
@@ -36,37 +42,51 @@ final class PageAdvice {
 
   /** Makes a page fault read one page. By default it reads megabytes of unneeded columns. */
   static void disableReadAhead(MemorySegment file) {
-    advisePages(file, 0, file.byteSize(), POSIX_MADV_RANDOM);
+    if (file.isMapped()) {
+      advisePages(file, 0, file.byteSize(), MADV_RANDOM);
+    }
   }
 
-  /** Starts to read the bytes [start, end) of file, without waiting. */
+  /**
+   * Replaces the pages of zeroedMemory by huge pages at their next access. It must be native memory
+   * that holds only zeros and is aligned to {@link #HUGE_PAGE_BYTES}.
+   */
+  public static void requestHugePages(MemorySegment zeroedMemory) {
+    if (IS_LINUX) {
+      long end = zeroedMemory.byteSize() & -HUGE_PAGE_BYTES;
+      advisePages(zeroedMemory, 0, end, LINUX_MADV_HUGEPAGE);
+      advisePages(zeroedMemory, 0, end, MADV_DONTNEED);
+    }
+  }
+
+  /** Starts to read the bytes [start, end) of a mapped file, without waiting. */
   static void prefetchPages(MemorySegment file, long start, long end) {
-    if (ThreadLocalRandom.current().nextInt(SAMPLE_INTERVAL) == 0) {
+        if (ThreadLocalRandom.current().nextInt(SAMPLE_INTERVAL) == 0) {
       boolean isCached = file.asSlice((start + end) / 2, 1).isLoaded();
       cachedSampleCount = isCached ? Math.min(cachedSampleCount + 1, MAX_CACHED_SAMPLE_COUNT) : 0;
     }
     if (cachedSampleCount == MAX_CACHED_SAMPLE_COUNT) {
       return;
     }
-    for (long offset = start; offset < end; offset += MAX_PREFETCH_BYTES) {
-      advisePages(file, offset, Math.min(end, offset + MAX_PREFETCH_BYTES), POSIX_MADV_WILLNEED);
+for (long offset = start; offset < end; offset += MAX_PREFETCH_BYTES) {
+      advisePages(file, offset, Math.min(end, offset + MAX_PREFETCH_BYTES), MADV_WILLNEED);
     }
   }
 
-  private static void advisePages(MemorySegment file, long start, long end, int advice) {
-    if (POSIX_MADVISE == null || !file.isMapped()) {
+  private static void advisePages(MemorySegment memory, long start, long end, int advice) {
+    if (MADVISE == null) {
       return;
     }
     // Java does not report the page size, and an address that is not a multiple of it is refused.
     try {
       for (long pageBytes = MIN_PAGE_BYTES; pageBytes <= MAX_PAGE_BYTES; pageBytes *= 4) {
         long offset = start & -pageBytes;
-        if ((int) POSIX_MADVISE.invokeExact(file.address() + offset, end - offset, advice) == 0) {
+        if ((int) MADVISE.invokeExact(memory.address() + offset, end - offset, advice) == 0) {
           return;
         }
       }
     } catch (Throwable e) {
-      throw new IllegalStateException("Cannot call posix_madvise with advice=" + advice, e);
+      throw new IllegalStateException("Cannot call madvise with advice=" + advice, e);
     }
   }
 
@@ -81,7 +101,7 @@ final class PageAdvice {
             ValueLayout.JAVA_INT);
     return linker
         .defaultLookup()
-        .find("posix_madvise")
+        .find("madvise")
         .map(address -> linker.downcallHandle(address, descriptor))
         .orElse(null);
   }

@@ -175,7 +175,7 @@ public final class Table {
     int blockIndex = Objects.checkIndex(row, rowCount) / Block.ROW_COUNT;
     int lastStripeBlock =
         Math.min(blockCount - 1, blockIndex | (TableWriter.STRIPE_BLOCK_COUNT - 1));
-    Block block = cache.getBlock(firstSlot + column);
+    Block block = cache.getBlock(source, firstSlot + column);
     block.load(
         source,
         offset,

@@ -82,7 +82,8 @@ public record JobRunner(
           inputs.stream().mapToLong(input -> input.getMetadata().eventCount()).sum());
       return List.of(merged);
     }
-    List<Segment> segments = writer.writeSegments(dictionary, runs, boundariesMs);
+    List<Segment> segments =
+        writer.writeSegments(dictionary, runs, boundariesMs, new DigestAccumulator());
     DigestAccumulator digests = Segment.sumDigests(segments);
     digests.addRuns(purgedRuns);
     checkOutput("digests", digests.getDigests(), inputDigests);
@@ -99,7 +100,7 @@ public record JobRunner(
 
   private Partition mergeRollups(List<Partition> inputs, PartitionWriter writer)
       throws IOException {
-    ReadBuffers buffers = new ReadBuffers();
+    ReadBuffers buffers = RollupWriter.createBuffers(rollupMemoryBytes);
     try (RollupWriter rollups = startRollups(inputs)) {
       for (int advertiserCode : Partition.listAdvertiserCodes(inputs, buffers)) {
         int sectionId = Sections.getLiveSection(advertiserCode);
@@ -114,7 +115,7 @@ public record JobRunner(
 
   private Partition expireSegments(List<Partition> inputs, PartitionWriter writer)
       throws IOException {
-    ReadBuffers buffers = new ReadBuffers();
+    ReadBuffers buffers = RollupWriter.createBuffers(rollupMemoryBytes);
     try (RollupWriter rollups = startRollups(inputs)) {
       for (int advertiserCode : Partition.listAdvertiserCodes(inputs, buffers)) {
         int liveSection = Sections.getLiveSection(advertiserCode);

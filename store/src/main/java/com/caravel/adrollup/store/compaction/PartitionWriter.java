@@ -6,6 +6,7 @@ import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.rollup.RollupFile;
 import com.caravel.adrollup.store.rollup.RollupWriter;
+import com.caravel.adrollup.store.row.DigestAccumulator;
 import com.caravel.adrollup.store.row.Grain;
 import com.caravel.adrollup.store.row.RowRun;
 import com.caravel.adrollup.store.segment.Segment;
@@ -31,9 +32,14 @@ public final class PartitionWriter implements AutoCloseable {
 
   /**
    * Writes one segment for each non-empty time range between boundariesMs and the starts of days.
+   *
+   * @param knownDigests those of runs, divided at boundariesMs; if it is empty, they are computed
    */
   public List<Segment> writeSegments(
-      Dictionary dictionary, List<RowRun> runs, NavigableSet<Long> boundariesMs)
+      Dictionary dictionary,
+      List<RowRun> runs,
+      NavigableSet<Long> boundariesMs,
+      DigestAccumulator knownDigests)
       throws IOException {
     List<Segment> segments = new ArrayList<>();
     long fromMs = RowRun.findFirstTimeMs(runs, Long.MIN_VALUE);
@@ -42,7 +48,11 @@ public final class PartitionWriter implements AutoCloseable {
           Math.min(
               Grain.DAY.getCellEnd(fromMs),
               Objects.requireNonNullElse(boundariesMs.higher(fromMs), Long.MAX_VALUE));
-      segments.add(writeSegment(dictionary, RowRun.sliceRuns(runs, fromMs, toMs), List.of()));
+      segments.add(
+          writeSegment(
+              dictionary,
+              RowRun.sliceRuns(runs, fromMs, toMs),
+              knownDigests.getDigests(fromMs, toMs)));
       fromMs = RowRun.findFirstTimeMs(runs, toMs);
     }
     return segments;

@@ -59,11 +59,15 @@ public final class GroupDictionary {
         ByteDictionary.computeHash(tuple, 0, tuple.length), tuple, 0, tuple.length);
   }
 
-  /** Returns the code in this dictionary of each tuple of a batch, adding the new ones. */
-  public int[] internTuples(TupleTable table) {
+  /**
+   * Returns the code in this dictionary of each tuple of a batch, adding the new ones.
+   *
+   * @param hashes the result of {@link #hashTuples}
+   */
+  public int[] internTuples(TupleTable table, long[] hashes) {
     byte[] bytes = table.getBytes();
     int[] codes = new int[table.getTupleCount()];
-    long[] hashes = hashTuples(table);
+
     for (int start = 0; start < codes.length; start += PREFETCH_COUNT) {
       tuples.findCodes(table, hashes, start, Math.min(codes.length, start + PREFETCH_COUNT), codes);
     }

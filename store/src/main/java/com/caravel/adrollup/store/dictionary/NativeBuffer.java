@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.dictionary;
 
+import com.caravel.adrollup.store.column.PageAdvice;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 
@@ -14,7 +15,13 @@ final class NativeBuffer {
   private volatile MemorySegment memory = allocateMemory(INITIAL_BYTES);
 
   static MemorySegment allocateMemory(long byteCount) {
-    return Arena.ofAuto().allocate(byteCount, Long.BYTES);
+    if (byteCount < PageAdvice.HUGE_PAGE_BYTES) {
+      return Arena.ofAuto().allocate(byteCount, Long.BYTES);
+    }
+    // Accesses are random, so with small pages most of them would miss the TLB.
+    MemorySegment memory = Arena.ofAuto().allocate(byteCount, PageAdvice.HUGE_PAGE_BYTES);
+    PageAdvice.requestHugePages(memory);
+    return memory;
   }
 
   MemorySegment getMemory() {

@@ -4,6 +4,7 @@ import com.caravel.adrollup.model.batch.EventBatchBuilder;
 import com.caravel.adrollup.store.Conflict;
 import com.caravel.adrollup.store.FoldResult;
 import com.caravel.adrollup.store.memtable.Memtable;
+import com.caravel.adrollup.store.row.BodyHasher;
 import com.caravel.adrollup.store.row.RowBuffer;
 import com.caravel.adrollup.store.row.RowCodec;
 import com.caravel.adrollup.store.row.Sections;
@@ -24,7 +25,7 @@ public final class ChunkInserter {
   private final List<Conflict> conflicts = new ArrayList<>();
   private ConflictLog conflictLog;
   private @Nullable EventBatchBuilder conflictBuilder;
-  private long[] scratchWords = new long[0];
+  private final long[] scratchWords = new long[PREFETCH_ROWS];
   private long addedCount;
   private long replacedCount;
   private long conflictCount;
@@ -59,10 +60,7 @@ public final class ChunkInserter {
 
   private void insertChunk(PreparedChunk chunk) {
     int firstStoredReference = chunk.storedRows.getRowCount() == 0 ? -1 : addStoredRows(chunk);
-    int firstReference = memtable.addChunk(chunk.rows, chunk.sortKeys);
-    if (scratchWords.length < chunk.hashes.length) {
-      scratchWords = new long[chunk.hashes.length];
-    }
+    int firstReference = memtable.addChunk(chunk.rows, chunk.storedKeys);
     for (int start = 0; start < chunk.hashes.length; start += PREFETCH_ROWS) {
       int end = Math.min(chunk.hashes.length, start + PREFETCH_ROWS);
       memtable.prefetchSlots(chunk.hashes, start, end, scratchWords);
@@ -73,14 +71,17 @@ public final class ChunkInserter {
   /** Adds the stored bodies that chunk may retract, and returns the first one's reference. */
   private int addStoredRows(PreparedChunk chunk) {
     long[] sortKeys = new long[chunk.storedRows.getRowCount()];
+    long[] hashes = new long[sortKeys.length];
     for (int row = 0; row < chunk.sortKeys.length; row++) {
       if (chunk.storedRowIndexes[row] >= 0) {
         sortKeys[chunk.storedRowIndexes[row]] = chunk.sortKeys[row];
+        hashes[chunk.storedRowIndexes[row]] = chunk.hashes[row];
       }
     }
     RowBuffer rows = memtable.allocateRows(chunk.storedRows.getIdWordCount(), sortKeys.length);
     rows.setRows(0, chunk.storedRows, 0, sortKeys.length);
-    return memtable.addChunk(rows, sortKeys);
+    BodyHasher.hashRows(rows, memtable.getDictionary(), hashes);
+    return memtable.addChunk(rows, memtable.storeKeys(sortKeys, hashes));
   }
 
   private void insertRows(

@@ -6,24 +6,34 @@ import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.memtable.Memtable;
+import com.caravel.adrollup.store.row.BodyHasher;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * The rows [startRow, endRow) of a batch whose tuples are in a dictionary.
  *
+ * @param tupleHashes the result of {@link BodyHasher#hashTuples}
  * @param storeCodes for each group index, the dictionary's code of each of the batch's tuple codes
  * @param advertiserCodes the advertiser's value code for each of the batch's AD tuple codes
  */
 @SuppressWarnings("ArrayRecordComponent")
 record CodedSlice(
-    EventBatch batch, int startRow, int endRow, int[][] storeCodes, int[] advertiserCodes) {
+    EventBatch batch,
+    int startRow,
+    int endRow,
+    long[][] tupleHashes,
+    int[][] storeCodes,
+    int[] advertiserCodes) {
   /** Adds the tuples of batch to dictionary, and returns its rows in slices that fit a chunk. */
   static List<CodedSlice> sliceBatch(EventBatch batch, Dictionary dictionary) {
+    long[][] tupleHashes = BodyHasher.hashTuples(batch);
     int[][] storeCodes = new int[DimensionGroup.COUNT][];
     for (DimensionGroup group : DimensionGroup.ALL) {
       storeCodes[group.getIndex()] =
-          dictionary.getGroup(group).internTuples(batch.getTuples(group));
+          dictionary
+              .getGroup(group)
+              .internTuples(batch.getTuples(group), tupleHashes[group.getIndex()]);
     }
     int[] adCodes = storeCodes[DimensionGroup.AD.getIndex()];
     int[] advertiserCodes = new int[adCodes.length];
@@ -31,7 +41,7 @@ record CodedSlice(
     List<CodedSlice> slices = new ArrayList<>();
     for (int start = 0; start < batch.getRowCount(); start += Memtable.MAX_CHUNK_ROWS) {
       int end = Math.min(batch.getRowCount(), start + Memtable.MAX_CHUNK_ROWS);
-      slices.add(new CodedSlice(batch, start, end, storeCodes, advertiserCodes));
+      slices.add(new CodedSlice(batch, start, end, tupleHashes, storeCodes, advertiserCodes));
     }
     return slices;
   }

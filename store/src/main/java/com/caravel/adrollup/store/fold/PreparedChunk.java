@@ -5,10 +5,13 @@ import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.memtable.Memtable;
+import com.caravel.adrollup.store.row.BodyHasher;
 import com.caravel.adrollup.store.row.RowBuffer;
 import com.caravel.adrollup.store.row.RowCodec;
 import com.caravel.adrollup.store.row.Sections;
 import com.caravel.adrollup.store.row.StableOrder;
+import java.nio.LongBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -25,6 +28,10 @@ public final class PreparedChunk {
 
   final RowBuffer rows;
   final long[] advertisers;
+
+  /** The result of {@link Memtable#storeKeys}. */
+  final LongBuffer storedKeys;
+
   // The serial stage reads these compact columns instead of the rows, which another core wrote.
   final int[] sectionIds;
   final long[] sortKeys;
@@ -54,12 +61,17 @@ public final class PreparedChunk {
     storedRowIndexes = new int[count];
     Arrays.fill(storedRowIndexes, ABSENT);
     storedRows = new RowBuffer(idWordCount, 0);
-    encodeSlices(slices);
+    List<int[]> targetRows = encodeSlices(slices);
     computeKeys();
+    storedKeys = memtable.storeKeys(sortKeys, computeBodyHashes(slices, targetRows));
   }
 
-  /** Sets rows and advertisers, and sets sectionIds to the advertisers' codes. */
-  private void encodeSlices(List<CodedSlice> slices) {
+  /**
+   * Sets rows and advertisers, and sets sectionIds to the advertisers' codes. Returns, for each
+   * slice, the indexes of its rows in this chunk.
+   */
+  private List<int[]> encodeSlices(List<CodedSlice> slices) {
+    List<int[]> targetRowsBySlice = new ArrayList<>();
     int[] ranks = new int[rows.getRowCount()];
     int start = 0;
     for (CodedSlice slice : slices) {
@@ -72,8 +84,22 @@ public final class PreparedChunk {
       int[] targetRows = Arrays.copyOfRange(ranks, start, start + slice.getRowCount());
       RowCodec.encodeRows(slice.batch(), slice.startRow(), slice.storeCodes(), targetRows, rows);
       slice.scatterAdvertisers(targetRows, advertisers, sectionIds);
+      targetRowsBySlice.add(targetRows);
       start += targetRows.length;
     }
+    return targetRowsBySlice;
+  }
+
+  /** Hashing now, from the batches' small tables, spares the flush a cache miss per tuple. */
+  private long[] computeBodyHashes(List<CodedSlice> slices, List<int[]> targetRows) {
+    long[] bodyHashes = hashes.clone();
+    for (int index = 0; index < slices.size(); index++) {
+      CodedSlice slice = slices.get(index);
+      BodyHasher.addTupleHashes(
+          slice.batch(), slice.startRow(), slice.tupleHashes(), targetRows.get(index), bodyHashes);
+    }
+    BodyHasher.addHeadersAndAmounts(rows, bodyHashes);
+    return bodyHashes;
   }
 
   private void computeKeys() {
@@ -109,7 +135,7 @@ public final class PreparedChunk {
 
   void dropExpiredRows(Retention retention) {
     for (int row = 0; row < advertisers.length; row++) {
-      if (getTimeMs(row) < retention.rawFloorMs() || retention.isPurged(advertisers[row])) {
+      if (getTimeMs(row) < retention.rawFloorMs()) {
         storedRowIndexes[row] = DUPLICATE;
       }
     }

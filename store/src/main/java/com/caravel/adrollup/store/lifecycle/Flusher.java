@@ -6,6 +6,7 @@ import com.caravel.adrollup.store.dictionary.DictionaryFile;
 import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.memtable.Memtable;
 import com.caravel.adrollup.store.memtable.MemtableView;
+import com.caravel.adrollup.store.row.DigestAccumulator;
 import com.caravel.adrollup.store.row.RowRun;
 import com.caravel.adrollup.store.segment.SegmentBoundaries;
 import com.caravel.adrollup.store.version.ConflictLog;
@@ -113,6 +114,9 @@ final class Flusher {
         SegmentBoundaries.findQuantiles(
             runs, (int) Math.ceilDiv(memtable.getRowCount(), taskCount));
     taskEndsMs.add(Long.MAX_VALUE);
+    boundariesMs.addAll(taskEndsMs);
+    DigestAccumulator digests = new DigestAccumulator(boundariesMs);
+    memtable.addDigests(digests);
     List<Callable<List<Partition>>> tasks = new ArrayList<>();
     for (long toMs : taskEndsMs) {
       List<RowRun> taskRuns =
@@ -122,7 +126,7 @@ final class Flusher {
           () -> {
             try (PartitionWriter writer = new PartitionWriter(state.getDirectory())) {
               return writer.finishPartitions(
-                  writer.writeSegments(dictionary, taskRuns, boundariesMs).stream()
+                  writer.writeSegments(dictionary, taskRuns, boundariesMs, digests).stream()
                       .map(segment -> new Partition(List.of(segment), null, purgedCount))
                       .toList());
             }

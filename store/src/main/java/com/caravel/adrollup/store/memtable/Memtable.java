@@ -7,6 +7,7 @@ import com.caravel.adrollup.store.row.RowBuffer;
 import com.caravel.adrollup.store.row.Sections;
 import java.nio.LongBuffer;
 import java.util.Arrays;
+import java.util.concurrent.atomic.LongAccumulator;
 
 /**
  * The unflushed rows, in chunks, with a hash index by identity and a list of rows per section. One
@@ -22,8 +23,8 @@ public final class Memtable {
 
   private static final int MAX_CHUNK_COUNT = 1 << 16;
 
-  /** The size of a row with a 16-byte id, and of its sort key. */
-  private static final long WORDS_PER_ROW = RowBuffer.FIRST_ID_WORD + 3;
+  /** The size of a row with a 16-byte id, its sort key and its body hash. */
+  private static final long WORDS_PER_ROW = RowBuffer.FIRST_ID_WORD + 4;
 
   /** Creating a view copies one count per section. */
   private static final int MAX_SECTION_COUNT = 1 << 17;
@@ -36,8 +37,8 @@ public final class Memtable {
   private int chunkCount;
   private long[] slots;
   private int identityCount;
-  private long minSortKey = Long.MAX_VALUE;
-  private long maxSortKey = Long.MIN_VALUE;
+  private final LongAccumulator minSortKey = new LongAccumulator(Math::min, Long.MAX_VALUE);
+  private final LongAccumulator maxSortKey = new LongAccumulator(Math::max, Long.MIN_VALUE);
   private int idWordCount = 1;
   private long rowCount;
   private long eventCount;
@@ -81,24 +82,34 @@ public final class Memtable {
     return new RowBuffer(rowIdWordCount, memory);
   }
 
+  /** Returns sortKeys followed by bodyHashes, for a later {@link #addChunk}. Thread-safe. */
+  public LongBuffer storeKeys(long[] sortKeys, long[] bodyHashes) {
+    long minKey = Long.MAX_VALUE;
+    long maxKey = Long.MIN_VALUE;
+    for (long sortKey : sortKeys) {
+      minKey = Math.min(minKey, sortKey);
+      maxKey = Math.max(maxKey, sortKey);
+    }
+    minSortKey.accumulate(minKey);
+    maxSortKey.accumulate(maxKey);
+    return arena.allocateWords(2 * sortKeys.length).put(sortKeys).put(bodyHashes);
+  }
+
   /**
    * Retains rows, which must not change afterwards, without making any of them visible. Invalidates
    * earlier results of {@link #findSlot}.
    *
    * @param rows a result of {@link #allocateRows}
+   * @param keys the result of {@link #storeKeys} for rows
    * @return the reference of the first row; the others follow
    */
-  public int addChunk(RowBuffer rows, long[] sortKeys) {
+  public int addChunk(RowBuffer rows, LongBuffer keys) {
     if (chunkCount == chunks.length) {
       chunks = Arrays.copyOf(chunks, 2 * chunkCount);
       chunkKeys = Arrays.copyOf(chunkKeys, 2 * chunkCount);
     }
     chunks[chunkCount] = rows;
-    chunkKeys[chunkCount] = arena.allocateWords(sortKeys.length).put(sortKeys);
-    for (long sortKey : sortKeys) {
-      minSortKey = Math.min(minSortKey, sortKey);
-      maxSortKey = Math.max(maxSortKey, sortKey);
-    }
+    chunkKeys[chunkCount] = keys;
     idWordCount = Math.max(idWordCount, rows.getIdWordCount());
     while (3L * (identityCount + rows.getRowCount()) > 2L * slots.length) {
       growSlots();
@@ -108,11 +119,11 @@ public final class Memtable {
 
   /**
    * Loads the first slot of each of hashes[start, end), with overlapping cache misses. Overwrites
-   * the same range of scratch.
+   * the start of scratch.
    */
   public void prefetchSlots(long[] hashes, int start, int end, long[] scratch) {
     for (int index = start; index < end; index++) {
-      scratch[index] = slots[(int) hashes[index] & (slots.length - 1)];
+      scratch[index - start] = slots[(int) hashes[index] & (slots.length - 1)];
     }
   }
 
@@ -156,8 +167,8 @@ public final class Memtable {
         new MemtableView.Totals(
             rowCount,
             eventCount,
-            minSortKey >> RowBuffer.KEY_HASH_BITS,
-            maxSortKey >> RowBuffer.KEY_HASH_BITS));
+            minSortKey.get() >> RowBuffer.KEY_HASH_BITS,
+            maxSortKey.get() >> RowBuffer.KEY_HASH_BITS));
   }
 
   private boolean hasIdentity(int reference, RowBuffer rows, int row, long advertiser) {

@@ -92,7 +92,7 @@ final class MemtableScan implements Scan {
         endMs = bucketEnd.applyAsLong(timeMs);
         part =
             partsByEndMs.computeIfAbsent(
-                endMs, toMs -> new RowSelection(Long.MIN_VALUE, toMs, 0, null));
+                endMs, toMs -> new RowSelection(Long.MIN_VALUE, toMs, 0, false));
       }
       part.addRow(references[row], timeMs);
     }

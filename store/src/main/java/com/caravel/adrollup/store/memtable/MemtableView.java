@@ -4,6 +4,7 @@ import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.ScanRequest;
 import com.caravel.adrollup.store.dictionary.Dictionary;
+import com.caravel.adrollup.store.row.DigestAccumulator;
 import com.caravel.adrollup.store.row.KeySorter;
 import com.caravel.adrollup.store.row.RowBuffer;
 import com.caravel.adrollup.store.row.RowRun;
@@ -11,6 +12,7 @@ import com.caravel.adrollup.store.row.Sections;
 import com.caravel.adrollup.store.row.SortedRows;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -68,7 +70,7 @@ public final class MemtableView {
   public void planScans(ScanRequest request, List<Scan> target) {
     for (int sectionId : findSections(request.advertiser(), request.fromMs(), request.toMs())) {
       if (Sections.getEventWeight(sectionId) != 0) {
-        RowSelection selection = selectRows(sectionId, request.fromMs(), request.toMs(), null);
+        RowSelection selection = selectRows(sectionId, request.fromMs(), request.toMs(), false);
         if (selection.getRowCount() > 0) {
           target.add(new MemtableScan(getDictionary(), chunks, sectionId, selection));
         }
@@ -80,29 +82,57 @@ public final class MemtableView {
    * Sorts and returns the non-empty runs in [fromMs, toMs) of advertiser, or of all if it is null.
    */
   public List<RowRun> createRuns(@Nullable Long advertiser, long fromMs, long toMs) {
+    int[] sectionIds = findSections(advertiser, fromMs, toMs);
+    RowSelection[] selections = new RowSelection[sectionIds.length];
+    if (advertiser != null) {
+      Arrays.setAll(selections, index -> selectRows(sectionIds[index], fromMs, toMs, true));
+    } else if (sectionIds.length > 0) {
+      // One sequential pass avoids the dependent cache misses of following each section's links.
+      Arrays.setAll(
+          selections,
+          index -> new RowSelection(fromMs, toMs, sections.countRows(sectionIds[index]), true));
+      sections.forEachRun(
+          (index, reference, count) -> selections[index].addRun(chunkKeys, reference, count));
+    }
     List<RowRun> runs = new ArrayList<>();
-    for (int sectionId : findSections(advertiser, fromMs, toMs)) {
-      long[] sortKeys = new long[sections.countRows(sectionId)];
-      RowSelection selection = selectRows(sectionId, fromMs, toMs, sortKeys);
-      if (selection.getRowCount() > 0) {
-        KeySorter.sortRows(sortKeys, selection.getReferences(), 0, selection.getRowCount());
-        SortedRows rows =
-            new SortedMemtableRows(
-                getDictionary(), chunks, idWordCount, sortKeys, selection.getReferences());
-        runs.add(new RowRun(rows, sectionId, 0, selection.getRowCount()));
+    for (int index = 0; index < sectionIds.length; index++) {
+      if (selections[index].getRowCount() > 0) {
+        runs.add(sortRows(sectionIds[index], selections[index]));
       }
     }
     return runs;
   }
 
-  private RowSelection selectRows(
-      int sectionId, long fromMs, long toMs, long @Nullable [] sortKeys) {
-    RowSelection selection =
-        new RowSelection(fromMs, toMs, sections.countRows(sectionId), sortKeys);
+  /** Adds all rows to digests, with the weights of their sections. */
+  public void addDigests(DigestAccumulator digests) {
+    int[] weights = sections.listSections().map(Sections::getRowWeight).toArray();
     sections.forEachRun(
-        sectionId,
-        (reference, count) ->
-            selection.addRun(chunkKeys[reference >>> Memtable.CHUNK_ROW_BITS], reference, count));
+        (sectionIndex, reference, count) -> {
+          LongBuffer keys = chunkKeys[reference >>> Memtable.CHUNK_ROW_BITS];
+          int firstRow = Memtable.getChunkRow(reference);
+          for (int row = firstRow; row < firstRow + count; row++) {
+            digests.addRow(
+                keys.get(row) >> RowBuffer.KEY_HASH_BITS,
+                keys.get(keys.capacity() / 2 + row),
+                weights[sectionIndex]);
+          }
+        });
+  }
+
+  private RowRun sortRows(int sectionId, RowSelection selection) {
+    long[] sortKeys = selection.getSortKeys();
+    int[] references = selection.getReferences();
+    KeySorter.sortRows(sortKeys, references, 0, selection.getRowCount());
+    SortedRows rows =
+        new SortedMemtableRows(getDictionary(), chunks, idWordCount, sortKeys, references);
+    return new RowRun(rows, sectionId, 0, selection.getRowCount());
+  }
+
+  private RowSelection selectRows(int sectionId, long fromMs, long toMs, boolean keepsSortKeys) {
+    RowSelection selection =
+        new RowSelection(fromMs, toMs, sections.countRows(sectionId), keepsSortKeys);
+    sections.forEachRun(
+        sectionId, (_, reference, count) -> selection.addRun(chunkKeys, reference, count));
     return selection;
   }
 

@@ -3,38 +3,33 @@ package com.caravel.adrollup.store.memtable;
 import com.caravel.adrollup.store.row.RowBuffer;
 import java.nio.LongBuffer;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /** Collects the references of the memtable rows with a time in [fromMs, toMs). */
 final class RowSelection {
   private final long fromMs;
   private final long toMs;
   private int[] references;
-  private final long @Nullable [] sortKeys;
+  private final long[] sortKeys;
   private int rowCount;
   private long minTimeMs = Long.MAX_VALUE;
   private long maxTimeMs = Long.MIN_VALUE;
 
-  /**
-   * Creates an empty selection.
-   *
-   * @param sortKeys receives the selected rows' keys, unless it is null
-   */
-  RowSelection(long fromMs, long toMs, int maxRowCount, long @Nullable [] sortKeys) {
+  RowSelection(long fromMs, long toMs, int maxRowCount, boolean keepsSortKeys) {
     this.fromMs = fromMs;
     this.toMs = toMs;
-    this.sortKeys = sortKeys;
+    sortKeys = new long[keepsSortKeys ? maxRowCount : 0];
     references = new int[maxRowCount];
   }
 
-  /** Considers count rows from firstReference, whose chunk has the sort keys chunkKeys. */
-  void addRun(LongBuffer chunkKeys, int firstReference, int count) {
+  /** Considers count rows from firstReference, given the sort keys of each chunk. */
+  void addRun(LongBuffer[] chunkKeys, int firstReference, int count) {
+    LongBuffer keys = chunkKeys[firstReference >>> Memtable.CHUNK_ROW_BITS];
     int firstRow = Memtable.getChunkRow(firstReference);
     for (int index = 0; index < count; index++) {
-      long sortKey = chunkKeys.get(firstRow + index);
+      long sortKey = keys.get(firstRow + index);
       long timeMs = sortKey >> RowBuffer.KEY_HASH_BITS;
       if (timeMs >= fromMs && timeMs < toMs) {
-        if (sortKeys != null) {
+        if (rowCount < sortKeys.length) {
           sortKeys[rowCount] = sortKey;
         }
         addRow(firstReference + index, timeMs);
@@ -55,6 +50,11 @@ final class RowSelection {
   /** Returns an array whose first {@link #getRowCount} elements are valid. */
   int[] getReferences() {
     return references;
+  }
+
+  /** Returns the key of each of the references, if the selection keeps sort keys. */
+  long[] getSortKeys() {
+    return sortKeys;
   }
 
   int getRowCount() {

@@ -11,16 +11,21 @@ import java.util.stream.IntStream;
  * one thread at a time.
  */
 final class SectionRuns {
-  /** A run is its first reference, its row count, and the offset of the previous run or -1. */
-  private static final int RUN_INTS = 3;
+  /**
+   * A run is its first reference, its row count, the offset of the section's previous run or -1,
+   * and the section's index.
+   */
+  private static final int RUN_INTS = 4;
 
   interface RunConsumer {
-    void acceptRun(int firstReference, int rowCount);
+    /** Takes a run of the section that has sectionIndex in {@link View#listSections}. */
+    void acceptRun(int sectionIndex, int firstReference, int rowCount);
   }
 
   /** The runs that existed at one moment. Immutable and thread-safe. */
   final class View {
     private final int[] visibleRuns = runs;
+    private final int visibleRunsEnd = runsEnd;
     private final int[] visibleSectionIds = sectionIds;
     private final int[] visibleLastRuns = Arrays.copyOf(lastRuns, sectionCount);
     private final int[] visibleRowCounts = Arrays.copyOf(rowCounts, sectionCount);
@@ -39,7 +44,14 @@ final class SectionRuns {
       for (int run = visibleLastRuns[indexesById.getOrDefault(sectionId, -1)];
           run >= 0;
           run = visibleRuns[run + 2]) {
-        consumer.acceptRun(visibleRuns[run], visibleRuns[run + 1]);
+        consumer.acceptRun(visibleRuns[run + 3], visibleRuns[run], visibleRuns[run + 1]);
+      }
+    }
+
+    /** Passes the runs of all sections to consumer, in the order of their memory. */
+    void forEachRun(RunConsumer consumer) {
+      for (int run = 0; run < visibleRunsEnd; run += RUN_INTS) {
+        consumer.acceptRun(visibleRuns[run + 3], visibleRuns[run], visibleRuns[run + 1]);
       }
     }
   }
@@ -93,6 +105,7 @@ final class SectionRuns {
     openSectionIndex = indexTable[sectionId] - 1;
     runs[runsEnd] = reference;
     runs[runsEnd + 2] = lastRuns[openSectionIndex];
+    runs[runsEnd + 3] = openSectionIndex;
     lastRuns[openSectionIndex] = runsEnd;
     runsEnd += RUN_INTS;
   }

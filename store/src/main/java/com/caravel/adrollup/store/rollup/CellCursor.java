@@ -4,42 +4,51 @@ import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.row.Grain;
 import com.caravel.adrollup.store.segment.TableScan;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Iterates over the non-empty time cells of time-ordered scans. Not thread-safe. */
 final class CellCursor {
   private final ReadBuffers buffers;
   private final Grain grain;
-  private final List<TableScan> remainingRows;
+  private final TableScan[] remainingRows;
+
+  /** The first time of each of remainingRows, or Long.MAX_VALUE if it is empty. */
+  private final long[] nextTimesMs;
+
   private final List<TableScan> cellRows = new ArrayList<>();
   private long cellStartMs;
+  private long visitedRowCount;
 
   CellCursor(ReadBuffers buffers, List<TableScan> sources, Grain grain) {
     this.buffers = buffers;
     this.grain = grain;
-    remainingRows = new ArrayList<>(sources);
+    remainingRows = sources.toArray(new TableScan[0]);
+    nextTimesMs = new long[remainingRows.length];
+    Arrays.setAll(nextTimesMs, this::readNextTimeMs);
   }
 
   /** Moves to the next cell; returns false after the last. */
   boolean advanceCell() {
-    if (remainingRows.isEmpty()) {
-      return false;
-    }
     long firstTimeMs = Long.MAX_VALUE;
-    for (TableScan scan : remainingRows) {
-      if (scan.getMinTimeMs() < firstTimeMs) {
-        firstTimeMs = Math.min(firstTimeMs, scan.readTimeMs(buffers, 0));
-      }
+    for (long timeMs : nextTimesMs) {
+      firstTimeMs = Math.min(firstTimeMs, timeMs);
+    }
+    if (firstTimeMs == Long.MAX_VALUE) {
+      return false;
     }
     cellStartMs = grain.getCellStart(firstTimeMs);
     long cellEndMs = cellStartMs + grain.getWidthMs();
     cellRows.clear();
-    for (int index = 0; index < remainingRows.size(); index++) {
-      TableScan scan = remainingRows.get(index);
-      cellRows.add(scan.sliceRows(buffers, Long.MIN_VALUE, cellEndMs));
-      remainingRows.set(index, scan.skipRows(cellRows.getLast().getRowCount(), cellEndMs));
+    for (int index = 0; index < remainingRows.length; index++) {
+      if (nextTimesMs[index] < cellEndMs) {
+        TableScan rows = remainingRows[index].sliceRows(buffers, Long.MIN_VALUE, cellEndMs);
+        cellRows.add(rows);
+        visitedRowCount += rows.getRowCount();
+        remainingRows[index] = remainingRows[index].skipRows(rows.getRowCount(), cellEndMs);
+        nextTimesMs[index] = readNextTimeMs(index);
+      }
     }
-    remainingRows.removeIf(scan -> scan.getRowCount() == 0);
     return true;
   }
 
@@ -47,13 +56,18 @@ final class CellCursor {
     return cellStartMs;
   }
 
-  /** Returns the current cell's part of each source; some may be empty. */
+  /** Returns the current cell's non-empty parts of the sources. */
   List<TableScan> getCellRows() {
     return cellRows;
   }
 
-  /** Returns the rows after the current cell. */
-  List<TableScan> getRemainingRows() {
-    return remainingRows;
+  /** Returns the number of rows up to the end of the current cell. */
+  long getVisitedRowCount() {
+    return visitedRowCount;
+  }
+
+  private long readNextTimeMs(int index) {
+    TableScan rows = remainingRows[index];
+    return rows.getRowCount() == 0 ? Long.MAX_VALUE : rows.readTimeMs(buffers, 0);
   }
 }

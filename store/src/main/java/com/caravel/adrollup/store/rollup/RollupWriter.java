@@ -36,7 +36,7 @@ public final class RollupWriter implements Closeable {
   /** A sorted run has up to this many groups per minParentRows; more would miss the CPU cache. */
   private static final long RUN_SIZE_FACTOR = 2600;
 
-  /** The estimated heap use of one run in a merge. */
+  /** The estimated heap use of one run in a merge, or of the buffers of one input file. */
   private static final int BYTES_PER_RUN = 200_000;
 
   /** Rollups other than billing's need a parent of this many times minParentRows. */
@@ -46,7 +46,7 @@ public final class RollupWriter implements Closeable {
   private static final double ABANDON_MARGIN = 0.15;
 
   /** The estimated heap use of one group of the time cell that is being aggregated. */
-  private static final int BYTES_PER_CELL_GROUP = 160;
+  private static final int BYTES_PER_CELL_GROUP = 200;
 
   /** The estimated heap use of one encoded row, with the spare capacity of its buffer. */
   private static final int BYTES_PER_ENCODED_ROW = 24;
@@ -59,7 +59,7 @@ public final class RollupWriter implements Closeable {
   private final long memoryBytes;
   private final Runnable cancellationCheck;
   private final DataFileWriter file;
-  private final ReadBuffers buffers = new ReadBuffers();
+  private final ReadBuffers buffers;
   private final TableWriter table = new TableWriter(Columns.ROLLUP_COLUMN_COUNT, Integer.MAX_VALUE);
   private final CellAggregator aggregator = new CellAggregator();
   private final List<ScratchFile> scratchFiles = new ArrayList<>();
@@ -96,7 +96,13 @@ public final class RollupWriter implements Closeable {
     this.maxTimeMs = maxTimeMs;
     this.minParentRows = Math.max(minParentRows, 1);
     this.memoryBytes = memoryBytes;
+    buffers = createBuffers(memoryBytes);
     file = new DataFileWriter(directory, RollupFile.EXTENSION);
+  }
+
+  /** Returns buffers that keep each input file's blocks, which small sections share. */
+  public static ReadBuffers createBuffers(long memoryBytes) {
+    return new ReadBuffers((int) (memoryBytes / 2 / BYTES_PER_RUN));
   }
 
   /** Writes the rollups of the union of a section's inputs. */
@@ -283,7 +289,7 @@ public final class RollupWriter implements Closeable {
       if (!writeCell(cells, key, adTupleCode, maxRowCount)) {
         return false;
       }
-      double progress = 1 - (double) countRows(cells.getRemainingRows()) / totalRowCount;
+      double progress = (double) cells.getVisitedRowCount() / totalRowCount;
       if (table.getRowCount() > maxRowCount * (progress + ABANDON_MARGIN)) {
         return false;
       }

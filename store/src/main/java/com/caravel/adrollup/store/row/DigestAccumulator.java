@@ -5,12 +5,49 @@ import com.caravel.adrollup.store.column.Table;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Sums {@link HourDigest}s of rows and of other digests. Not thread-safe. */
 public final class DigestAccumulator {
-  /** The row count and the digest of each hour. */
-  private final NavigableMap<Long, long[]> sumsByHour = new TreeMap<>();
+  private static final int CACHED_RANGE_COUNT = 64;
+  private static final long HOUR_MS = Grain.HOUR.getWidthMs();
+
+  /** The sums of the rows in [startMs, endMs), which is an hour or a part of one. */
+  private static final class RangeSums {
+    final long startMs;
+    final long endMs;
+    long rowCount;
+    long digest;
+
+    RangeSums(long startMs, long endMs) {
+      this.startMs = startMs;
+      this.endMs = endMs;
+    }
+  }
+
+  private final NavigableSet<Long> boundariesMs;
+  private final NavigableMap<Long, RangeSums> sumsByEnd = new TreeMap<>();
+
+  /** A cache of sumsByEnd, mapped by hour. */
+  private final @Nullable RangeSums[] cachedSums = new RangeSums[CACHED_RANGE_COUNT];
+
+  public DigestAccumulator() {
+    this(new TreeSet<>());
+  }
+
+  /** Creates an accumulator that keeps the rows on either side of each of boundariesMs apart. */
+  public DigestAccumulator(NavigableSet<Long> boundariesMs) {
+    this.boundariesMs = boundariesMs;
+  }
+
+  /** Adds one row with a weight of 1 or -1. */
+  public void addRow(long timeMs, long bodyHash, int weight) {
+    addSums(timeMs, weight, weight * bodyHash);
+  }
 
   public void addDigests(List<HourDigest> digests) {
     digests.forEach(digest -> addSums(digest.hourStartMs(), digest.rowCount(), digest.digest()));
@@ -24,15 +61,8 @@ public final class DigestAccumulator {
   public void addRows(RowBuffer rows, long[] hashes, Dictionary dictionary, int weight) {
     int rowCount = rows.getRowCount();
     BodyHasher.hashRows(rows, dictionary, hashes);
-    for (int row = 0; row < rowCount; ) {
-      long hourStartMs = Grain.HOUR.getCellStart(rows.getTimeMs(row));
-      long hourEndMs = hourStartMs + Grain.HOUR.getWidthMs();
-      long firstRow = row;
-      long digest = 0;
-      for (; row < rowCount && rows.getTimeMs(row) < hourEndMs; row++) {
-        digest += hashes[row];
-      }
-      addSums(hourStartMs, weight * (row - firstRow), weight * digest);
+    for (int row = 0; row < rowCount; row++) {
+      addRow(rows.getTimeMs(row), hashes[row], weight);
     }
   }
 
@@ -64,15 +94,39 @@ public final class DigestAccumulator {
 
   /** Returns the digests that are not empty, in ascending order. */
   public List<HourDigest> getDigests() {
-    return sumsByHour.entrySet().stream()
-        .map(entry -> new HourDigest(entry.getKey(), entry.getValue()[0], entry.getValue()[1]))
-        .filter(digest -> digest.rowCount() != 0 || digest.digest() != 0)
+    return getDigests(Long.MIN_VALUE, Long.MAX_VALUE);
+  }
+
+  /** Returns those of the ranges that end in (fromMs, toMs]. */
+  public List<HourDigest> getDigests(long fromMs, long toMs) {
+    return sumsByEnd.subMap(fromMs, false, toMs, true).values().stream()
+        .filter(sums -> sums.rowCount != 0 || sums.digest != 0)
+        .map(
+            sums ->
+                new HourDigest(Grain.HOUR.getCellStart(sums.startMs), sums.rowCount, sums.digest))
         .toList();
   }
 
-  private void addSums(long hourStartMs, long rowCount, long digest) {
-    long[] sums = sumsByHour.computeIfAbsent(hourStartMs, _ -> new long[2]);
-    sums[0] += rowCount;
-    sums[1] += digest;
+  private void addSums(long timeMs, long rowCount, long digest) {
+    int slot = (int) (timeMs / HOUR_MS) & (CACHED_RANGE_COUNT - 1);
+    RangeSums sums = cachedSums[slot];
+    if (sums == null || timeMs < sums.startMs || timeMs >= sums.endMs) {
+      sums = findSums(timeMs);
+      cachedSums[slot] = sums;
+    }
+    sums.rowCount += rowCount;
+    sums.digest += digest;
+  }
+
+  private RangeSums findSums(long timeMs) {
+    long startMs =
+        Math.max(
+            Grain.HOUR.getCellStart(timeMs),
+            Objects.requireNonNullElse(boundariesMs.floor(timeMs), Long.MIN_VALUE));
+    long endMs =
+        Math.min(
+            Grain.HOUR.getCellEnd(timeMs),
+            Objects.requireNonNullElse(boundariesMs.higher(timeMs), Long.MAX_VALUE));
+    return sumsByEnd.computeIfAbsent(endMs, _ -> new RangeSums(startMs, endMs));
   }
 }
