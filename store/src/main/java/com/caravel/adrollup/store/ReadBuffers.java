@@ -11,14 +11,14 @@ public final class ReadBuffers extends BlockCache {
   private final ColumnPrefetcher rawPrefetcher = new ColumnPrefetcher();
   private final ColumnPrefetcher rollupPrefetcher = new ColumnPrefetcher();
 
-    public ReadBuffers() {}
+  public ReadBuffers() {}
 
   /** Creates buffers for a task that alternates between up to maxFileCount files. */
   public ReadBuffers(int maxFileCount) {
     super(maxFileCount);
-}
+  }
 
-/** Returns the announced reads of rollups or of raw rows, whose columns differ. */
+  /** Returns the announced reads of rollups or of raw rows, whose columns differ. */
   public ColumnPrefetcher getPrefetcher(boolean isRollup) {
     return isRollup ? rollupPrefetcher : rawPrefetcher;
   }

@@ -61,14 +61,14 @@ public final class PageAdvice {
 
   /** Starts to read the bytes [start, end) of a mapped file, without waiting. */
   static void prefetchPages(MemorySegment file, long start, long end) {
-        if (ThreadLocalRandom.current().nextInt(SAMPLE_INTERVAL) == 0) {
+    if (ThreadLocalRandom.current().nextInt(SAMPLE_INTERVAL) == 0) {
       boolean isCached = file.asSlice((start + end) / 2, 1).isLoaded();
       cachedSampleCount = isCached ? Math.min(cachedSampleCount + 1, MAX_CACHED_SAMPLE_COUNT) : 0;
     }
     if (cachedSampleCount == MAX_CACHED_SAMPLE_COUNT) {
       return;
     }
-for (long offset = start; offset < end; offset += MAX_PREFETCH_BYTES) {
+    for (long offset = start; offset < end; offset += MAX_PREFETCH_BYTES) {
       advisePages(file, offset, Math.min(end, offset + MAX_PREFETCH_BYTES), MADV_WILLNEED);
     }
   }
