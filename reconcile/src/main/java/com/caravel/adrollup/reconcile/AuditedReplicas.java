@@ -10,11 +10,14 @@ import com.caravel.adrollup.transport.Endpoint;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,12 +29,12 @@ final class AuditedReplicas {
   private static final Logger LOGGER = LoggerFactory.getLogger(AuditedReplicas.class);
 
   private final NodeEnvironment environment;
-  private final RunState run;
-  private final Set<String> failedReplicas = new HashSet<>();
+  private final TaskState state;
+  private final Set<String> failedReplicas = ConcurrentHashMap.newKeySet();
 
-  AuditedReplicas(NodeEnvironment environment, RunState run) {
+  AuditedReplicas(NodeEnvironment environment, TaskState state) {
     this.environment = environment;
-    this.run = run;
+    this.state = state;
   }
 
   /** Returns the hashes of the window's events that are not winning bodies on some replica. */
@@ -53,7 +56,7 @@ final class AuditedReplicas {
    * Folds events of the log batches in sources into the replicas, and reports each one that
    * changes.
    */
-  void uniteEvents(EventBatch events, Coverage sources) throws InterruptedException {
+  void uniteEvents(EventBatch events, Coverage sources) {
     for (Shard shard : environment.topology().getActiveShards()) {
       EventBatch part = BatchSplitter.selectRange(events, shard.range());
       if (part.getRowCount() > 0) {
@@ -65,7 +68,7 @@ final class AuditedReplicas {
             .forEach(
                 (replica, missingCount) -> {
                   if (missingCount > 0) {
-                    run.addDifference(
+                    state.addDifference(
                         new Difference(
                             Difference.Kind.SITE_LOG,
                             replica,
@@ -77,22 +80,32 @@ final class AuditedReplicas {
     }
   }
 
-  /** Calls one replica after another, and returns the responses by replica. */
-  private <Q, R> Map<String, R> callShard(Shard shard, Endpoint<Q, R> endpoint, Message<Q> request)
-      throws InterruptedException {
-    Map<String, R> responses = new TreeMap<>();
-    for (String replica : shard.replicas()) {
-      try {
+  /** Calls the replicas concurrently, and returns the responses by replica. */
+  private <Q, R> Map<String, R> callShard(
+      Shard shard, Endpoint<Q, R> endpoint, Message<Q> request) {
+    Map<String, R> responses = new ConcurrentSkipListMap<>();
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (String replica : shard.replicas()) {
         if (!failedReplicas.contains(replica)) {
-          responses.put(
-              replica, ReconcileProtocol.callReplica(environment, replica, endpoint, request));
+          executor.execute(
+              () ->
+                  callReplica(replica, endpoint, request)
+                      .ifPresent(response -> responses.put(replica, response)));
         }
-      } catch (ServiceException | CompletionException e) {
-        LOGGER.warn("The log audit skips replica={}: {}", replica, e.getMessage());
-        failedReplicas.add(replica);
       }
     }
     StatementGate.checkQuorum(shard, responses::containsKey);
     return responses;
+  }
+
+  private <Q, R> Optional<R> callReplica(
+      String replica, Endpoint<Q, R> endpoint, Message<Q> request) {
+    try {
+      return Optional.of(ReconcileProtocol.callReplica(environment, replica, endpoint, request));
+    } catch (ServiceException | CompletionException | InterruptedException e) {
+      LOGGER.warn("The log audit skips replica={}: {}", replica, e.getMessage());
+      failedReplicas.add(replica);
+      return Optional.empty();
+    }
   }
 }

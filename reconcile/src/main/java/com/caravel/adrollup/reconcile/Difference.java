@@ -13,6 +13,8 @@ public record Difference(Kind kind, String node, String detail) {
     @JsonProperty("replica")
     REPLICA,
     @JsonProperty("site_log")
-    SITE_LOG
+    SITE_LOG,
+    @JsonProperty("home_replica")
+    HOME_REPLICA
   }
 }

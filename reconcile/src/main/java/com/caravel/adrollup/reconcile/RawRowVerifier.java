@@ -1,6 +1,7 @@
 package com.caravel.adrollup.reconcile;
 
 import com.caravel.adrollup.query.result.Timestamp;
+import com.caravel.adrollup.store.ExportRequest;
 import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.RowHashes;
 import com.caravel.adrollup.store.ScanRequest;
@@ -28,7 +29,7 @@ final class RawRowVerifier {
     long fromMs = hours.getFirst().hourStartMs();
     long toMs = VerifiedContents.getHourRange(hours.getLast().hourStartMs()).toMs();
     RawRowVerifier actual = new RawRowVerifier();
-    snapshot.visitHashes(fromMs, toMs, actual::addRows);
+    snapshot.visitHashes(ExportRequest.ofTimeRange(fromMs, toMs), actual::addRows);
     long expectedCount = hours.stream().mapToLong(HourDigest::rowCount).sum();
     long expectedDigest = hours.stream().mapToLong(HourDigest::digest).sum();
     long reportedCount =

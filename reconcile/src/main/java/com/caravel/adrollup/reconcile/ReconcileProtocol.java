@@ -3,6 +3,7 @@ package com.caravel.adrollup.reconcile;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.TimeRange;
+import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.transport.Access;
 import com.caravel.adrollup.transport.Endpoint;
@@ -11,7 +12,9 @@ import com.caravel.adrollup.transport.Lane;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 
 /** The requests through which a run's coordinator and replicas work together. */
 final class ReconcileProtocol {
@@ -33,12 +36,15 @@ final class ReconcileProtocol {
       boolean logsAudited,
       boolean peersAreVerified) {}
 
-  record PassStatus(
-      boolean finished,
-      double progress,
-      long rowCount,
-      List<Difference> differences,
-      @Nullable String error) {}
+  /** Starts or polls the audit of batches. */
+  record AuditRequest(long taskId, Coverage batches) {}
+
+  /**
+   * Selects one hour's rows of the advertisers with a hash in homeRange, apart from exclusions.
+   * Refused until the replica contains requiredCoverage.
+   */
+  record HomeDigestRequest(
+      long hourStartMs, HashRange homeRange, Set<Long> exclusions, Coverage requiredCoverage) {}
 
   /** Hour digests, and the coverage of the snapshot that has them. */
   record Digests(Coverage coverage, List<HourDigest> hours) {}
@@ -49,8 +55,20 @@ final class ReconcileProtocol {
   /** Refused until the replica contains requiredCoverage. */
   record CoveredRequest(Coverage requiredCoverage) {}
 
-  static final Endpoint<PassRequest, PassStatus> PASS =
-      new Endpoint<>("reconcile.pass", PassRequest.class, PassStatus.class, Access.CENTRAL);
+  static final Endpoint<PassRequest, TaskStatus> PASS =
+      new Endpoint<>("reconcile.pass", PassRequest.class, TaskStatus.class, Access.CENTRAL);
+
+  /** Like {@link #PASS}, for the node's home replica. */
+  static final Endpoint<PassRequest, TaskStatus> HOME_PASS =
+      new Endpoint<>("reconcile.home_pass", PassRequest.class, TaskStatus.class, Access.CENTRAL);
+
+  static final Endpoint<AuditRequest, TaskStatus> AUDIT =
+      new Endpoint<>("reconcile.audit", AuditRequest.class, TaskStatus.class, Access.CENTRAL);
+
+  static final Endpoint<HomeDigestRequest, Digests> HOME_DIGEST =
+      new Endpoint<>(
+          "reconcile.home_digest", HomeDigestRequest.class, Digests.class, Access.CENTRAL);
+
   static final Endpoint<DigestRequest, Digests> DIGESTS =
       new Endpoint<>("reconcile.digests", DigestRequest.class, Digests.class, Access.CENTRAL);
 
@@ -72,6 +90,10 @@ final class ReconcileProtocol {
 
   private static final String REPLICA_BEHIND = "replica_behind";
 
+  interface Attempt<R> {
+    R call() throws InterruptedException;
+  }
+
   private ReconcileProtocol() {}
 
   static void checkCoverage(Coverage actual, Coverage required) {
@@ -90,11 +112,41 @@ final class ReconcileProtocol {
   static <Q, R> R callReplica(
       NodeEnvironment environment, String nodeName, Endpoint<Q, R> endpoint, Message<Q> request)
       throws InterruptedException {
+    return retryWhileBehind(
+        () ->
+            Futures.await(
+                    environment.rpc().call(nodeName, Lane.BACKLOG, endpoint, request, TIMEOUT_MS))
+                .body());
+  }
+
+  /** Starts a task on nodeName, and passes its status to listener until it has finished. Blocks. */
+  static <Q> TaskStatus runTask(
+      NodeEnvironment environment,
+      String nodeName,
+      Endpoint<Q, TaskStatus> endpoint,
+      Q request,
+      Consumer<TaskStatus> listener)
+      throws InterruptedException {
+    TaskStatus status = new TaskState().getStatus();
+    try {
+      while (true) {
+        status = callReplica(environment, nodeName, endpoint, Message.of(request));
+        listener.accept(status);
+        if (status.finished()) {
+          return status;
+        }
+        Thread.sleep(POLL_INTERVAL_MS);
+      }
+    } catch (ServiceException | CompletionException e) {
+      return status.withFailure(e.toString());
+    }
+  }
+
+  /** Repeats attempt for up to {@link #TIMEOUT_MS} while it fails {@link #checkCoverage}. */
+  static <R> R retryWhileBehind(Attempt<R> attempt) throws InterruptedException {
     for (long waitedMs = 0; ; waitedMs += POLL_INTERVAL_MS) {
       try {
-        return Futures.await(
-                environment.rpc().call(nodeName, Lane.BACKLOG, endpoint, request, TIMEOUT_MS))
-            .body();
+        return attempt.call();
       } catch (ServiceException e) {
         if (!e.getCode().equals(REPLICA_BEHIND) || waitedMs >= TIMEOUT_MS) {
           throw e;

@@ -13,7 +13,16 @@ public final class ReconcileSettings {
           "store_scrub_interval",
           "24h",
           "Time between verifications of every checksum of a replica.");
-  public static final List<Setting<?>> ALL = List.of(RECONCILE_INTERVAL, SCRUB_INTERVAL);
+
+  /** More nodes shorten the audit, and take a larger share of the site links meanwhile. */
+  public static final Setting<Integer> AUDIT_NODES =
+      Setting.ofInt(
+          "reconcile_audit_nodes",
+          0,
+          "Number of central nodes that share the log audit; 0 means one for every four shards.");
+
+  public static final List<Setting<?>> ALL =
+      List.of(RECONCILE_INTERVAL, AUDIT_NODES, SCRUB_INTERVAL);
 
   private ReconcileSettings() {}
 }

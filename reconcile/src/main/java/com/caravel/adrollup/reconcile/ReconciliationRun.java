@@ -2,48 +2,52 @@ package com.caravel.adrollup.reconcile;
 
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.coverage.Coverage;
-import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.TimeRange;
+import com.caravel.adrollup.model.topology.HomePlacement;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.store.StoreSnapshot;
-import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
-import java.io.IOException;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Coordinates one run: the log audits, then passes on all replicas until one finds nothing. */
+/**
+ * Coordinates one run: the log audits, then passes on all replicas until one finds nothing, then
+ * the home replicas.
+ */
 record ReconciliationRun(
     NodeEnvironment environment, Replica replica, DocumentStore documents, RunState state) {
   private static final int MAX_PASS_COUNT = 3;
 
-  private interface Task<T> {
-    void run(T argument) throws IOException, InterruptedException;
-  }
-
   void reconcileRange(TimeRange range, boolean scheduled, boolean full) {
-    runTask(
+    state.runTask(
         audit -> audit.auditLogs(getFoldedCoverage(), full),
-        new LogAudit(environment, documents, state));
+        new AuditCoordinator(environment, documents, state));
     Topology topology = environment.topology();
     var firstPass =
         new ReconcileProtocol.PassRequest(
-            0, range, scheduled, full, state.getStatus().errors().isEmpty(), false);
+            environment.random().nextLong(),
+            range,
+            scheduled,
+            full,
+            state.getStatus().errors().isEmpty(),
+            false);
     AtomicInteger cleanShardCount = new AtomicInteger();
-    runInParallel(
+    state.runInParallel(
         topology.getActiveShards(),
         shard -> cleanShardCount.addAndGet(reconcileShard(shard, firstPass) ? 1 : 0));
-    state.finishRun(cleanShardCount.get() == topology.getActiveShards().size());
+    boolean clean = cleanShardCount.get() == topology.getActiveShards().size();
+    if (clean && HomePlacement.isEnabled(topology)) {
+      state.runInParallel(
+          topology.getActiveShards().stream().flatMap(shard -> shard.replicas().stream()).toList(),
+          name -> reconcileHome(name, firstPass));
+    }
+    state.finishRun(clean);
   }
 
   private Coverage getFoldedCoverage() {
@@ -56,9 +60,9 @@ record ReconciliationRun(
   private boolean reconcileShard(Shard shard, ReconcileProtocol.PassRequest template) {
     Set<String> verifiedReplicas = new HashSet<>();
     for (int passIndex = 0; passIndex < MAX_PASS_COUNT; passIndex++) {
-      Map<String, ReconcileProtocol.PassStatus> results = new ConcurrentHashMap<>();
+      Map<String, TaskStatus> results = new ConcurrentHashMap<>();
       boolean full = template.full() && passIndex == 0;
-      runInParallel(
+      state.runInParallel(
           shard.replicas(),
           name ->
               results.put(
@@ -89,37 +93,36 @@ record ReconciliationRun(
     return false;
   }
 
-  private ReconcileProtocol.PassStatus runPass(
-      String replicaName, ReconcileProtocol.PassRequest request) throws InterruptedException {
-    try {
-      while (true) {
-        ReconcileProtocol.PassStatus status =
-            ReconcileProtocol.callReplica(
-                environment, replicaName, ReconcileProtocol.PASS, Message.of(request));
-        state.recordPassStatus(replicaName, status);
-        if (status.finished()) {
-          return status;
-        }
-        Thread.sleep(ReconcileProtocol.POLL_INTERVAL_MS);
-      }
-    } catch (ServiceException | CompletionException e) {
-      return new ReconcileProtocol.PassStatus(true, 0, 0, List.of(), e.toString());
-    }
+  /** An unreachable node is no error, because its home replica answers no report. */
+  private void reconcileHome(String nodeName, ReconcileProtocol.PassRequest request)
+      throws InterruptedException {
+    ReconcileProtocol.runTask(
+        environment,
+        nodeName,
+        ReconcileProtocol.HOME_PASS,
+        request,
+        status -> {
+          status
+              .differences()
+              .forEach(
+                  found ->
+                      state.addDifference(
+                          new Difference(Difference.Kind.HOME_REPLICA, nodeName, found.detail())));
+          if (status.error() != null) {
+            state.addError(
+                "The home replica of node=%s cannot be checked: %s"
+                    .formatted(nodeName, status.error()));
+          }
+        });
   }
 
-  private <T> void runInParallel(List<T> arguments, Task<T> task) {
-    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (T argument : arguments) {
-        executor.execute(() -> runTask(task, argument));
-      }
-    }
-  }
-
-  private <T> void runTask(Task<T> task, T argument) {
-    try {
-      task.run(argument);
-    } catch (IOException | InterruptedException | RuntimeException e) {
-      state.addError(Objects.requireNonNullElse(e.getMessage(), e.toString()));
-    }
+  private TaskStatus runPass(String replicaName, ReconcileProtocol.PassRequest request)
+      throws InterruptedException {
+    return ReconcileProtocol.runTask(
+        environment,
+        replicaName,
+        ReconcileProtocol.PASS,
+        request,
+        status -> state.recordPassStatus(replicaName, status));
   }
 }

@@ -1,6 +1,8 @@
 package com.caravel.adrollup.reconcile;
 
+import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.store.HourDigest;
+import com.caravel.adrollup.transport.NodeEnvironment;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +18,19 @@ final class RecountSchedule {
   private static final Duration CLOSING_MARGIN = Duration.ofHours(1);
 
   private @Nullable Map<Long, List<HourDigest>> previousHoursByDay;
+
+  /** Returns all days unless request is a scheduled one. */
+  List<Long> selectDays(
+      NodeEnvironment environment,
+      ReconcileProtocol.PassRequest request,
+      Map<Long, List<HourDigest>> hoursByDay) {
+    return request.scheduled()
+        ? selectDays(
+            hoursByDay,
+            environment.clock().getWallTimeMs(),
+            environment.settings().get(CommonSettings.MAX_LATENESS))
+        : List.copyOf(hoursByDay.keySet());
+  }
 
   List<Long> selectDays(Map<Long, List<HourDigest>> hoursByDay, long nowMs, Duration maxLateness) {
     Map<Long, List<HourDigest>> previous =

@@ -86,7 +86,7 @@ record ReplicaComparison(
     return missingCount;
   }
 
-  private static Set<Long> findDifferingHours(
+  static Set<Long> findDifferingHours(
       ReconcileProtocol.Digests left, ReconcileProtocol.Digests right) {
     Set<HourDigest> shared = new HashSet<>(left.hours());
     shared.retainAll(new HashSet<>(right.hours()));

@@ -3,69 +3,95 @@ package com.caravel.adrollup.reconcile;
 import com.caravel.adrollup.model.batch.BatchCodec;
 import com.caravel.adrollup.model.batch.BatchSplitter;
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.query.TimeRange;
+import com.caravel.adrollup.model.topology.HashRange;
+import com.caravel.adrollup.model.topology.HomePlacement;
+import com.caravel.adrollup.replica.HomeReplica;
 import com.caravel.adrollup.replica.Replica;
+import com.caravel.adrollup.store.CorruptStoreException;
+import com.caravel.adrollup.store.ExportRequest;
+import com.caravel.adrollup.store.HourDigest;
+import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.store.StoreSnapshot;
+import com.caravel.adrollup.store.row.DigestAccumulator;
 import com.caravel.adrollup.transport.CorruptFileException;
+import com.caravel.adrollup.transport.EventLoop;
+import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.Rpc;
+import com.caravel.adrollup.transport.StateFile;
+import com.caravel.adrollup.transport.UnreadableFileException;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.io.IOException;
-import java.util.LinkedHashMap;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A replica's side of {@link ReconcileProtocol}. Its passes run one after another. */
 final class ReplicaReconciler implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaReconciler.class);
-  private static final int MAX_PASS_COUNT = 16;
-  private static final ReconcileProtocol.PassStatus QUEUED =
-      new ReconcileProtocol.PassStatus(false, 0, 0, List.of(), null);
 
   private final NodeEnvironment environment;
   private final Replica replica;
   private final RecountSchedule schedule = new RecountSchedule();
-  private final ExecutorService passExecutor =
-      Executors.newSingleThreadExecutor(Reconciler.THREAD_FACTORY);
+  private final HomeReplica home;
+  private final RecountSchedule homeSchedule = new RecountSchedule();
+  private final TaskQueue passes;
+  private final TaskQueue audits;
 
-  /** Its queue has at most one request of each run's coordinator. */
+  /** Its queue has at most two requests of each central node. */
   private final ExecutorService lookupExecutor =
       Executors.newSingleThreadExecutor(Reconciler.THREAD_FACTORY);
 
-  // For the event loop only.
-  private final Map<Long, AtomicReference<Supplier<ReconcileProtocol.PassStatus>>> passesById =
-      new LinkedHashMap<>();
-  private volatile VerifiedContents verified = VerifiedContents.EMPTY;
+  private volatile VerifiedContents verified;
 
-  ReplicaReconciler(NodeEnvironment environment, Replica replica) throws IOException {
+  ReplicaReconciler(NodeEnvironment environment, Replica replica, HomeReplica home)
+      throws IOException {
     this.environment = environment;
     this.replica = replica;
-    try {
-      verified =
-          Objects.requireNonNullElse(
-              VerifiedContents.FILE.read(environment.disk()), VerifiedContents.EMPTY);
-    } catch (CorruptFileException e) {
-      LOGGER.warn("Every hour will be reconciled again", e);
-    }
+    this.home = home;
+    passes = new TaskQueue(environment.loop());
+    audits = new TaskQueue(environment.loop());
+    verified = readVerified(VerifiedContents.FILE);
     Rpc rpc = environment.rpc();
     rpc.register(
         ReconcileProtocol.PASS,
-        (_, request) -> CompletableFuture.completedFuture(Message.of(pollPass(request.body()))));
+        (_, request) ->
+            passes.pollTask(request.body().passId(), state -> runPass(request.body(), state)));
+    rpc.register(
+        ReconcileProtocol.HOME_PASS,
+        (_, request) ->
+            passes.pollTask(request.body().passId(), state -> runHomePass(request.body(), state)));
+    rpc.register(
+        ReconcileProtocol.AUDIT,
+        (_, request) ->
+            audits.pollTask(
+                request.body().taskId(),
+                state ->
+                    new LogAudit(environment, request.body().batches(), state).auditBatches()));
+    rpc.register(
+        ReconcileProtocol.HOME_DIGEST,
+        (_, request) ->
+            runLookup(
+                request.body().requiredCoverage(),
+                snapshot -> computeHomeDigest(snapshot, request.body())));
     rpc.register(ReconcileProtocol.UNION, (_, request) -> uniteBatch(request));
     rpc.register(
         ReconcileProtocol.FIND_ABSENT,
         (_, request) ->
-            CompletableFuture.supplyAsync(() -> findAbsentBodies(request), lookupExecutor)
-                .thenApplyAsync(Message::of, environment.loop()));
+            runLookup(
+                request.body().requiredCoverage(),
+                snapshot -> snapshot.findAbsentBodies(ProbeCodec.decodeProbes(request.payload()))));
     rpc.register(
         ReconcileProtocol.IS_RECONCILED,
         (_, request) -> readSnapshot(snapshot -> verified.containsRange(snapshot, request.body())));
@@ -84,15 +110,58 @@ final class ReplicaReconciler implements AutoCloseable {
 
   @Override
   public void close() {
-    passExecutor.shutdown();
+    passes.close();
+    audits.close();
     lookupExecutor.shutdown();
   }
 
-  private long[] findAbsentBodies(Message<ReconcileProtocol.CoveredRequest> request) {
-    try (StoreSnapshot snapshot = replica.pinSnapshot()) {
-      ReconcileProtocol.checkCoverage(snapshot.getCoverage(), request.body().requiredCoverage());
-      return snapshot.findAbsentBodies(ProbeCodec.decodeProbes(request.payload()));
+  private VerifiedContents readVerified(StateFile<VerifiedContents> file) throws IOException {
+    try {
+      return Objects.requireNonNullElse(file.read(environment.disk()), VerifiedContents.EMPTY);
+    } catch (CorruptFileException | UnreadableFileException e) {
+      LOGGER.warn("Every hour will be reconciled again", e);
+      return VerifiedContents.EMPTY;
     }
+  }
+
+  private <T> CompletableFuture<Message<T>> runLookup(
+      Coverage requiredCoverage, Function<StoreSnapshot, T> lookup) {
+    Callable<Message<T>> task =
+        () -> {
+          try (StoreSnapshot snapshot = replica.pinSnapshot()) {
+            ReconcileProtocol.checkCoverage(snapshot.getCoverage(), requiredCoverage);
+            return Message.of(lookup.apply(snapshot));
+          }
+        };
+    CompletableFuture<Message<T>> result = new CompletableFuture<>();
+    EventLoop loop = environment.loop();
+    loop.haltOnFailure(
+        CompletableFuture.runAsync(
+            () -> loop.execute(Futures.callDeferred(task, result)), lookupExecutor));
+    return result;
+  }
+
+  private static ReconcileProtocol.Digests computeHomeDigest(
+      StoreSnapshot snapshot, ReconcileProtocol.HomeDigestRequest request) {
+    TimeRange hour = VerifiedContents.getHourRange(request.hourStartMs());
+    DigestAccumulator sum = new DigestAccumulator();
+    snapshot.visitHashes(
+        new ExportRequest(
+            hour.fromMs(),
+            hour.toMs(),
+            null,
+            HashRange.FULL,
+            advertiser ->
+                request.homeRange().contains(HomePlacement.hashAdvertiser(advertiser))
+                    && !request.exclusions().contains(advertiser)),
+        rows ->
+            sum.addDigests(
+                List.of(
+                    new HourDigest(
+                        hour.fromMs(),
+                        rows.getRowCount(),
+                        Arrays.stream(rows.getBodyHashes(), 0, rows.getRowCount()).sum()))));
+    return new ReconcileProtocol.Digests(snapshot.getCoverage(), sum.getDigests());
   }
 
   private <T> CompletableFuture<Message<T>> readSnapshot(Function<StoreSnapshot, T> reader) {
@@ -130,40 +199,29 @@ final class ReplicaReconciler implements AutoCloseable {
             });
   }
 
-  private ReconcileProtocol.PassStatus pollPass(ReconcileProtocol.PassRequest request) {
-    var status = passesById.get(request.passId());
-    if (status != null) {
-      return getStatus(status);
-    }
-    if (passesById.size() >= MAX_PASS_COUNT
-        && !passesById.values().removeIf(other -> getStatus(other).finished())) {
-      throw StatementGate.createError(
-          "node=%s has %d passes waiting".formatted(environment.nodeName(), MAX_PASS_COUNT));
-    }
-    AtomicReference<Supplier<ReconcileProtocol.PassStatus>> newStatus =
-        new AtomicReference<>(() -> QUEUED);
-    passesById.put(request.passId(), newStatus);
-    passExecutor.execute(() -> runPass(request, newStatus));
-    return QUEUED;
+  private void runPass(ReconcileProtocol.PassRequest request, TaskState state)
+      throws IOException, InterruptedException {
+    verified =
+        new ReplicaPass(environment, replica, request, verified, state).verifyRange(schedule);
+    VerifiedContents.FILE.write(environment.disk(), verified);
   }
 
-  private void runPass(
-      ReconcileProtocol.PassRequest request,
-      AtomicReference<Supplier<ReconcileProtocol.PassStatus>> status) {
-    ReplicaPass pass = new ReplicaPass(environment, replica, request, verified);
-    status.set(() -> pass.getStatus(false, null));
+  /** A home replica that answers no report is left to a later run. */
+  private void runHomePass(ReconcileProtocol.PassRequest request, TaskState state)
+      throws IOException, InterruptedException {
+    Optional<ShardStore> store =
+        Futures.await(CompletableFuture.supplyAsync(home::findAnsweringStore, environment.loop()));
+    if (store.isEmpty()) {
+      return;
+    }
     try {
-      verified = pass.verifyRange(schedule);
-      VerifiedContents.FILE.write(environment.disk(), verified);
-      status.set(() -> pass.getStatus(true, null));
-    } catch (IOException | InterruptedException | RuntimeException e) {
-      LOGGER.warn("A reconciliation pass failed", e);
-      status.set(() -> pass.getStatus(true, String.valueOf(e.getMessage())));
+      VerifiedContents.HOME_FILE.write(
+          environment.disk(),
+          new HomePass(environment, store.get(), request, state)
+              .verifyRange(readVerified(VerifiedContents.HOME_FILE), homeSchedule));
+    } catch (CorruptStoreException _) {
+      // The node discards the store, and its successor starts unverified.
+      VerifiedContents.HOME_FILE.write(environment.disk(), VerifiedContents.EMPTY);
     }
-  }
-
-  private static ReconcileProtocol.PassStatus getStatus(
-      AtomicReference<Supplier<ReconcileProtocol.PassStatus>> status) {
-    return Objects.requireNonNull(status.get()).get();
   }
 }

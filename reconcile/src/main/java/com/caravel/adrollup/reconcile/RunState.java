@@ -2,12 +2,16 @@ package com.caravel.adrollup.reconcile;
 
 import com.caravel.adrollup.query.result.Timestamp;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,15 +21,18 @@ final class RunState {
   private static final Logger LOGGER = LoggerFactory.getLogger(RunState.class);
   private static final int MAX_LISTED_DIFFERENCE_COUNT = 1_000;
 
+  interface Task<T> {
+    void run(T argument) throws IOException, InterruptedException;
+  }
+
   private final NodeEnvironment environment;
   private final String id;
   private final Timestamp startedAt;
   private final Set<Difference> differences = new LinkedHashSet<>();
   private final Set<String> errors = new LinkedHashSet<>();
   private final Map<String, Double> progressByReplica = new HashMap<>();
+  private final Map<Long, TaskStatus> auditsByTaskId = new HashMap<>();
   private @Nullable Timestamp finishedAt;
-  private long logEventCount;
-  private double auditProgress;
   private long rowCount;
   private long differenceCount;
   private boolean repaired;
@@ -34,6 +41,24 @@ final class RunState {
     this.environment = environment;
     id = HexFormat.of().toHexDigits(environment.random().nextLong());
     startedAt = getCurrentTime();
+  }
+
+  /** Blocks until task has run for each of arguments. */
+  <T> void runInParallel(List<T> arguments, Task<T> task) {
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (T argument : arguments) {
+        executor.execute(() -> runTask(task, argument));
+      }
+    }
+  }
+
+  /** Runs task, and records its failure as an error. */
+  <T> void runTask(Task<T> task, T argument) {
+    try {
+      task.run(argument);
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      addError(Objects.requireNonNullElse(e.getMessage(), e.toString()));
+    }
   }
 
   synchronized void addDifference(Difference difference) {
@@ -53,13 +78,15 @@ final class RunState {
     errors.add(error);
   }
 
-  synchronized void recordAuditProgress(long eventCount, double share) {
-    auditProgress = share;
-    logEventCount += eventCount;
+  synchronized void recordAuditStatus(long taskId, TaskStatus status) {
+    TaskStatus previous = auditsByTaskId.put(taskId, status);
+    status.differences().stream()
+        .skip(previous == null ? 0 : previous.differences().size())
+        .forEach(this::addDifference);
   }
 
-  synchronized void recordPassStatus(String replica, ReconcileProtocol.PassStatus status) {
-    auditProgress = 1;
+  synchronized void recordPassStatus(String replica, TaskStatus status) {
+
     progressByReplica.merge(replica, status.progress(), Math::max);
     if (status.finished()) {
       rowCount += status.rowCount();
@@ -73,6 +100,10 @@ final class RunState {
   }
 
   synchronized RunStatus getStatus() {
+    double auditProgress =
+        progressByReplica.isEmpty()
+            ? auditsByTaskId.values().stream().mapToDouble(TaskStatus::progress).average().orElse(0)
+            : 1;
     double progress =
         finishedAt != null
             ? 1
@@ -89,7 +120,7 @@ final class RunState {
         finishedAt,
         getCurrentTime(),
         progress,
-        logEventCount,
+        auditsByTaskId.values().stream().mapToLong(TaskStatus::rowCount).sum(),
         rowCount,
         differenceCount,
         List.copyOf(differences),

@@ -8,6 +8,7 @@ import com.caravel.adrollup.transport.StateFile;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,6 +24,9 @@ record VerifiedContents(Set<HourDigest> hours, Set<String> rollupFiles) {
   static final StateFile<VerifiedContents> FILE =
       new StateFile<>("reconciled", 1, VerifiedContents.class);
 
+  static final StateFile<VerifiedContents> HOME_FILE =
+      new StateFile<>("reconciled-home", 1, VerifiedContents.class);
+
   private static final long HOUR_MS = Duration.ofHours(1).toMillis();
 
   boolean containsRange(StoreSnapshot snapshot, TimeRange range) {
@@ -30,6 +34,14 @@ record VerifiedContents(Set<HourDigest> hours, Set<String> rollupFiles) {
     return hours.containsAll(storedHours)
         && groupByDay(storedHours).keySet().stream()
             .allMatch(day -> listRollupSets(snapshot, day, range, rollupFiles).isEmpty());
+  }
+
+  /** Returns a mutable copy of hours, without those in range that are not among currentHours. */
+  Set<HourDigest> retainHours(List<HourDigest> currentHours, TimeRange range) {
+    Set<HourDigest> current = new HashSet<>(currentHours);
+    Set<HourDigest> retained = new HashSet<>(hours);
+    retained.removeIf(hour -> overlapsRange(hour, range) && !current.contains(hour));
+    return retained;
   }
 
   /** Returns the digests of the hours that overlap range. */

@@ -1,7 +1,6 @@
 package com.caravel.adrollup.replica;
 
 import com.caravel.adrollup.replica.ReplicaProtocol.ReadFileRequest;
-import com.caravel.adrollup.replica.ReplicaProtocol.SessionRequest;
 import com.caravel.adrollup.store.RepairPlan;
 import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.store.SnapshotDescriptor;
@@ -13,20 +12,28 @@ import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Replaces an empty, stale or corrupt store with a copy of a peer's files, without decoding them.
+ *
+ * <p>It copies in rounds. The first takes the peer's files while the peer flushes, and each further
+ * one takes what the peer has written since, so that little is left to fold from the sites.
  */
 final class FileRepair extends Repair {
-  private static final int CONCURRENT_FILE_COUNT = 4;
+  private static final Logger LOGGER = LoggerFactory.getLogger(FileRepair.class);
+  private static final int CONCURRENT_FILE_COUNT = 8;
   private static final int BLOCKS_IN_FLIGHT = 4;
   private static final long SYNC_INTERVAL_BYTES = 16 << 20;
+
+  /** After a shorter round, the mirrors still have what the peer has folded meanwhile. */
+  private static final long LONG_ROUND_MS = 15_000;
 
   /** Whether the copy may lack batches of the local coverage. */
   private final boolean discardLocal;
@@ -35,6 +42,9 @@ final class FileRepair extends Repair {
   private final boolean fromParent;
 
   private final Deque<FileEntry> remainingFiles = new ArrayDeque<>();
+  private CompletableFuture<?> preloads = CompletableFuture.allOf();
+  private int round;
+  private long previousRoundMs = Long.MAX_VALUE;
 
   FileRepair(ReplicaContext context, PeerMonitor source, boolean discardLocal) {
     super(context, source, "bytes");
@@ -57,7 +67,9 @@ final class FileRepair extends Repair {
         ? callSource(
             ReplicaProtocol.OPEN_INHERITANCE,
             new ReplicaProtocol.InheritanceRequest(sessionId, context.range()))
-        : callSource(ReplicaProtocol.OPEN_FILES, new SessionRequest(sessionId));
+        : callSource(
+            ReplicaProtocol.OPEN_FILES,
+            new ReplicaProtocol.OpenFilesRequest(sessionId, context.store().getCoverage()));
   }
 
   private CompletableFuture<Boolean> importFiles(RepairPlan plan, SnapshotDescriptor descriptor) {
@@ -66,16 +78,9 @@ final class FileRepair extends Repair {
       return CompletableFuture.completedFuture(false);
     }
     SnapshotImport target = plan.beginImport(descriptor);
-    List<FileEntry> files = target.getRequiredFiles();
-    recordSnapshot(descriptor.coverage(), files.stream().mapToLong(FileEntry::sizeBytes).sum());
-    files.stream()
-        .sorted(Comparator.comparingLong(FileEntry::sizeBytes))
-        .forEach(remainingFiles::addFirst);
-    List<CompletableFuture<Void>> workers =
-        IntStream.range(0, CONCURRENT_FILE_COUNT)
-            .mapToObj(_ -> Futures.repeatWhile(context.getLoop(), () -> copyNextFile(target)))
-            .toList();
-    return Futures.collectAll(workers)
+    queueFiles(target, descriptor);
+    return Futures.repeatWhile(context.getLoop(), () -> copyRound(target))
+        .thenCompose(_ -> preloads)
         .whenComplete(
             (_, failure) -> {
               if (failure != null) {
@@ -83,6 +88,56 @@ final class FileRepair extends Repair {
               }
             })
         .thenCompose(_ -> store.installImport(target, discardLocal));
+  }
+
+  private void queueFiles(SnapshotImport target, SnapshotDescriptor descriptor) {
+    remainingFiles.addAll(target.getRequiredFiles());
+    recordSnapshot(
+        descriptor.coverage(),
+        remainingFiles.stream()
+            .mapToLong(file -> file.sizeBytes() - target.getReceivedBytes(file.name()))
+            .sum());
+  }
+
+  /** Copies the queued files. Completes with whether it has queued those of another round. */
+  private CompletableFuture<Boolean> copyRound(SnapshotImport target) {
+    long startMs = context.getNowMs();
+    List<CompletableFuture<Void>> workers =
+        IntStream.range(0, CONCURRENT_FILE_COUNT)
+            .mapToObj(_ -> Futures.repeatWhile(context.getLoop(), () -> copyNextFile(target)))
+            .toList();
+    return Futures.collectAll(workers)
+        .thenCompose(_ -> finishRound(target, context.getNowMs() - startMs));
+  }
+
+  private CompletableFuture<Boolean> finishRound(SnapshotImport target, long durationMs) {
+    LOGGER.info("Copied round={} in {} ms: {}", round, durationMs, createStatus());
+    boolean repeats =
+        round == 0 || (durationMs > LONG_ROUND_MS && durationMs < previousRoundMs / 2);
+    previousRoundMs = durationMs;
+    if (fromParent || !repeats) {
+      return CompletableFuture.completedFuture(false);
+    }
+    return callSource(
+            ReplicaProtocol.ADVANCE_FILES,
+            new ReplicaProtocol.AdvanceFilesRequest(sessionId, ++round))
+        .thenApply(
+            response -> {
+              target.advanceSnapshot(response.body());
+              queueFiles(target, response.body());
+              return true;
+            });
+  }
+
+  private CompletableFuture<Boolean> preloadFile(SnapshotImport target, FileEntry file) {
+    return context
+        .getLoop()
+        .offload(
+            WorkerPool.FOLD,
+            () -> {
+              target.preloadFile(file.name());
+              return true;
+            });
   }
 
   private CompletableFuture<Boolean> copyNextFile(SnapshotImport target) {
@@ -97,7 +152,11 @@ final class FileRepair extends Repair {
                 remainingFiles.clear();
               }
             })
-        .thenApply(_ -> true);
+        .thenApply(
+            _ -> {
+              preloads = CompletableFuture.allOf(preloads, preloadFile(target, file));
+              return true;
+            });
   }
 
   /** Reads the blocks of one file ahead, and writes them in order. */
@@ -113,6 +172,9 @@ final class FileRepair extends Repair {
     FileCopy(FileEntry file, SnapshotImport target) {
       this.file = file;
       this.target = target;
+      readOffset = target.getReceivedBytes(file.name());
+      writeOffset = readOffset;
+      syncedOffset = readOffset;
     }
 
     /** Completes with whether another block follows. An empty file has one empty block. */

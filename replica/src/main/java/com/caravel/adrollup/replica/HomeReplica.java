@@ -15,6 +15,7 @@ import com.caravel.adrollup.transport.WorkerPool;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -89,6 +90,15 @@ public final class HomeReplica {
     }
     snapshot.close();
     return null;
+  }
+
+  /** Returns the store while {@link #pinSnapshot} succeeds. It is discarded once it is corrupt. */
+  public Optional<ShardStore> findAnsweringStore() {
+    try (StoreSnapshot snapshot = pinSnapshot()) {
+      return snapshot == null || store == null
+          ? Optional.empty()
+          : Optional.of(store.getContext().store());
+    }
   }
 
   /** Thread-safe. */

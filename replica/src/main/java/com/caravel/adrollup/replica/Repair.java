@@ -65,7 +65,7 @@ abstract sealed class Repair permits FileRepair, RowRepair {
 
   final void recordSnapshot(Coverage snapshotCoverage, long snapshotCount) {
     coverage = snapshotCoverage;
-    totalCount = snapshotCount;
+    totalCount += snapshotCount;
   }
 
   final void recordProgress(long count) {

@@ -33,9 +33,20 @@ public final class ReplicaProtocol {
   static final Endpoint<ReadRowsRequest, Empty> READ_ROWS =
       new Endpoint<>("replica.read_rows", ReadRowsRequest.class, Empty.class, Access.CENTRAL);
 
-  static final Endpoint<SessionRequest, SnapshotDescriptor> OPEN_FILES =
+  static final Endpoint<OpenFilesRequest, SnapshotDescriptor> OPEN_FILES =
       new Endpoint<>(
-          "replica.open_files", SessionRequest.class, SnapshotDescriptor.class, Access.CENTRAL);
+          "replica.open_files", OpenFilesRequest.class, SnapshotDescriptor.class, Access.CENTRAL);
+
+  /**
+   * Replaces a session's files by the present ones, which contain all that the replica had folded
+   * when the session was opened.
+   */
+  static final Endpoint<AdvanceFilesRequest, SnapshotDescriptor> ADVANCE_FILES =
+      new Endpoint<>(
+          "replica.advance_files",
+          AdvanceFilesRequest.class,
+          SnapshotDescriptor.class,
+          Access.CENTRAL);
 
   /** Like {@link #OPEN_FILES}, for a child shard that has yet to fold anything. */
   static final Endpoint<InheritanceRequest, SnapshotDescriptor> OPEN_INHERITANCE =
@@ -50,7 +61,8 @@ public final class ReplicaProtocol {
   static final Endpoint<SessionRequest, Empty> CLOSE_SESSION =
       new Endpoint<>("replica.close_session", SessionRequest.class, Empty.class, Access.CENTRAL);
 
-  static final int FILE_BLOCK_BYTES = 1 << 20;
+  /** Below half of the smallest G1 region, so that no block is a humongous allocation. */
+  static final int FILE_BLOCK_BYTES = 480 << 10;
 
   private ReplicaProtocol() {}
 
@@ -68,6 +80,12 @@ public final class ReplicaProtocol {
 
   /** Identifies a pinned snapshot by a random number that the caller chose. */
   record SessionRequest(long sessionId) {}
+
+  /** Waits for a flush only if the files lack part of localCoverage. */
+  record OpenFilesRequest(long sessionId, Coverage localCoverage) {}
+
+  /** A repeated round, counted from 1, changes nothing. */
+  record AdvanceFilesRequest(long sessionId, int round) {}
 
   record InheritanceRequest(long sessionId, HashRange range) {}
 

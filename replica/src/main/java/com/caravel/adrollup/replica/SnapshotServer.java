@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Pins snapshots for repairing peers, and serves their rows and files. Event loop only. */
@@ -31,7 +30,8 @@ final class SnapshotServer {
     void close();
   }
 
-  private record FileSource(FileSnapshot files) implements Source {
+  /** Holds files, and the flush that began with their session. */
+  private record FileSource(FileSnapshot files, CompletableFuture<?> flush) implements Source {
     @Override
     public void close() {
       files.close();
@@ -44,6 +44,7 @@ final class SnapshotServer {
     CompletableFuture<ByteBuffer> latestPage =
         CompletableFuture.completedFuture(ByteBuffer.allocate(0));
     long latestPageIndex = -1;
+    int round;
     long expiryMs;
 
     Session(CompletableFuture<Source> source) {
@@ -86,9 +87,8 @@ final class SnapshotServer {
                 request.body().shardRange(),
                 () -> RowPager.openHomeRows(context, request.body())));
     rpc.register(ReplicaProtocol.READ_ROWS, (_, request) -> readRows(request.body()));
-    rpc.register(
-        ReplicaProtocol.OPEN_FILES,
-        (_, request) -> openFiles(request.body().sessionId(), FileSnapshot::getDescriptor));
+    rpc.register(ReplicaProtocol.OPEN_FILES, (_, request) -> openFiles(request.body()));
+    rpc.register(ReplicaProtocol.ADVANCE_FILES, (_, request) -> advanceFiles(request.body()));
     rpc.register(ReplicaProtocol.OPEN_INHERITANCE, (_, request) -> openInheritance(request.body()));
     rpc.register(ReplicaProtocol.READ_FILE, (_, request) -> readFile(request.body()));
     rpc.register(
@@ -149,17 +149,44 @@ final class SnapshotServer {
       ReplicaProtocol.InheritanceRequest request) {
     long rawFloorMs = context.environment().settings().get(RetentionSettings.RAW_FLOOR);
     boolean firstChild = request.range().start() == context.range().start();
-    return openFiles(
-        request.sessionId(), files -> files.describeInheritance(rawFloorMs, firstChild));
+    return pinFiles(request.sessionId(), true)
+        .thenApply(files -> Message.of(files.describeInheritance(rawFloorMs, firstChild)));
   }
 
   private CompletableFuture<Message<SnapshotDescriptor>> openFiles(
-      long sessionId, Function<FileSnapshot, SnapshotDescriptor> selection) {
+      ReplicaProtocol.OpenFilesRequest request) {
+    boolean waitsForFlush =
+        !context.store().getDurableCoverage().containsAll(request.localCoverage());
+    return pinFiles(request.sessionId(), waitsForFlush)
+        .thenApply(files -> Message.of(files.getDescriptor()));
+  }
+
+  private CompletableFuture<FileSnapshot> pinFiles(long sessionId, boolean waitsForFlush) {
     return openSession(
             sessionId,
-            () ->
-                context.store().flush().thenApply(_ -> new FileSource(context.store().pinFiles())))
-        .thenApply(source -> Message.of(selection.apply(((FileSource) source).files())));
+            () -> {
+              CompletableFuture<?> flush = context.store().flush();
+              return (waitsForFlush ? flush : CompletableFuture.allOf())
+                  .thenApply(_ -> new FileSource(context.store().pinFiles(), flush));
+            })
+        .thenApply(source -> ((FileSource) source).files());
+  }
+
+  private CompletableFuture<Message<SnapshotDescriptor>> advanceFiles(
+      ReplicaProtocol.AdvanceFilesRequest request) {
+    Session earlier = getSession(request.sessionId());
+    if (request.round() > earlier.round) {
+      CompletableFuture<?> flush =
+          earlier.source.thenCompose(source -> ((FileSource) source).flush());
+      Session later =
+          new Session(flush.thenApply(_ -> new FileSource(context.store().pinFiles(), flush)));
+      later.round = request.round();
+      sessionsById.put(request.sessionId(), later);
+      earlier.close();
+    }
+    return getSession(request.sessionId())
+        .source
+        .thenApply(source -> Message.of(((FileSource) source).files().getDescriptor()));
   }
 
   private CompletableFuture<Message<Empty>> readFile(ReadFileRequest request) {

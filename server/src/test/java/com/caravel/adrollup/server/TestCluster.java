@@ -52,13 +52,17 @@ public final class TestCluster implements AutoCloseable {
 
   /** Creates the site {@code east} and one shard, whose URLs have the given scheme. */
   public TestCluster(Path root, String scheme) throws IOException {
+    this(root, scheme, 1);
+  }
+
+  public TestCluster(Path root, String scheme, int shardCount) throws IOException {
     directory = new ClusterDirectory(root);
-    Iterator<Integer> ports = findFreePorts(12).iterator();
+    Iterator<Integer> ports = findFreePorts(6 * (1 + shardCount)).iterator();
     Topology layout =
         Topology.create(
             "test",
             List.of("east"),
-            1,
+            shardCount,
             Settings.DEFAULTS,
             (name, role) ->
                 new NodeSpec(
@@ -100,7 +104,7 @@ public final class TestCluster implements AutoCloseable {
   }
 
   /**
-   * Starts all six nodes with all features, and waits until they are ready. Every later response is
+   * Starts all nodes with all features, and waits until they are ready. Every later response is
    * checked against the OpenAPI document.
    */
   public void startAllNodes() throws Exception {

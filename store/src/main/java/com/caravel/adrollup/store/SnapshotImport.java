@@ -6,8 +6,23 @@ import java.util.List;
 
 /** Receives the files of a {@link SnapshotDescriptor}, for {@link ShardStore#installImport}. */
 public interface SnapshotImport extends AutoCloseable {
-  /** Returns the files of the descriptor that must be written. */
+  /** Returns the files of the descriptor that are not complete yet, in the best order to copy. */
   List<SnapshotDescriptor.FileEntry> getRequiredFiles();
+
+  /** Returns the length of the complete prefix of name from an earlier snapshot, or 0. */
+  long getReceivedBytes(String name);
+
+  /**
+   * Changes to a later snapshot from the same running store, and keeps the received files that it
+   * shares. No write may be running.
+   */
+  void advanceSnapshot(SnapshotDescriptor later);
+
+  /**
+   * Does in advance the computation that installing needs for name, a complete file. Optional.
+   * Blocks, and may run concurrently with writes and {@link #advanceSnapshot}.
+   */
+  void preloadFile(String name) throws IOException;
 
   /**
    * Appends the remaining bytes of contents to the file called name in the descriptor. Blocks.

@@ -61,10 +61,10 @@ public interface StoreSnapshot extends AutoCloseable {
   long[] findAbsentBodies(List<BodyProbes> probes);
 
   /**
-   * Passes the hashes of the winning bodies in [fromMs, toMs) to visitor, one advertiser's day
+   * Passes the hashes of the winning bodies that request selects to visitor, one advertiser's day
    * after another. Call it on a worker.
    */
-  void visitHashes(long fromMs, long toMs, Consumer<RowHashes> visitor);
+  void visitHashes(ExportRequest request, Consumer<RowHashes> visitor);
 
   /**
    * Lists the rollups of one UTC day whose raw rows have not expired, except those in skippedFiles.

@@ -188,6 +188,36 @@ class CorruptionAndTransferTest {
     target.assertContents(events);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copiesOnlyTheNewBytesOfALaterSnapshot(boolean compacts) throws IOException {
+    StoreFixture target = new StoreFixture(2, SETTINGS);
+    List<Event> laterEvents =
+        generator.createEvents(300).stream()
+            .map(event -> event.toBuilder().setCampaign(987_654).build())
+            .toList();
+    try (FileSnapshot first = source.getStore().pinFiles()) {
+      SnapshotImport snapshotImport = target.importFiles(first);
+      source.foldEvents(1, laterEvents);
+      source.await(source.getStore().flush());
+      if (compacts) {
+        source.await(source.getStore().compact());
+      }
+      try (FileSnapshot later = source.getStore().pinFiles()) {
+        snapshotImport.advanceSnapshot(later.getDescriptor());
+        SnapshotDescriptor.FileEntry dictionary = first.getDescriptor().files().getFirst();
+        assertThat(snapshotImport.getRequiredFiles())
+            .doesNotContainAnyElementsOf(first.getDescriptor().files())
+            .anyMatch(file -> file.name().equals(dictionary.name()));
+        assertThat(snapshotImport.getReceivedBytes(dictionary.name()))
+            .isEqualTo(dictionary.sizeBytes());
+        StoreFixture.copyFiles(later, snapshotImport);
+        assertThat(target.await(target.getStore().installImport(snapshotImport))).isTrue();
+      }
+    }
+    target.assertContents(Stream.concat(events.stream(), laterEvents.stream()).toList());
+  }
+
   @Test
   void rejectsCorruptAndIncompleteImport() throws IOException {
     StoreFixture target = new StoreFixture(2, SETTINGS);

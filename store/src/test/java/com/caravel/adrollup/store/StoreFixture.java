@@ -105,12 +105,19 @@ final class StoreFixture {
         Json.fromBytes(
             ByteBuffer.wrap(Json.toBytes(source.getDescriptor())), SnapshotDescriptor.class);
     SnapshotImport snapshotImport = await(store.planRepair()).beginImport(descriptor);
-    for (SnapshotDescriptor.FileEntry file : snapshotImport.getRequiredFiles()) {
-      for (long offset = 0; offset < file.sizeBytes(); offset += 5000) {
-        snapshotImport.writeFile(file.name(), offset, source.readFile(file.name(), offset, 5000));
-      }
-    }
+    copyFiles(source, snapshotImport);
     return snapshotImport;
+  }
+
+  static void copyFiles(FileSnapshot source, SnapshotImport target) throws IOException {
+    for (SnapshotDescriptor.FileEntry file : target.getRequiredFiles()) {
+      for (long offset = target.getReceivedBytes(file.name());
+          offset < file.sizeBytes();
+          offset += 5000) {
+        target.writeFile(file.name(), offset, source.readFile(file.name(), offset, 5000));
+      }
+      target.preloadFile(file.name());
+    }
   }
 
   List<String> listPaths(String suffix) {

@@ -1,7 +1,6 @@
 package com.caravel.adrollup.benchmarks.scenario;
 
 import com.caravel.adrollup.benchmarks.load.TimeWindow;
-import com.caravel.adrollup.cli.Main;
 import com.caravel.adrollup.cli.local.link.LinkConditions;
 import com.caravel.adrollup.cli.local.link.LinkControl;
 import com.caravel.adrollup.client.ApiException;
@@ -146,15 +145,7 @@ final class FaultScenarios {
 
   private static void changeSetting(ScenarioLoad load, String assignment)
       throws IOException, InterruptedException, TimeoutException {
-    if (Main.runCommand(
-            "topology",
-            "set",
-            assignment,
-            "--data-dir",
-            load.cluster.getDirectory().root().toString())
-        != 0) {
-      throw new IOException("Cannot set " + assignment);
-    }
+    load.changeSetting(assignment);
     load.waitForWatermark();
   }
 

@@ -68,6 +68,9 @@ final class ReconciliationScenario implements Scenario {
       for (int repetition = 0; repetition < 2; repetition++) {
         lines.add("at rest: " + measureCpu(load, central));
       }
+      int nodeCount = cluster.getNodes(NodeRole.CENTRAL).size();
+      load.changeSetting("reconcile_audit_nodes=" + nodeCount);
+      lines.add("at rest, audited by %d nodes: %s".formatted(nodeCount, measureCpu(load, central)));
       load.setLoad(1, 1);
       return () ->
           lines

@@ -8,6 +8,7 @@ import com.caravel.adrollup.benchmarks.load.QuerySelection;
 import com.caravel.adrollup.benchmarks.load.TimeWindow;
 import com.caravel.adrollup.benchmarks.load.Timing;
 import com.caravel.adrollup.benchmarks.load.WorkloadOptions;
+import com.caravel.adrollup.cli.Main;
 import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.cli.local.LocalCluster;
 import com.caravel.adrollup.model.topology.NodeRole;
@@ -87,6 +88,14 @@ final class ScenarioLoad implements AutoCloseable {
     ingest.setRate(eventShare * workload.eventRate);
     reports.setRate(queryShare * workload.queryRate);
     freshness.setRate(Math.min(eventShare, queryShare) * 12);
+  }
+
+  void changeSetting(String assignment) throws IOException {
+    if (Main.runCommand(
+            "topology", "set", assignment, "--data-dir", cluster.getDirectory().root().toString())
+        != 0) {
+      throw new IOException("Cannot set " + assignment);
+    }
   }
 
   void setCut(String site, boolean cut) throws IOException {

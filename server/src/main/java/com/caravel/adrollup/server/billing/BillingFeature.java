@@ -14,6 +14,7 @@ import com.caravel.adrollup.reconcile.Reconciler;
 import com.caravel.adrollup.reconcile.RunStatus;
 import com.caravel.adrollup.reconcile.StatementGate;
 import com.caravel.adrollup.reconcile.statement.StatementService;
+import com.caravel.adrollup.replica.HomeReplica;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.http.Exchange;
@@ -43,7 +44,8 @@ public final class BillingFeature implements Feature {
     NodeEnvironment environment = node.getEnvironment();
     Replica replica = node.getComponent(Replica.class);
     DocumentStore documents = node.getComponent(DocumentStore.class);
-    Reconciler reconciler = new Reconciler(environment, replica, documents);
+    Reconciler reconciler =
+        new Reconciler(environment, replica, node.getComponent(HomeReplica.class), documents);
     reconciler.start();
     node.addResource(reconciler);
     node.getRouter()

@@ -145,6 +145,6 @@ components:
           items:
             type: object
             properties:
-              kind: {enum: [raw_rows, rollup, replica, site_log]}
+              kind: {enum: [raw_rows, rollup, replica, site_log, home_replica]}
               node: {type: string}
               detail: {type: string}

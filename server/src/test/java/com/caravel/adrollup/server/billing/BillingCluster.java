@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.reconcile.ReconcileSettings;
 import com.caravel.adrollup.server.TestCluster;
 import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.setup.ClusterInitializer;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -26,11 +28,17 @@ public final class BillingCluster implements AutoCloseable {
   public final TestCluster nodes;
 
   BillingCluster(Path root) throws Exception {
-    this(root, Map.of(StoreSettings.ROLLUP_MIN_ROWS.key(), "1"));
+    this(
+        root,
+        Map.of(StoreSettings.ROLLUP_MIN_ROWS.key(), "1", ReconcileSettings.AUDIT_NODES.key(), "3"));
   }
 
   public BillingCluster(Path root, Map<String, String> settings) throws Exception {
-    nodes = new TestCluster(root, "http");
+    this(root, settings, 1);
+  }
+
+  BillingCluster(Path root, Map<String, String> settings, int shardCount) throws Exception {
+    nodes = new TestCluster(root, "http", shardCount);
     new ClusterInitializer(nodes.getDirectory()).updateSettings(settings);
     nodes.startAllNodes();
   }
@@ -69,6 +77,16 @@ public final class BillingCluster implements AutoCloseable {
         });
     assertThat(response.get().statusCode()).as("%s", response.get().body()).isIn(200, 202);
     return Json.MAPPER.readTree(response.get().body());
+  }
+
+  /** Runs a reconciliation on central-1, which must have no errors. */
+  JsonNode reconcile(boolean full) throws Exception {
+    fetchJson("central-1", "/v1/reconciliation", Map.of("full", full));
+    Callable<JsonNode> fetchRun =
+        () -> fetchJson("central-1", "/v1/reconciliation", null).at("/runs/0");
+    TestCluster.waitUntil(() -> fetchRun.call().hasNonNull("finished_at"));
+    assertThat(fetchRun.call().get("errors")).isEmpty();
+    return fetchRun.call();
   }
 
   @Override

@@ -18,7 +18,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -42,7 +41,7 @@ class ReconciliationTest {
                 index -> BillingCluster.createEvent(index, BillingCluster.MARCH_MS + index, 10))
             .toList());
     compactFaultyNode();
-    assertThat(reconcile(true).get("differences")).isEmpty();
+    assertThat(cluster.reconcile(true).get("differences")).isEmpty();
   }
 
   @AfterAll
@@ -123,24 +122,15 @@ class ReconciliationTest {
 
   private static void assertRepaired(String expectedKind) throws Exception {
     waitUntilFolded();
-    JsonNode run = reconcile(true);
+    JsonNode run = cluster.reconcile(true);
     assertThat(run.findValuesAsText("kind")).as("%s", run).contains(expectedKind);
     assertThat(run.get("repaired").asBoolean()).as("%s", run).isTrue();
     waitUntilFolded();
-    assertThat(reconcile(true).get("differences")).isEmpty();
-    assertThat(reconcile(false).get("row_count").asLong()).isZero();
+    assertThat(cluster.reconcile(true).get("differences")).isEmpty();
+    assertThat(cluster.reconcile(false).get("row_count").asLong()).isZero();
     assertThat(getStore(FAULTY_NODE).getStatus().eventCount())
         .isEqualTo(getStore("central-1").getStatus().eventCount())
         .isBetween((long) EVENT_COUNT, EVENT_COUNT + 2L);
-  }
-
-  private static JsonNode reconcile(boolean full) throws Exception {
-    cluster.fetchJson("central-1", "/v1/reconciliation", Map.of("full", full));
-    Callable<JsonNode> fetchRun =
-        () -> cluster.fetchJson("central-1", "/v1/reconciliation", null).at("/runs/0");
-    TestCluster.waitUntil(() -> fetchRun.call().hasNonNull("finished_at"));
-    assertThat(fetchRun.call().get("errors")).isEmpty();
-    return fetchRun.call();
   }
 
   private static void replaceFirstPartition(

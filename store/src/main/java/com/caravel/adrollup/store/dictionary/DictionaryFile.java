@@ -44,14 +44,17 @@ public record DictionaryFile(Dictionary dictionary, FileEntry entry, List<Intege
   }
 
   public static DictionaryFile load(Disk disk, FileEntry entry) throws IOException {
-    Dictionary dictionary = new Dictionary();
-    readChunks(disk, entry, chunk -> addTuples(chunk, dictionary));
-    return new DictionaryFile(dictionary, entry, getTupleCounts(dictionary));
+    return loadTuples(disk, entry, 0, new Dictionary());
+  }
+
+  /** Adds the tuples of longerEntry, a longer prefix of the same file, to the dictionary. */
+  public DictionaryFile loadRemainder(Disk disk, FileEntry longerEntry) throws IOException {
+    return loadTuples(disk, longerEntry, entry.sizeBytes(), dictionary);
   }
 
   /** Reads the prefix and throws unless every checksum is right. */
   public static void verifyFile(Disk disk, FileEntry entry) throws IOException {
-    readChunks(disk, entry, _ -> {});
+    readChunks(disk, entry, 0, _ -> {});
   }
 
   /** Appends and syncs the tuples that were added since this prefix, and returns the new prefix. */
@@ -76,6 +79,12 @@ public record DictionaryFile(Dictionary dictionary, FileEntry entry, List<Intege
       }
       return new DictionaryFile(dictionary, new FileEntry(entry.name(), file.size()), newCounts);
     }
+  }
+
+  private static DictionaryFile loadTuples(
+      Disk disk, FileEntry entry, long startOffset, Dictionary dictionary) throws IOException {
+    readChunks(disk, entry, startOffset, chunk -> addTuples(chunk, dictionary));
+    return new DictionaryFile(dictionary, entry, getTupleCounts(dictionary));
   }
 
   private static List<Integer> getTupleCounts(Dictionary dictionary) {
@@ -112,12 +121,12 @@ public record DictionaryFile(Dictionary dictionary, FileEntry entry, List<Intege
     }
   }
 
-  private static void readChunks(Disk disk, FileEntry entry, Consumer<byte[]> consumer)
-      throws IOException {
+  private static void readChunks(
+      Disk disk, FileEntry entry, long startOffset, Consumer<byte[]> consumer) throws IOException {
     String path = StoreDirectory.getPath(entry.name());
     try (DiskFile file = disk.open(path)) {
       checkSize(file, entry);
-      for (long position = 0; position < entry.sizeBytes(); ) {
+      for (long position = startOffset; position < entry.sizeBytes(); ) {
         byte[] chunk = readChunk(path, file, position, entry.sizeBytes() - position);
         consumer.accept(chunk);
         position += chunk.length;

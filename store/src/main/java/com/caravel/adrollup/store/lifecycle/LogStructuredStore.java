@@ -200,7 +200,7 @@ public final class LogStructuredStore implements ShardStore {
 
   @Override
   public FileSnapshot pinFiles() {
-    return new PinnedFiles(state.getDirectory().getDisk(), state.pinView().version());
+    return new PinnedFiles(state.getDirectory(), state.pinView().version());
   }
 
   @Override

@@ -79,8 +79,8 @@ public final class PinnedSnapshot implements StoreSnapshot {
   }
 
   @Override
-  public void visitHashes(long fromMs, long toMs, Consumer<RowHashes> visitor) {
-    ViewExport.visitHashes(view, ExportRequest.ofTimeRange(fromMs, toMs), visitor);
+  public void visitHashes(ExportRequest request, Consumer<RowHashes> visitor) {
+    ViewExport.visitHashes(view, request, visitor);
   }
 
   @Override

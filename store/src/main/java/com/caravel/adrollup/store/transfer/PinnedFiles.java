@@ -15,13 +15,15 @@ import com.caravel.adrollup.store.version.Contents;
 import com.caravel.adrollup.store.version.Manifest;
 import com.caravel.adrollup.store.version.Partition;
 import com.caravel.adrollup.store.version.Progress;
+import com.caravel.adrollup.store.version.Recovery;
 import com.caravel.adrollup.store.version.Version;
-import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.DiskFile;
+import com.caravel.adrollup.transport.UnreadableFileException;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
@@ -33,15 +35,15 @@ import java.util.stream.Stream;
 
 /** A {@link FileSnapshot} that owns one reference to a version. */
 public final class PinnedFiles implements FileSnapshot {
-  private final Disk disk;
+  private final StoreDirectory directory;
   private final Version version;
   private final SnapshotDescriptor descriptor;
   private final Map<String, FileEntry> entriesByName = new HashMap<>();
   private final Map<String, DataFile> mappedFilesByName = new HashMap<>();
   private final AtomicBoolean closed = new AtomicBoolean();
 
-  public PinnedFiles(Disk disk, Version version) {
-    this.disk = disk;
+  public PinnedFiles(StoreDirectory directory, Version version) {
+    this.directory = directory;
     this.version = version;
     descriptor = describeContents(version.getContents());
     descriptor.files().forEach(entry -> entriesByName.put(entry.name(), entry));
@@ -93,9 +95,19 @@ public final class PinnedFiles implements FileSnapshot {
               .formatted(name, offset, length));
     }
     byte[] contents = new byte[(int) Math.min(length, entry.sizeBytes() - offset)];
-    DataFile mappedFile = mappedFilesByName.get(name);
-    if (mappedFile != null) {
-      // Compaction may have deleted the file, but the version keeps its mapping.
+    // Unlike the mapping, a descriptor reads ahead, and reports errors as exceptions.
+    try (DiskFile file = directory.getDisk().open(StoreDirectory.getPath(name))) {
+      file.read(offset, ByteBuffer.wrap(contents));
+    } catch (UnreadableFileException e) {
+      directory.corruptionListener().accept(Recovery.describeCorruption(e));
+      throw e;
+    } catch (NoSuchFileException e) {
+      // Compaction has deleted the file, but the version keeps its mapping.
+      DataFile mappedFile = mappedFilesByName.get(name);
+      if (mappedFile == null) {
+        throw e;
+      }
+      mappedFile.getSource().prefetchBytes(offset, offset + contents.length);
       MemorySegment.copy(
           mappedFile.getSource().getBytes(),
           ValueLayout.JAVA_BYTE,
@@ -103,10 +115,6 @@ public final class PinnedFiles implements FileSnapshot {
           contents,
           0,
           contents.length);
-    } else {
-      try (DiskFile file = disk.open(StoreDirectory.getPath(name))) {
-        file.read(offset, ByteBuffer.wrap(contents));
-      }
     }
     return ByteBuffer.wrap(contents);
   }

@@ -14,11 +14,13 @@ import com.caravel.adrollup.transport.DiskFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -31,51 +33,90 @@ public final class StagedImport implements SnapshotImport {
       List.of(DictionaryFile.EXTENSION, Segment.EXTENSION, RollupFile.EXTENSION);
 
   private final StoreDirectory directory;
-  private final SnapshotDescriptor descriptor;
-  private final List<FileEntry> requiredFiles;
+
   private final @Nullable CorruptDays corruptDays;
-  private final Map<String, FileEntry> localEntriesByName = new TreeMap<>();
-  private final Set<String> verifiedNames = ConcurrentHashMap.newKeySet();
+  private final Map<String, FileEntry> localEntriesByName = new ConcurrentSkipListMap<>();
+
+  /** The local files, or prefixes of dictionaries, that are synced and verified. */
+  private final Map<String, FileEntry> verifiedEntriesByName = new ConcurrentHashMap<>();
+
+  private final AtomicBoolean preloadStarted = new AtomicBoolean();
   private final AtomicBoolean closed = new AtomicBoolean();
+
+  /** The first snapshot's newest dictionary. Preloading older ones too could exhaust the memory. */
+  private final String preloadedName;
+
+  private volatile @Nullable DictionaryFile preloaded;
+  private volatile SnapshotDescriptor descriptor;
 
   /** Receives all files of descriptor. */
   public StagedImport(StoreDirectory directory, SnapshotDescriptor descriptor) {
-    this(directory, descriptor, descriptor.files(), null);
+    this(directory, descriptor, null);
   }
 
   private StagedImport(
-      StoreDirectory directory,
-      SnapshotDescriptor descriptor,
-      List<FileEntry> requiredFiles,
-      @Nullable CorruptDays corruptDays) {
+      StoreDirectory directory, SnapshotDescriptor descriptor, @Nullable CorruptDays corruptDays) {
     this.directory = directory;
     this.descriptor = descriptor;
-    this.requiredFiles = requiredFiles;
     this.corruptDays = corruptDays;
-    for (FileEntry entry : requiredFiles) {
-      String extension = EXTENSIONS.stream().filter(entry.name()::endsWith).findFirst().orElse("");
-      localEntriesByName.put(
-          entry.name(), new FileEntry(directory.createFileName(extension), entry.sizeBytes()));
-    }
+    preloadedName =
+        descriptor.files().stream()
+            .filter(StagedImport::isDictionary)
+            .map(FileEntry::name)
+            .reduce("", (_, newer) -> newer);
+    advanceSnapshot(descriptor);
   }
 
   /** Receives only the files that replace corruptDays, if descriptor has suitable ones. */
   public static StagedImport createForCorruptDays(
       StoreDirectory directory, SnapshotDescriptor descriptor, CorruptDays corruptDays) {
-    try {
-      Manifest peer = PinnedFiles.decodeManifest(descriptor);
-      return corruptDays.isRepairableFrom(peer)
-          ? new StagedImport(
-              directory, descriptor, corruptDays.selectReplacement(peer).listFiles(), corruptDays)
-          : new StagedImport(directory, descriptor);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return new StagedImport(
+        directory,
+        descriptor,
+        corruptDays.isRepairableFrom(decodeManifest(descriptor)) ? corruptDays : null);
+  }
+
+  /** Dictionaries must also be loaded, and small files fill the gaps at the end. */
+  @Override
+  public List<FileEntry> getRequiredFiles() {
+    return descriptor.files().stream()
+        .filter(entry -> localEntriesByName.containsKey(entry.name()) && !isVerified(entry.name()))
+        .sorted(
+            Comparator.comparing(StagedImport::isDictionary)
+                .thenComparingLong(FileEntry::sizeBytes)
+                .reversed())
+        .toList();
   }
 
   @Override
-  public List<FileEntry> getRequiredFiles() {
-    return requiredFiles;
+  public long getReceivedBytes(String name) {
+    FileEntry verified = verifiedEntriesByName.get(name);
+    return verified == null ? 0 : verified.sizeBytes();
+  }
+
+  @Override
+  public void advanceSnapshot(SnapshotDescriptor later) {
+    Set<String> obsoleteNames = new TreeSet<>(localEntriesByName.keySet());
+    for (FileEntry entry : selectContents(later).listFiles()) {
+      String extension = EXTENSIONS.stream().filter(entry.name()::endsWith).findFirst().orElse("");
+      String localName =
+          obsoleteNames.remove(entry.name())
+              ? getLocalEntry(entry.name()).name()
+              : directory.createFileName(extension);
+      localEntriesByName.put(entry.name(), new FileEntry(localName, entry.sizeBytes()));
+    }
+    directory.deleteLater(obsoleteNames.stream().map(name -> getLocalEntry(name).name()).toList());
+    localEntriesByName.keySet().removeAll(obsoleteNames);
+    verifiedEntriesByName.keySet().removeAll(obsoleteNames);
+    descriptor = later;
+  }
+
+  @Override
+  public void preloadFile(String name) throws IOException {
+    FileEntry entry = verifiedEntriesByName.get(name);
+    if (name.equals(preloadedName) && entry != null && !preloadStarted.getAndSet(true)) {
+      preloaded = DictionaryFile.load(directory.getDisk(), entry);
+    }
   }
 
   /** Returns the coverage of the other store, which can exceed that of {@link #openFiles}. */
@@ -98,7 +139,7 @@ public final class StagedImport implements SnapshotImport {
     FileEntry entry = getLocalEntry(name);
     String path = StoreDirectory.getPath(entry.name());
     long endOffset = offset + contents.remaining();
-    if (closed.get() || endOffset > entry.sizeBytes() || verifiedNames.contains(name)) {
+    if (closed.get() || endOffset > entry.sizeBytes() || isVerified(name)) {
       throw new IOException(
           "The import does not accept bytes up to endOffset=%d of name=%s"
               .formatted(endOffset, name));
@@ -113,7 +154,7 @@ public final class StagedImport implements SnapshotImport {
       if (endOffset == entry.sizeBytes()) {
         file.sync();
         Manifest.verifyFile(directory.getDisk(), entry);
-        verifiedNames.add(name);
+        verifiedEntriesByName.put(name, entry);
       }
     }
   }
@@ -135,10 +176,9 @@ public final class StagedImport implements SnapshotImport {
 
   /** Opens the received files, each with one reference for the caller. Blocks. */
   public Contents openFiles() throws IOException {
-    Manifest peer = PinnedFiles.decodeManifest(descriptor);
-    Manifest manifest = corruptDays == null ? peer : corruptDays.selectReplacement(peer);
+    Manifest manifest = selectContents(descriptor);
     for (FileEntry entry : manifest.listFiles()) {
-      if (!verifiedNames.contains(entry.name())
+      if (!isVerified(entry.name())
           || getLocalEntry(entry.name()).sizeBytes() != entry.sizeBytes()) {
         throw new IOException("The import has not received all of name=" + entry.name());
       }
@@ -146,7 +186,7 @@ public final class StagedImport implements SnapshotImport {
     directory.getDisk().syncDirectory(StoreDirectory.PATH);
     Manifest received = manifest.renameFiles(entry -> getLocalEntry(entry.name()));
     return (corruptDays == null ? received : corruptDays.applyReplacement(received))
-        .openFiles(directory);
+        .openFiles(directory, preloaded);
   }
 
   public void deleteFiles() {
@@ -166,5 +206,29 @@ public final class StagedImport implements SnapshotImport {
       throw new IllegalArgumentException("The snapshot has no file with name=" + name);
     }
     return entry;
+  }
+
+  private boolean isVerified(String name) {
+    return getLocalEntry(name).equals(verifiedEntriesByName.get(name));
+  }
+
+  private Manifest selectContents(SnapshotDescriptor snapshot) {
+    Manifest peer = decodeManifest(snapshot);
+    if (corruptDays != null && !corruptDays.isRepairableFrom(peer)) {
+      throw new IllegalStateException("The snapshot can no longer replace the corrupt days");
+    }
+    return corruptDays == null ? peer : corruptDays.selectReplacement(peer);
+  }
+
+  private static Manifest decodeManifest(SnapshotDescriptor snapshot) {
+    try {
+      return PinnedFiles.decodeManifest(snapshot);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static boolean isDictionary(FileEntry entry) {
+    return entry.name().endsWith(DictionaryFile.EXTENSION);
   }
 }

@@ -125,9 +125,18 @@ public record Manifest(
 
   /** Loads the dictionaries and maps the other files, each with one reference for the caller. */
   public Contents openFiles(StoreDirectory directory) throws IOException {
+    return openFiles(directory, null);
+  }
+
+  /** Like {@link #openFiles(StoreDirectory)}, given a prefix of a dictionary that is loaded. */
+  public Contents openFiles(StoreDirectory directory, @Nullable DictionaryFile loaded)
+      throws IOException {
     List<DictionaryFile> generations = new ArrayList<>();
     for (FileEntry entry : dictionaries) {
-      generations.add(DictionaryFile.load(directory.getDisk(), entry));
+      generations.add(
+          loaded != null && loaded.entry().name().equals(entry.name())
+              ? loaded.loadRemainder(directory.getDisk(), entry)
+              : DictionaryFile.load(directory.getDisk(), entry));
       if (generations.size() < dictionaries.size()) {
         generations.getLast().dictionary().spillToDisk(directory);
       }

@@ -1,0 +1,109 @@
+package com.caravel.adrollup.reconcile;
+
+import com.caravel.adrollup.query.result.Timestamp;
+import com.caravel.adrollup.store.FileSnapshot;
+import com.caravel.adrollup.store.HourDigest;
+import com.caravel.adrollup.store.RollupSet;
+import com.caravel.adrollup.store.ShardStore;
+import com.caravel.adrollup.store.SnapshotDescriptor;
+import com.caravel.adrollup.store.StoreSnapshot;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** One pass's checks of a store's raw rows and rollups. Not thread-safe. */
+final class Recount {
+  private final NodeEnvironment environment;
+  private final ReconcileProtocol.PassRequest request;
+  private final VerifiedContents previous;
+  private final TaskState state;
+  private final Set<String> verifiedRollupFiles;
+
+  Recount(
+      NodeEnvironment environment,
+      ReconcileProtocol.PassRequest request,
+      VerifiedContents previous,
+      TaskState state) {
+    this.environment = environment;
+    this.request = request;
+    this.previous = previous;
+    this.state = state;
+    verifiedRollupFiles = new HashSet<>(previous.rollupFiles());
+  }
+
+  /** Returns the first discrepancy in hours, which are all stored hours of some range, or null. */
+  @Nullable String findRawDiscrepancy(StoreSnapshot snapshot, List<HourDigest> hours) {
+    for (List<HourDigest> span : groupUnverifiedHours(hours)) {
+      span.forEach(hour -> state.addRows(hour.rowCount()));
+      String discrepancy = RawRowVerifier.findDiscrepancy(snapshot, span);
+      if (discrepancy != null) {
+        state.addDifference(
+            new Difference(Difference.Kind.RAW_ROWS, environment.nodeName(), discrepancy));
+        return discrepancy;
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether the day's rollups equal its raw rows. */
+  boolean verifyRollups(StoreSnapshot snapshot, long dayStartMs) {
+    RollupVerifier verifier = new RollupVerifier(environment.random());
+    Set<String> wrongFiles = new HashSet<>();
+    for (RollupSet set :
+        VerifiedContents.listRollupSets(
+            snapshot,
+            dayStartMs,
+            request.range(),
+            request.full() ? Set.of() : previous.rollupFiles())) {
+      verifiedRollupFiles.add(set.fileName());
+      List<RollupSet.Cells> wrongRollups = verifier.findWrongRollups(set);
+      if (!wrongRollups.isEmpty()) {
+        wrongFiles.add(set.fileName());
+        state.addDifference(
+            new Difference(
+                Difference.Kind.ROLLUP,
+                environment.nodeName(),
+                "In file %s of the day %s, the rollups of advertiser=%d by %s differ from the raw rows"
+                    .formatted(
+                        set.fileName(),
+                        new Timestamp(dayStartMs),
+                        set.advertiser(),
+                        wrongRollups.stream()
+                            .map(RollupSet.Cells::dimensions)
+                            .distinct()
+                            .toList())));
+      }
+    }
+    verifiedRollupFiles.removeAll(wrongFiles);
+    return wrongFiles.isEmpty();
+  }
+
+  /** Returns those present files of store whose rollups this pass or an earlier one verified. */
+  Set<String> listVerifiedFiles(ShardStore store) {
+    try (FileSnapshot files = store.pinFiles()) {
+      return files.getDescriptor().files().stream()
+          .map(SnapshotDescriptor.FileEntry::name)
+          .filter(verifiedRollupFiles::contains)
+          .collect(Collectors.toSet());
+    }
+  }
+
+  /** Groups consecutive hours, because each read of a span must locate every advertiser's rows. */
+  private List<List<HourDigest>> groupUnverifiedHours(List<HourDigest> hours) {
+    List<List<HourDigest>> spans = new ArrayList<>();
+    int start = 0;
+    for (int end = 0; end <= hours.size(); end++) {
+      if (end == hours.size() || (!request.full() && previous.hours().contains(hours.get(end)))) {
+        if (start < end) {
+          spans.add(hours.subList(start, end));
+        }
+        start = end + 1;
+      }
+    }
+    return spans;
+  }
+}
