@@ -7,9 +7,11 @@ import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.settings.Settings;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
@@ -43,6 +45,24 @@ class ConflictAndLookupTest {
       assertThat(conflicts).map(Conflict::winner).isEqualTo(winners);
       assertThat(conflicts).map(Conflict::loser).isEqualTo(losers);
     }
+  }
+
+  /** The step is large enough for several tasks, which share their lookups. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void replaysFlushedEventsTogetherWithTheirCorrections(long seed) {
+    StoreFixture fixture = new StoreFixture(seed, Settings.DEFAULTS);
+    List<Event> events = new RandomEvents(new SplittableRandom(seed)).createEvents(20_000);
+    for (int offset = 0; offset < 2; offset++) {
+      fixture.foldEvents(offset, events.subList(6_000 * offset, 6_000 * (offset + 1)));
+      fixture.await(fixture.getStore().flush());
+    }
+    Collections.shuffle(events, new Random(seed));
+
+    fixture.foldEvents(2, events);
+
+    fixture.await(fixture.getStore().flush());
+    fixture.assertContents(events);
   }
 
   @ParameterizedTest

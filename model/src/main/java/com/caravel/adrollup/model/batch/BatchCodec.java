@@ -38,8 +38,7 @@ public final class BatchCodec {
   private static final int MIN_ROW_BYTES = 2;
   private static final int MAX_POOLED_BODY_BYTES = 4 << 20;
 
-  private static final ObjectPool<EncoderBuffers> BUFFER_POOL =
-      new ObjectPool<>(EncoderBuffers::new);
+  private static final ObjectPool<Buffers> BUFFER_POOL = new ObjectPool<>(Buffers::new);
 
   private BatchCodec() {}
 
@@ -61,7 +60,7 @@ public final class BatchCodec {
           "A batch with rowCount=%d has %d bytes; the limit is %d"
               .formatted(batch.getRowCount(), maxBodyLength, MAX_BATCH_BYTES));
     }
-    EncoderBuffers buffers = BUFFER_POOL.acquire();
+    Buffers buffers = BUFFER_POOL.acquire();
     buffers.ensureCapacity((int) maxBodyLength);
     ByteBuffer body = ByteBuffer.wrap(buffers.body);
     BatchBodyCodec.writeBody(batch, body);
@@ -69,9 +68,7 @@ public final class BatchCodec {
         compression.compress(buffers.body, body.position(), buffers.output, HEADER_BYTES);
     ByteBuffer encoded =
         ByteBuffer.wrap(Arrays.copyOf(buffers.output, HEADER_BYTES + compressedLength));
-    if (buffers.body.length <= MAX_POOLED_BODY_BYTES) {
-      BUFFER_POOL.release(buffers);
-    }
+    releaseBuffers(buffers);
     encoded
         .putInt(0, MAGIC)
         .put(VERSION_OFFSET, VERSION)
@@ -105,14 +102,18 @@ public final class BatchCodec {
         rowCount,
         0,
         Math.min(bodyLength / MIN_ROW_BYTES, MAX_BATCH_BYTES / BatchColumns.FIXED_ROW_BYTES));
+    BatchCompression compression = BatchCompression.fromCode(input.get(COMPRESSION_OFFSET));
+    Buffers buffers = BUFFER_POOL.acquire();
     ByteBuffer body =
-        BatchCompression.fromCode(input.get(COMPRESSION_OFFSET))
-            .decompress(
-                input.array(),
-                input.arrayOffset() + HEADER_BYTES,
-                input.limit() - HEADER_BYTES,
-                bodyLength);
-    return BatchBodyCodec.readBody(body, rowCount);
+        compression.decompress(
+            input.array(),
+            input.arrayOffset() + HEADER_BYTES,
+            input.limit() - HEADER_BYTES,
+            buffers.reserveBody(compression == BatchCompression.NONE ? 0 : bodyLength),
+            bodyLength);
+    EventBatch batch = BatchBodyCodec.readBody(body, rowCount);
+    releaseBuffers(buffers);
+    return batch;
   }
 
   /** Returns the row count in the header of encoded, without verifying the checksum. */
@@ -131,14 +132,28 @@ public final class BatchCodec {
     return Checksums.computeChecksum(encoded.duplicate().position(VERSION_OFFSET));
   }
 
-  private static final class EncoderBuffers {
+  private static void releaseBuffers(Buffers buffers) {
+    if (buffers.body.length <= MAX_POOLED_BODY_BYTES) {
+      BUFFER_POOL.release(buffers);
+    }
+  }
+
+  private static final class Buffers {
     byte[] body = {};
     byte[] output = {};
 
-    void ensureCapacity(int bodyLength) {
+    byte[] reserveBody(int bodyLength) {
       if (body.length < bodyLength) {
-        body = new byte[bodyLength + bodyLength / 4];
-        output = new byte[HEADER_BYTES + BatchCompression.getMaxCompressedLength(body.length)];
+        body = new byte[bodyLength + Math.min(bodyLength, MAX_POOLED_BODY_BYTES) / 4];
+      }
+      return body;
+    }
+
+    void ensureCapacity(int bodyLength) {
+      int outputLength =
+          HEADER_BYTES + BatchCompression.getMaxCompressedLength(reserveBody(bodyLength).length);
+      if (output.length < outputLength) {
+        output = new byte[outputLength];
       }
     }
   }

@@ -59,10 +59,12 @@ public enum BatchCompression {
     };
   }
 
-  /** Returns the decompressed form of source[start, start + length), which may share source. */
-  ByteBuffer decompress(byte[] source, int start, int length, int expectedLength) {
-    ByteBuffer body =
-        this == NONE ? ByteBuffer.wrap(source, start, length) : ByteBuffer.allocate(expectedLength);
+  /**
+   * Returns the decompressed form of source[start, start + length), which shares source or scratch.
+   *
+   * @param scratch has at least expectedLength bytes, unless this is NONE
+   */
+  ByteBuffer decompress(byte[] source, int start, int length, byte[] scratch, int expectedLength) {
     try {
       long actualLength =
           switch (this) {
@@ -70,15 +72,17 @@ public enum BatchCompression {
             case LZ4 ->
                 Lz4Holder.FACTORY
                     .safeDecompressor()
-                    .decompress(source, start, length, body.array(), 0);
+                    .decompress(source, start, length, scratch, 0, expectedLength);
             case ZSTD ->
-                Zstd.decompressByteArray(body.array(), 0, expectedLength, source, start, length);
+                Zstd.decompressByteArray(scratch, 0, expectedLength, source, start, length);
           };
       if (actualLength != expectedLength) {
         throw new CorruptBatchException(
             "the body has %d bytes; expected %d".formatted(actualLength, expectedLength));
       }
-      return body;
+      return this == NONE
+          ? ByteBuffer.wrap(source, start, length)
+          : ByteBuffer.wrap(scratch, 0, expectedLength);
     } catch (LZ4Exception | ZstdException e) {
       throw new CorruptBatchException("the body is not valid " + this, e);
     }

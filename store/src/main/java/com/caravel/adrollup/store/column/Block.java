@@ -79,8 +79,12 @@ final class Block {
 
   private boolean hasPaletteValues;
 
+  boolean isLoaded(ByteSource expectedSource, long expectedEntryOffset) {
+    return source == expectedSource && entryOffset == expectedEntryOffset;
+  }
+
   /**
-   * Loads the block that the index entry at newEntryOffset names, unless it is loaded already.
+   * Loads the block that the index entry at newEntryOffset names.
    *
    * @param adjacentCount the number of the column's blocks that directly follow it and may be read
    *     ahead
@@ -91,9 +95,7 @@ final class Block {
       long newEntryOffset,
       int valueCount,
       int adjacentCount) {
-    if (newSource == source && newEntryOffset == entryOffset) {
-      return;
-    }
+
     boolean sequential = newSource == source && newEntryOffset == entryOffset + Long.BYTES;
     source = null;
     long entry = newSource.getBytes().get(LittleEndian.LONG_LAYOUT, newEntryOffset);

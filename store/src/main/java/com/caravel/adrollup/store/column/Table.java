@@ -173,15 +173,18 @@ public final class Table {
 
   private Block loadBlock(BlockCache cache, int column, int row, boolean readsAhead) {
     int blockIndex = Objects.checkIndex(row, rowCount) / Block.ROW_COUNT;
-    int lastStripeBlock =
-        Math.min(blockCount - 1, blockIndex | (TableWriter.STRIPE_BLOCK_COUNT - 1));
     Block block = cache.getBlock(source, firstSlot + column);
-    block.load(
-        source,
-        offset,
-        getEntryOffset(column, blockIndex),
-        Math.min(Block.ROW_COUNT, rowCount - blockIndex * Block.ROW_COUNT),
-        readsAhead ? lastStripeBlock - blockIndex : 0);
+    long entryOffset = getEntryOffset(column, blockIndex);
+    if (!block.isLoaded(source, entryOffset)) {
+      int lastStripeBlock =
+          Math.min(blockCount - 1, blockIndex | (TableWriter.STRIPE_BLOCK_COUNT - 1));
+      block.load(
+          source,
+          offset,
+          entryOffset,
+          Math.min(Block.ROW_COUNT, rowCount - blockIndex * Block.ROW_COUNT),
+          readsAhead ? lastStripeBlock - blockIndex : 0);
+    }
     return block;
   }
 }

@@ -27,8 +27,8 @@ final class ByteDictionary {
   private final NativeBuffer slots = new NativeBuffer();
   private volatile int entryCount;
 
-  /** Starts above 0 so that no used slot is 0. */
-  private long entriesEnd = Long.BYTES;
+  /** Starts above 0 so that no used slot is 0, and so that 32-byte entries are aligned. */
+  private long entriesEnd = 32;
 
   static long computeHash(byte[] bytes, int start, int end) {
     return HASHER.hashBytesToLong(bytes, start, end - start);

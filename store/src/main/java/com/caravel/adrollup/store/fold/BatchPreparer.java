@@ -1,16 +1,15 @@
 package com.caravel.adrollup.store.fold;
 
 import com.caravel.adrollup.model.batch.EventBatch;
-import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.memtable.Memtable;
 import com.caravel.adrollup.store.memtable.MemtableView;
 import com.caravel.adrollup.store.row.Grain;
 import com.caravel.adrollup.store.row.RowBuffer;
-import com.caravel.adrollup.store.segment.CopyFinder;
 import com.caravel.adrollup.store.segment.IdentityFilter;
 import com.caravel.adrollup.store.segment.Segment;
 import com.caravel.adrollup.store.version.StoreView;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -23,8 +22,9 @@ import java.util.Map;
 public final class BatchPreparer {
   private static final Comparator<Segment> LATEST_END_FIRST =
       Comparator.comparingLong(segment -> -segment.getMetadata().maxTimeMs());
-  private static final ThreadLocal<ReadBuffers> READ_BUFFERS =
-      ThreadLocal.withInitial(ReadBuffers::new);
+
+  /** Lookups for more than one row in this many are left to be shared with other tasks' lookups. */
+  private static final int MIN_ROWS_PER_LOOKUP = 8;
 
   private final StoreView view;
   private final List<ArchivedCopies> archivedCopies;
@@ -43,16 +43,31 @@ public final class BatchPreparer {
   /**
    * Returns the chunks of each group of batches, prepared against view, whose version the caller
    * keeps pinned. No chunk has rows of two groups. Archived segments are not read; archivedCopies
-   * has their rows.
+   * has their rows. The chunks may have pending lookups; see {@link SegmentLookups#takeLookups}.
    */
   public static List<List<PreparedChunk>> prepareBatches(
       StoreView view, List<ArchivedCopies> archivedCopies, List<List<EventBatch>> groups) {
     List<List<PreparedChunk>> chunksByGroup = new ArrayList<>();
+    List<PreparedChunk> chunks = new ArrayList<>();
     BatchPreparer preparer = new BatchPreparer(view, archivedCopies);
     for (List<EventBatch> group : groups) {
       chunksByGroup.add(preparer.prepareGroup(group));
+      chunks.addAll(chunksByGroup.getLast());
+    }
+    if (!hasManyLookups(chunks)) {
+      SegmentLookups.takeLookups(chunks, 1).forEach(Runnable::run);
     }
     return chunksByGroup;
+  }
+
+  private static boolean hasManyLookups(List<PreparedChunk> chunks) {
+    long rowCount = 0;
+    long lookupCount = 0;
+    for (PreparedChunk chunk : chunks) {
+      rowCount += chunk.rows.getRowCount();
+      lookupCount += SegmentLookups.countRows(chunk.pendingLookups);
+    }
+    return lookupCount * MIN_ROWS_PER_LOOKUP > rowCount;
   }
 
   private List<PreparedChunk> prepareGroup(List<EventBatch> batches) {
@@ -86,18 +101,18 @@ public final class BatchPreparer {
       selectedRows = new int[rowCount];
       scratchWords = new long[rowCount];
     }
-    RowBuffer copies = new RowBuffer(chunk.rows.getIdWordCount(), 1);
+
     chunk.dropExpiredRows(view.progress().retention());
     MemtableView flushing = view.flushing();
     if (flushing != null) {
-      searchMemtable(flushing, chunk, copies);
+      searchMemtable(flushing, chunk);
     }
-    searchSegments(chunk, copies);
+    searchSegments(chunk);
     archivedCopies.forEach(archived -> archived.addTo(chunk));
     return chunk;
   }
 
-  private void searchMemtable(MemtableView flushing, PreparedChunk chunk, RowBuffer copies) {
+  private void searchMemtable(MemtableView flushing, PreparedChunk chunk) {
     int selectedCount = 0;
     for (int row = 0; row < chunk.hashes.length; row++) {
       if (flushing.overlapsRange(chunk.getTimeMs(row), chunk.getTimeMs(row) + 1)) {
@@ -106,6 +121,7 @@ public final class BatchPreparer {
       }
     }
     Memtable memtable = flushing.getMemtable();
+    RowBuffer copies = new RowBuffer(chunk.rows.getIdWordCount(), 1);
     memtable.prefetchSlots(scratchWords, 0, selectedCount, scratchWords);
     for (int index = 0; index < selectedCount; index++) {
       int row = selectedRows[index];
@@ -120,7 +136,7 @@ public final class BatchPreparer {
   }
 
   /** Moves the rows of one day after another to the end of dayRows, and searches that day. */
-  private void searchSegments(PreparedChunk chunk, RowBuffer copies) {
+  private void searchSegments(PreparedChunk chunk) {
     int end = chunk.rows.getRowCount();
 
     for (int row = 0; row < end; row++) {
@@ -144,7 +160,7 @@ public final class BatchPreparer {
       for (int index = 0; index < segments.size() && start < candidateEnd; index++) {
         candidateEnd =
             removeRowsAfter(start, candidateEnd, segments.get(index).getMetadata().maxTimeMs());
-        searchSegment(segments.get(index), start, candidateEnd, chunk, copies);
+        searchSegment(segments.get(index), start, candidateEnd, chunk);
       }
       end = start;
     }
@@ -181,8 +197,7 @@ public final class BatchPreparer {
     return newEnd;
   }
 
-  private void searchSegment(
-      Segment segment, int start, int end, PreparedChunk chunk, RowBuffer copies) {
+  private void searchSegment(Segment segment, int start, int end, PreparedChunk chunk) {
     long minTimeMs = segment.getMetadata().minTimeMs();
     int selectedCount = 0;
     for (int index = start; index < end; index++) {
@@ -193,21 +208,16 @@ public final class BatchPreparer {
     for (int index = 0; index < selectedCount; index++) {
       scratchWords[index] = filter.readWord(chunk.hashes[selectedRows[index]]);
     }
-    List<CopyFinder> finders = List.of();
-    long finderAdvertiser = -1;
+    int candidateCount = 0;
     for (int index = 0; index < selectedCount; index++) {
-      int row = selectedRows[index];
-      if (filter.mayContain(chunk.hashes[row], scratchWords[index])
-          && chunk.storedRowIndexes[row] != PreparedChunk.DUPLICATE) {
-        if (chunk.advertisers[row] != finderAdvertiser) {
-          finderAdvertiser = chunk.advertisers[row];
-          finders = segment.createFinders(READ_BUFFERS.get(), finderAdvertiser);
-        }
-        for (CopyFinder finder : finders) {
-          finder.findCopies(chunk.rows, row, chunk.sortKeys[row], copies);
-        }
-        chunk.addStoredCopies(row, copies, segment.getDictionary());
+      if (filter.mayContain(chunk.hashes[selectedRows[index]], scratchWords[index])) {
+        selectedRows[candidateCount++] = selectedRows[index];
       }
+    }
+    if (candidateCount > 0) {
+      chunk.pendingLookups.add(
+          new SegmentLookups.Candidates(
+              chunk, segment, Arrays.copyOf(selectedRows, candidateCount)));
     }
   }
 }

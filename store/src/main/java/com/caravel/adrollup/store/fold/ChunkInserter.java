@@ -59,6 +59,9 @@ public final class ChunkInserter {
   }
 
   private void insertChunk(PreparedChunk chunk) {
+    if (!chunk.pendingLookups.isEmpty()) {
+      throw new IllegalStateException("A chunk has pending lookups, so it may hold duplicates");
+    }
     int firstStoredReference = chunk.storedRows.getRowCount() == 0 ? -1 : addStoredRows(chunk);
     int firstReference = memtable.addChunk(chunk.rows, chunk.storedKeys);
     for (int start = 0; start < chunk.hashes.length; start += PREFETCH_ROWS) {

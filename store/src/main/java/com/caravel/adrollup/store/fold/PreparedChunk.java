@@ -41,6 +41,10 @@ public final class PreparedChunk {
   final int[] storedRowIndexes;
 
   final RowBuffer storedRows;
+
+  /** The lookups in segments that {@link SegmentLookups} has yet to take. */
+  final List<SegmentLookups.Candidates> pendingLookups = new ArrayList<>();
+
   private final Dictionary dictionary;
 
   PreparedChunk(List<CodedSlice> slices, Memtable memtable) {
@@ -116,21 +120,28 @@ public final class PreparedChunk {
 
   /**
    * Records stored copies of a row's identity, and empties copies. A body is only ever displaced by
-   * a better one, so the best copy is the current one, whatever retractions exist.
+   * a better one, so the best copy is the current one, whatever retractions exist. Threads may call
+   * this at once for different rows.
    */
   void addStoredCopies(int row, RowBuffer copies, Dictionary copyDictionary) {
     RowCodec.recodeRows(copies, copyDictionary, dictionary);
     for (int copy = 0; copy < copies.getRowCount() && storedRowIndexes[row] != DUPLICATE; copy++) {
       if (rows.hasSameBody(row, copies, copy)) {
         storedRowIndexes[row] = DUPLICATE;
-      } else if (storedRowIndexes[row] == ABSENT) {
-        storedRowIndexes[row] = storedRows.getRowCount();
-        storedRows.appendRows(copies, copy, 1);
-      } else if (isBetterBody(copies, copy, storedRows, storedRowIndexes[row])) {
-        storedRows.setRows(storedRowIndexes[row], copies, copy, 1);
+      } else {
+        keepBestCopy(row, copies, copy);
       }
     }
     copies.setRowCount(0);
+  }
+
+  private synchronized void keepBestCopy(int row, RowBuffer copies, int copy) {
+    if (storedRowIndexes[row] == ABSENT) {
+      storedRowIndexes[row] = storedRows.getRowCount();
+      storedRows.appendRows(copies, copy, 1);
+    } else if (isBetterBody(copies, copy, storedRows, storedRowIndexes[row])) {
+      storedRows.setRows(storedRowIndexes[row], copies, copy, 1);
+    }
   }
 
   void dropExpiredRows(Retention retention) {

@@ -8,6 +8,7 @@ import com.caravel.adrollup.store.fold.ArchivedCopies;
 import com.caravel.adrollup.store.fold.BatchPreparer;
 import com.caravel.adrollup.store.fold.ChunkInserter;
 import com.caravel.adrollup.store.fold.PreparedChunk;
+import com.caravel.adrollup.store.fold.SegmentLookups;
 import com.caravel.adrollup.store.memtable.Memtable;
 import com.caravel.adrollup.store.memtable.MemtableView;
 import com.caravel.adrollup.store.version.ConflictLog;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -87,7 +89,11 @@ final class FoldExecutor {
     if (tasks.size() == 1) {
       return loop.offload(
           WorkerPool.FOLD,
-          () -> insertChunks(view, requests, BatchPreparer.prepareBatches(view, copies, groups)));
+          () -> {
+            List<List<PreparedChunk>> chunks = BatchPreparer.prepareBatches(view, copies, groups);
+            SegmentLookups.takeLookups(concatenateLists(chunks), 1).forEach(Runnable::run);
+            return insertChunks(view, requests, chunks);
+          });
     }
     return Futures.collectAll(
             tasks.stream()
@@ -97,20 +103,37 @@ final class FoldExecutor {
                             WorkerPool.FOLD,
                             () -> BatchPreparer.prepareBatches(view, copies, task)))
                 .toList())
+        .thenCompose(results -> finishLookups(concatenateLists(results)))
         .thenCompose(
-            results ->
-                loop.offload(
-                    WorkerPool.FOLD,
-                    () ->
-                        insertChunks(
-                            view, requests, results.stream().flatMap(List::stream).toList())));
+            chunks -> loop.offload(WorkerPool.FOLD, () -> insertChunks(view, requests, chunks)));
+  }
+
+  /** Completes with chunksByGroup once none of them has a pending lookup. */
+  private CompletableFuture<List<List<PreparedChunk>>> finishLookups(
+      List<List<PreparedChunk>> chunksByGroup) {
+    return Futures.collectAll(
+            SegmentLookups.takeLookups(concatenateLists(chunksByGroup), getMaxTaskCount()).stream()
+                .map(
+                    task ->
+                        state.getLoop().offload(WorkerPool.FOLD, Executors.callable(task, true)))
+                .toList())
+        .thenApply(_ -> chunksByGroup);
+  }
+
+  private int getMaxTaskCount() {
+    return Math.min(MAX_TASK_COUNT, state.getLoop().getParallelism(WorkerPool.FOLD));
+  }
+
+  private static <T> List<T> concatenateLists(List<List<T>> lists) {
+    List<T> elements = new ArrayList<>();
+    lists.forEach(elements::addAll);
+    return elements;
   }
 
   private List<List<List<EventBatch>>> divideGroups(List<List<EventBatch>> groups) {
-    int maxTaskCount = Math.min(MAX_TASK_COUNT, state.getLoop().getParallelism(WorkerPool.FOLD));
     long rowCount = groups.stream().mapToLong(FoldRequest::countRows).sum();
     return FoldRequest.divideList(
-        groups, FoldRequest::countRows, Math.max(MIN_TASK_ROWS, rowCount / maxTaskCount));
+        groups, FoldRequest::countRows, Math.max(MIN_TASK_ROWS, rowCount / getMaxTaskCount()));
   }
 
   private static Outcome insertChunks(
@@ -121,9 +144,7 @@ final class FoldExecutor {
     int start = 0;
     for (FoldRequest request : requests) {
       int end = start + request.groupBatches(MIN_TASK_ROWS).size();
-      results.add(
-          inserter.insertChunks(
-              chunksByGroup.subList(start, end).stream().flatMap(List::stream).toList()));
+      results.add(inserter.insertChunks(concatenateLists(chunksByGroup.subList(start, end))));
       start = end;
     }
     return new Outcome(

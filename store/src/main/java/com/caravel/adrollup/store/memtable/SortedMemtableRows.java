@@ -58,21 +58,26 @@ final class SortedMemtableRows implements SortedRows {
   @Override
   public void readRows(int startRow, int count, RowBuffer target) {
     target.setRowCount(count);
-    // This short loop touches both cache lines of each row, so that the cache misses overlap.
-    for (int index = 0; index < count; index++) {
-      int reference = references[startRow + index];
-      RowBuffer chunk = Memtable.getChunk(chunks, reference);
-      int row = Memtable.getChunkRow(reference);
-      target.setWord(
-          index,
-          0,
-          chunk.getWord(row, 0)
-              ^ chunk.getWord(row, RowBuffer.FIRST_ID_WORD + chunk.getIdWordCount() - 1));
-    }
+    prefetchRows(startRow, count, target);
     for (int index = 0; index < count; index++) {
       int reference = references[startRow + index];
       target.setRows(
           index, Memtable.getChunk(chunks, reference), Memtable.getChunkRow(reference), 1);
+    }
+  }
+
+  /** Loads both ends of each row, with overlapping cache misses. Overwrites scratch. */
+  private void prefetchRows(int startRow, int count, RowBuffer scratch) {
+    long sum = 0;
+    for (int row = startRow; row < startRow + count; row++) {
+      RowBuffer chunk = Memtable.getChunk(chunks, references[row]);
+      int chunkRow = Memtable.getChunkRow(references[row]);
+      sum +=
+          chunk.getWord(chunkRow, 0)
+              + chunk.getWord(chunkRow, RowBuffer.FIRST_ID_WORD + chunk.getIdWordCount() - 1);
+    }
+    if (count > 0) {
+      scratch.setWord(0, 0, sum);
     }
   }
 }

@@ -10,29 +10,22 @@ final class WordArena {
   /** With its header, an array of this length fills regions of up to 16 MiB. */
   private static final int MAX_ARRAY_WORDS = (1 << 21) - 8;
 
-  private static final int CACHE_LINE_WORDS = 8;
-
-  /** A large array starts a region, so after its 16-byte header this word starts a cache line. */
-  private static final int FIRST_ALIGNED_WORD = 6;
-
   private final long expectedWordCount;
-  private long[] array = {};
-  private int nextWord;
+  private LongBuffer freeWords = LongBuffer.allocate(0);
   private long wordCount;
 
   WordArena(long expectedWordCount) {
     this.expectedWordCount = expectedWordCount;
   }
 
-  /** Returns count zeroed words, which in a large array start at a cache line. */
+  /** Returns count zeroed words. */
   synchronized LongBuffer allocateWords(int count) {
-    if (array.length - nextWord < count) {
+    if (freeWords.remaining() < count) {
       long length = Math.min(Math.max(wordCount, expectedWordCount / 4), MAX_ARRAY_WORDS);
-      array = new long[Math.max(FIRST_ALIGNED_WORD + count, (int) length)];
-      nextWord = FIRST_ALIGNED_WORD;
+      freeWords = LongBuffer.allocate(Math.max(count, (int) length));
     }
-    LongBuffer words = LongBuffer.wrap(array, nextWord, count).slice();
-    nextWord += Math.ceilDiv(count, CACHE_LINE_WORDS) * CACHE_LINE_WORDS;
+    LongBuffer words = freeWords.slice(freeWords.position(), count);
+    freeWords.position(freeWords.position() + count);
     wordCount += count;
     return words;
   }

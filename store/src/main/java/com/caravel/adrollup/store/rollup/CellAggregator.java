@@ -1,7 +1,6 @@
 package com.caravel.adrollup.store.rollup;
 
 import com.caravel.adrollup.model.event.DimensionGroup;
-import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.store.Measure;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Scan;
@@ -15,10 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Sums the rows of one time cell by key, in a reusable hash table. The slots hold the sums that
- * almost every row changes, so such a row costs at most one cache miss. Not thread-safe.
- */
+/** Sums the rows of one time cell by key, in a reusable hash table. Not thread-safe. */
 final class CellAggregator {
   private static final int BATCH_ROWS = Table.BLOCK_ROW_COUNT;
 
@@ -40,35 +36,17 @@ final class CellAggregator {
   private static final int FIRST_SUM_WORD = 1;
   private static final int FIRST_CODE_WORD = FIRST_SUM_WORD + MEASURE_COUNT;
 
-  private static final int REVENUE_WORD = FIRST_SUM_WORD + 1;
-  private static final int FIRST_COUNT_WORD = FIRST_SUM_WORD + AMOUNT_COUNT;
-
-  /**
-   * A slot is the complement of a key, the offset of its group, and the cost and impressions that
-   * the group still lacks. An unused slot is all zeros.
-   */
-  private static final int SLOT_WORDS = 4;
-
-  private static final int SLOT_GROUP_WORD = 1;
-  private static final int SLOT_COST_WORD = 2;
-  private static final int SLOT_IMPRESSIONS_WORD = 3;
-
-  /** From this many groups, the used slots exceed a core's cache. */
-  private static final int MIN_PREFETCHED_GROUPS = 1 << 13;
+  /** From this many groups, the table exceeds a core's cache. */
+  private static final int MIN_PREFETCHED_GROUPS = 1 << 14;
 
   private final int[][] batchCodes = new int[DimensionGroup.COUNT][BATCH_ROWS];
   private final int[] batchInts = new int[BATCH_ROWS];
   private final long[] batchLongs = new long[BATCH_ROWS];
-  private final long[] batchCosts = new long[BATCH_ROWS];
-  private final int[] batchSlots = new int[BATCH_ROWS];
+  private final int[] batchGroups = new int[BATCH_ROWS];
 
-  /** Only the first 2^slotBits slots are in use. If slotBits is 0, groups has the whole sums. */
-  private long[] slots = new long[0];
+  /** Each used slot holds a group's number plus 1. Only the first 2^slotBits are in use. */
+  private int[] slots = new int[0];
 
-  /** The offset of each group's slot. */
-  private int[] groupSlots = new int[0];
-
-  private int expectedGroupCount;
   private int slotBits;
   private long[] groups = new long[0];
   private long[] spareGroups = new long[0];
@@ -77,14 +55,12 @@ final class CellAggregator {
   private @Nullable GroupingKey groupingKey;
 
   void startCell(GroupingKey key, long maxCellGroupCount) {
-    expectedGroupCount = key == groupingKey ? groupCount : 0;
-    for (int group = 0; slotBits > 0 && group < groupCount; group++) {
-      clearSlot(groupSlots[group]);
-    }
-    slotBits = 0;
+    int expectedGroupCount = key == groupingKey ? groupCount : 0;
+    Arrays.fill(groups, 0, groupCount * GROUP_WORDS, 0);
     groupingKey = key;
     maxGroupCount = maxCellGroupCount;
     groupCount = 0;
+    resizeTable(expectedGroupCount);
   }
 
   /**
@@ -101,15 +77,18 @@ final class CellAggregator {
         scan.readTupleCodes(buffers, group, start, count, batchCodes[group.getIndex()]);
       }
       key.computeKeys(batchCodes, count, batchInts, batchLongs);
-      scan.readMeasure(buffers, Measure.COST_MICROS, start, count, batchCosts);
-      prepareSlots(count);
-      addCosts(count);
-      if (scan.isRollup()) {
-        addRollupMeasures(buffers, scan, start, count);
-      } else {
-        scan.readMeasure(buffers, Measure.REVENUE_MICROS, start, count, batchLongs);
+      assignGroups(count);
+      for (int measure = scan.isRollup() ? 0 : 1;
+          measure < (scan.isRollup() ? MEASURE_COUNT : AMOUNT_COUNT);
+          measure++) {
+        if (scan.readMeasure(buffers, MEASURES.get(measure), start, count, batchLongs) > 0) {
+          addValues(measure, count);
+        }
+      }
+      if (!scan.isRollup()) {
+        scan.readMeasure(buffers, Measure.COST_MICROS, start, count, batchLongs);
         scan.readTypeCodes(buffers, start, count, batchInts);
-        addEvents(count);
+        addCostsAndCounts(count);
       }
     }
     return groupCount <= maxGroupCount;
@@ -117,11 +96,8 @@ final class CellAggregator {
 
   /**
    * Appends one row per group to table. Rows get adTupleCode unless the key has an AD dimension.
-   *
-   * @throws ArithmeticException if a sum overflows
    */
   void writeGroups(long cellStartMs, int adTupleCode, TableWriter table) throws IOException {
-    drainSlots();
     List<DimensionGroup> keyGroups = Objects.requireNonNull(groupingKey).getGroups();
     for (int firstGroup = 0; firstGroup < groupCount; ) {
       int start = table.getPendingRowCount();
@@ -164,7 +140,6 @@ final class CellAggregator {
 
   /** Renumbers the groups by ascending key. No rows may be added to the cell afterwards. */
   void sortGroups() {
-    drainSlots();
     long[] keys = new long[groupCount];
     int[] order = new int[groupCount];
     for (int group = 0; group < groupCount; group++) {
@@ -202,7 +177,6 @@ final class CellAggregator {
    * @return false, with nothing changed, if the cell would exceed its group limit
    */
   boolean appendGroup(CellAggregator source, int sourceGroup) {
-    source.drainSlots();
     int end = groupCount * GROUP_WORDS;
     int sourceStart = sourceGroup * GROUP_WORDS;
     if (groupCount > 0 && getKey(groupCount - 1) == source.getKey(sourceGroup)) {
@@ -214,100 +188,69 @@ final class CellAggregator {
     if (groupCount == maxGroupCount) {
       return false;
     }
-    reserveGroups(1);
+    if (end == groups.length) {
+      groups = Arrays.copyOf(groups, 2 * end + GROUP_WORDS);
+    }
     System.arraycopy(source.groups, sourceStart, groups, end, GROUP_WORDS);
     groupCount++;
     return true;
   }
 
-  /** Makes room for count more groups, and loads the rows' slots with overlapping cache misses. */
-  private void prepareSlots(int count) {
-    reserveGroups(count);
-    if (2L * (groupCount + count) > 1L << slotBits) {
-      resizeTable(Math.max(expectedGroupCount, groupCount + count));
+  private void assignGroups(int count) {
+    if (3L * (groupCount + count) > 1L << slotBits) {
+      resizeTable(groupCount + count);
     }
     if (groupCount >= MIN_PREFETCHED_GROUPS) {
-      for (int row = 0; row < count; row++) {
-        batchSlots[row] = (int) slots[getFirstSlot(batchLongs[row])];
-      }
+      prefetchGroups(count);
     }
-  }
-
-  /** Sets batchSlots from the keys in batchLongs, and adds batchCosts. */
-  private void addCosts(int count) {
-    long[] table = slots;
     for (int row = 0; row < count; row++) {
-      long key = batchLongs[row];
-      int slot = getFirstSlot(key);
-      if (table[slot] != ~key) {
-        slot = findOrAddGroup(key, row);
+      int slot = findSlot(batchLongs[row]);
+      if (slots[slot] == 0) {
+        int start = groupCount * GROUP_WORDS;
+        groups[start] = batchLongs[row];
+        groups[start + FIRST_CODE_WORD] =
+            ((long) batchCodes[1][row] << Integer.SIZE) | batchCodes[0][row];
+        groups[start + FIRST_CODE_WORD + 1] =
+            ((long) batchCodes[3][row] << Integer.SIZE) | batchCodes[2][row];
+        slots[slot] = ++groupCount;
       }
-      table[slot + SLOT_COST_WORD] = Math.addExact(table[slot + SLOT_COST_WORD], batchCosts[row]);
-      batchSlots[row] = slot;
+      batchGroups[row] = slots[slot] - 1;
     }
   }
 
-  private int findOrAddGroup(long key, int row) {
-    int slot = findSlot(key);
-    if (slots[slot] == 0) {
-      int start = groupCount * GROUP_WORDS;
-      groups[start] = key;
-      for (int word = FIRST_SUM_WORD; word < FIRST_CODE_WORD; word++) {
-        groups[start + word] = 0;
-      }
-      groups[start + FIRST_CODE_WORD] =
-          ((long) batchCodes[1][row] << Integer.SIZE) | batchCodes[0][row];
-      groups[start + FIRST_CODE_WORD + 1] =
-          ((long) batchCodes[3][row] << Integer.SIZE) | batchCodes[2][row];
-      assignSlot(slot, groupCount++);
+  /** Loads each row's first slot and its group, with overlapping cache misses. */
+  private void prefetchGroups(int count) {
+    for (int row = 0; row < count; row++) {
+      batchGroups[row] = slots[getFirstSlot(batchLongs[row])];
+    }
+    for (int row = 0; row < count; row++) {
+      batchGroups[row] = (int) getKey(Math.max(0, batchGroups[row] - 1));
+    }
+  }
+
+  private int getFirstSlot(long key) {
+    return (int) ((key * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - slotBits));
+  }
+
+  private int findSlot(long key) {
+    int slot = getFirstSlot(key);
+    while (slots[slot] != 0 && getKey(slots[slot] - 1) != key) {
+      slot = (slot + 1) & ((1 << slotBits) - 1);
     }
     return slot;
   }
 
-  /** Adds the type codes in batchInts and the revenues in batchLongs. */
-  private void addEvents(int count) {
-    int impressionCode = EventType.IMPRESSION.getCode();
+  private void addValues(int measure, int count) {
     for (int row = 0; row < count; row++) {
-      if (((batchInts[row] ^ impressionCode) | batchLongs[row]) == 0) {
-        slots[batchSlots[row] + SLOT_IMPRESSIONS_WORD]++;
-      } else {
-        int start = (int) slots[batchSlots[row] + SLOT_GROUP_WORD];
-        addToSum(start + REVENUE_WORD, batchLongs[row]);
-        groups[start + FIRST_COUNT_WORD + batchInts[row]]++;
-      }
+      addToSum(batchGroups[row] * GROUP_WORDS + FIRST_SUM_WORD + measure, batchLongs[row]);
     }
   }
 
-  /** Adds all measures but the cost. */
-  private void addRollupMeasures(ReadBuffers buffers, Scan scan, int startRow, int count) {
-    for (int index = 1; index < MEASURE_COUNT; index++) {
-      Measure measure = MEASURES.get(index);
-      if (scan.readMeasure(buffers, measure, startRow, count, batchLongs) == 0) {
-        continue;
-      }
-      if (measure == Measure.IMPRESSIONS) {
-        addImpressions(count);
-      } else {
-        addNonZeroValues(FIRST_SUM_WORD + index, count);
-      }
-    }
-  }
-
-  private void addImpressions(int count) {
+  private void addCostsAndCounts(int count) {
     for (int row = 0; row < count; row++) {
-      slots[batchSlots[row] + SLOT_IMPRESSIONS_WORD] += batchLongs[row];
-    }
-  }
-
-  private void addNonZeroValues(int word, int count) {
-    int selectedCount = 0;
-    for (int row = 0; row < count; row++) {
-      batchInts[selectedCount] = row;
-      selectedCount += Long.signum(batchLongs[row]) & 1;
-    }
-    for (int index = 0; index < selectedCount; index++) {
-      int row = batchInts[index];
-      addToSum((int) slots[batchSlots[row] + SLOT_GROUP_WORD] + word, batchLongs[row]);
+      int position = batchGroups[row] * GROUP_WORDS + FIRST_SUM_WORD;
+      addToSum(position, batchLongs[row]);
+      groups[position + AMOUNT_COUNT + batchInts[row]]++;
     }
   }
 
@@ -315,65 +258,18 @@ final class CellAggregator {
     groups[position] = Math.addExact(groups[position], value);
   }
 
-  private int getFirstSlot(long key) {
-    return (int) ((key * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - slotBits)) * SLOT_WORDS;
-  }
-
-  private int findSlot(long key) {
-    int slot = getFirstSlot(key);
-    while (slots[slot] != 0 && slots[slot] != ~key) {
-      slot = (slot + SLOT_WORDS) & ((SLOT_WORDS << slotBits) - 1);
-    }
-    return slot;
-  }
-
-  private void assignSlot(int slot, int group) {
-    slots[slot] = ~getKey(group);
-    slots[slot + SLOT_GROUP_WORD] = (long) group * GROUP_WORDS;
-    groupSlots[group] = slot;
-  }
-
-  private void clearSlot(int slot) {
-    for (int word = 0; word < SLOT_WORDS; word++) {
-      slots[slot + word] = 0;
-    }
-  }
-
-  /** Moves the sums of all slots to their groups, and leaves the slots unused. */
-  private void drainSlots() {
-    if (slotBits == 0) {
-      return;
-    }
-    for (int group = 0; group < groupCount; group++) {
-      int slot = groupSlots[group];
-      addToSum(group * GROUP_WORDS + FIRST_SUM_WORD, slots[slot + SLOT_COST_WORD]);
-      groups[group * GROUP_WORDS + FIRST_COUNT_WORD] += slots[slot + SLOT_IMPRESSIONS_WORD];
-      clearSlot(slot);
-    }
-    slotBits = 0;
-  }
-
-  /**
-   * Rebuilds the slots so that requiredGroupCount groups fill at most half of them. It leaves room
-   * for twice as many groups, if the cell may have that many.
-   */
+  /** Rebuilds the slots so that requiredGroupCount groups fill at most a third of them. */
   private void resizeTable(int requiredGroupCount) {
-    drainSlots();
-    int capacity = Math.clamp(maxGroupCount, requiredGroupCount, 2 * requiredGroupCount);
-    slotBits = Integer.SIZE - Integer.numberOfLeadingZeros(2 * capacity - 1);
-    if (slots.length < SLOT_WORDS << slotBits) {
-      slots = new long[SLOT_WORDS << slotBits];
-      groupSlots = new int[1 << (slotBits - 1)];
+    slotBits = Integer.SIZE - Integer.numberOfLeadingZeros(3 * requiredGroupCount + 1);
+    int slotCount = 1 << slotBits;
+    if (slots.length < slotCount) {
+      slots = new int[slotCount];
+      groups = Arrays.copyOf(groups, Math.max(groups.length, slotCount / 3 * GROUP_WORDS));
+    } else {
+      Arrays.fill(slots, 0, slotCount, 0);
     }
     for (int group = 0; group < groupCount; group++) {
-      assignSlot(findSlot(getKey(group)), group);
-    }
-  }
-
-  private void reserveGroups(int count) {
-    int wordCount = (groupCount + count) * GROUP_WORDS;
-    if (groups.length < wordCount) {
-      groups = Arrays.copyOf(groups, wordCount + wordCount / 2);
+      slots[findSlot(getKey(group))] = group + 1;
     }
   }
 }

@@ -46,7 +46,7 @@ public final class RollupWriter implements Closeable {
   private static final double ABANDON_MARGIN = 0.15;
 
   /** The estimated heap use of one group of the time cell that is being aggregated. */
-  private static final int BYTES_PER_CELL_GROUP = 200;
+  private static final int BYTES_PER_CELL_GROUP = 160;
 
   /** The estimated heap use of one encoded row, with the spare capacity of its buffer. */
   private static final int BYTES_PER_ENCODED_ROW = 24;

@@ -22,6 +22,8 @@ public final class CopyFinder {
   /** One row, of which a probe reads only the identity. */
   private final RowBuffer stored;
 
+  private int storedRow = -1;
+  private long storedKey;
   private long timeMs = Long.MIN_VALUE;
   private int timeStartRow;
   private int timeEndRow;
@@ -110,6 +112,9 @@ public final class CopyFinder {
   }
 
   private long readSortKey(int row) {
+    if (row == storedRow) {
+      return storedKey;
+    }
     stored.setWord(
         0,
         RowBuffer.HEADER_WORD,
@@ -120,7 +125,9 @@ public final class CopyFinder {
           RowBuffer.FIRST_ID_WORD + index,
           index < stored.getUsedIdWordCount(0) ? readValue(Columns.FIRST_ID_WORD + index, row) : 0);
     }
-    return stored.computeSortKey(0, advertiser);
+    storedRow = row;
+    storedKey = stored.computeSortKey(0, advertiser);
+    return storedKey;
   }
 
   private void readAmountsAndCodes(int row) {

@@ -181,7 +181,7 @@ public final class Segment {
     return finders;
   }
 
-  private int getIdWordCount() {
+  public int getIdWordCount() {
     return metadata.rows().columnCount() - Columns.FIRST_ID_WORD;
   }
 
