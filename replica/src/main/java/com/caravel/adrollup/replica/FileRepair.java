@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
@@ -30,6 +31,10 @@ final class FileRepair extends Repair {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileRepair.class);
   private static final int CONCURRENT_FILE_COUNT = 8;
   private static final int BLOCKS_IN_FLIGHT = 4;
+
+  /** The first file is a dictionary, whose loading should overlap the rest of the copy. */
+  private static final int FIRST_FILE_BLOCKS_IN_FLIGHT = 48;
+
   private static final long SYNC_INTERVAL_BYTES = 16 << 20;
 
   /** After a shorter round, the mirrors still have what the peer has folded meanwhile. */
@@ -44,6 +49,7 @@ final class FileRepair extends Repair {
   private final Deque<FileEntry> remainingFiles = new ArrayDeque<>();
   private CompletableFuture<?> preloads = CompletableFuture.allOf();
   private int round;
+  private int startedFileCount;
   private long previousRoundMs = Long.MAX_VALUE;
 
   FileRepair(ReplicaContext context, PeerMonitor source, boolean discardLocal) {
@@ -129,15 +135,11 @@ final class FileRepair extends Repair {
             });
   }
 
-  private CompletableFuture<Boolean> preloadFile(SnapshotImport target, FileEntry file) {
-    return context
-        .getLoop()
-        .offload(
-            WorkerPool.FOLD,
-            () -> {
-              target.preloadFile(file.name());
-              return true;
-            });
+  private void startPreload(SnapshotImport target, FileEntry file) {
+    for (Callable<Boolean> task : target.createPreloadTasks(file.name())) {
+      preloads =
+          CompletableFuture.allOf(preloads, context.getLoop().offload(WorkerPool.FOLD, task));
+    }
   }
 
   private CompletableFuture<Boolean> copyNextFile(SnapshotImport target) {
@@ -154,7 +156,7 @@ final class FileRepair extends Repair {
             })
         .thenApply(
             _ -> {
-              preloads = CompletableFuture.allOf(preloads, preloadFile(target, file));
+              startPreload(target, file);
               return true;
             });
   }
@@ -164,6 +166,8 @@ final class FileRepair extends Repair {
     private final FileEntry file;
     private final SnapshotImport target;
     private final Deque<CompletableFuture<Message<Empty>>> reads = new ArrayDeque<>();
+    private final int maxReadCount =
+        startedFileCount++ == 0 ? FIRST_FILE_BLOCKS_IN_FLIGHT : BLOCKS_IN_FLIGHT;
     private long readOffset;
     private long writeOffset;
     private long syncedOffset;
@@ -179,7 +183,7 @@ final class FileRepair extends Repair {
 
     /** Completes with whether another block follows. An empty file has one empty block. */
     CompletableFuture<Boolean> copyBlock() {
-      while (reads.size() < BLOCKS_IN_FLIGHT && readOffset < Math.max(1, file.sizeBytes())) {
+      while (reads.size() < maxReadCount && readOffset < Math.max(1, file.sizeBytes())) {
         reads.add(
             callSource(
                 ReplicaProtocol.READ_FILE,

@@ -79,10 +79,11 @@ abstract sealed class Repair permits FileRepair, RowRepair {
 
   private <Q, R> CompletableFuture<Message<R>> callSource(
       Endpoint<Q, R> endpoint, Q request, long timeoutMs) {
+    Lane lane = endpoint.equals(ReplicaProtocol.READ_FILE) ? Lane.FILES : Lane.BACKLOG;
     return context
         .environment()
         .rpc()
-        .call(source.getNodeName(), Lane.BACKLOG, endpoint, Message.of(request), timeoutMs)
+        .call(source.getNodeName(), lane, endpoint, Message.of(request), timeoutMs)
         .exceptionallyCompose(
             failure -> {
               boolean alive = timeoutMs == INITIAL_TIMEOUT_MS || source.isReachable();

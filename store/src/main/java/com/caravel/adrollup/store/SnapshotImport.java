@@ -3,6 +3,7 @@ package com.caravel.adrollup.store;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.Callable;
 
 /** Receives the files of a {@link SnapshotDescriptor}, for {@link ShardStore#installImport}. */
 public interface SnapshotImport extends AutoCloseable {
@@ -19,10 +20,10 @@ public interface SnapshotImport extends AutoCloseable {
   void advanceSnapshot(SnapshotDescriptor later);
 
   /**
-   * Does in advance the computation that installing needs for name, a complete file. Optional.
-   * Blocks, and may run concurrently with writes and {@link #advanceSnapshot}.
+   * Returns optional tasks that do in advance the computation that installing needs for name, a
+   * complete file. They may run concurrently with each other, writes and {@link #advanceSnapshot}.
    */
-  void preloadFile(String name) throws IOException;
+  List<Callable<Boolean>> createPreloadTasks(String name);
 
   /**
    * Appends the remaining bytes of contents to the file called name in the descriptor. Blocks.

@@ -1,5 +1,7 @@
 package com.caravel.adrollup.store;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
@@ -116,7 +118,9 @@ final class StoreFixture {
           offset += 5000) {
         target.writeFile(file.name(), offset, source.readFile(file.name(), offset, 5000));
       }
-      target.preloadFile(file.name());
+      target
+          .createPreloadTasks(file.name())
+          .forEach(task -> assertThatCode(task::call).doesNotThrowAnyException());
     }
   }
 

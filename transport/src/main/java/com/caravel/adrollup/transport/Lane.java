@@ -5,5 +5,11 @@ public enum Lane {
   CONTROL,
   FRESH,
   BACKLOG,
-  QUERY
+  QUERY,
+
+  /**
+   * Blocks of files. One thread encrypts a connection, which is slower than a disk, so this lane
+   * has several. Its requests can overtake each other.
+   */
+  FILES
 }

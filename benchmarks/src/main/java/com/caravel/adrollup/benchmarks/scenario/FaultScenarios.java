@@ -15,12 +15,17 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Cut links, lost nodes and pushback. */
 final class FaultScenarios {
   private static final String LARGEST_SITE = DeliveryPlan.SITES.getFirst();
   private static final double MEAN_LOAD_SHARE = 1 / 3.3;
   private static final double LINK_HEADROOM = 1.5;
+
+  private static final Pattern REPAIR_PATTERN =
+      Pattern.compile("Finished a repair in (\\d+) ms.*unit=bytes, completedCount=(\\d+)");
 
   private FaultScenarios() {}
 
@@ -77,9 +82,11 @@ final class FaultScenarios {
     TimeWindow rebuild = new TimeWindow(startMs, System.currentTimeMillis());
     load.runPhase();
     TimeWindow afterwards = new TimeWindow(rebuild.endMs(), load.runPhase().endMs());
+    String copy = describeCopy(load.cluster.getProcess(nodeName).getLogFile());
     return () ->
-        "ready %.1f s after its start; %s%n  while it was down: %s%n  for two phases afterwards: %s"
+        "%s; ready %.1f s after its start; %s%n  while it was down: %s%n  for two phases afterwards: %s"
             .formatted(
+                copy,
                 (rebuild.endMs() - startMs) / 1e3,
                 load.getLatencies(rebuild),
                 load.getLatencies(outage),
@@ -158,6 +165,17 @@ final class FaultScenarios {
     load.setLoad(1, 1);
     load.setCut(LARGEST_SITE, false);
     return System.currentTimeMillis();
+  }
+
+  /** Describes the repair from its first request until its files are installed. */
+  private static String describeCopy(Path logFile) throws IOException {
+    Matcher repair = REPAIR_PATTERN.matcher(Files.readString(logFile));
+    if (!repair.find()) {
+      throw new IOException("logFile=%s records no file copy".formatted(logFile));
+    }
+    double seconds = Long.parseLong(repair.group(1)) / 1e3;
+    double megabytes = Long.parseLong(repair.group(2)) / 1e6;
+    return "%.0f MB in %.2f s, %.0f MB/s".formatted(megabytes, seconds, megabytes / seconds);
   }
 
   private static String describeDrain(ScenarioLoad load, int cutSeconds, TimeWindow drain) {

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.store.dictionary;
 
 import com.caravel.adrollup.model.Checksums;
+import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.column.ByteOutput;
@@ -12,9 +13,12 @@ import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /**
@@ -35,6 +39,10 @@ public record DictionaryFile(Dictionary dictionary, FileEntry entry, List<Intege
   private static final int HEADER_BYTES = 4 * Integer.BYTES;
   private static final int TARGET_CHUNK_BYTES = 1 << 18;
 
+  private interface TupleVisitor {
+    void visitTuple(DimensionGroup group, int index, byte[] chunk, int start, int end);
+  }
+
   /** Returns the empty prefix of a new dictionary. The first append creates the file. */
   public static DictionaryFile createEmpty(StoreDirectory directory, Dictionary dictionary) {
     return new DictionaryFile(
@@ -47,6 +55,30 @@ public record DictionaryFile(Dictionary dictionary, FileEntry entry, List<Intege
     return loadTuples(disk, entry, 0, new Dictionary());
   }
 
+  /**
+   * Divides {@link #load} into tasks that may run in parallel. The last one to succeed passes the
+   * result to listener.
+   */
+  public static List<Callable<Boolean>> createLoadTasks(
+      Disk disk, FileEntry entry, Consumer<DictionaryFile> listener) {
+    Dictionary dictionary = new Dictionary();
+    List<Callable<Boolean>> tasks = new ArrayList<>();
+    AtomicInteger completedCount = new AtomicInteger();
+    for (DimensionGroup group : DimensionGroup.ALL) {
+      for (TupleVisitor loader : listColumnLoaders(group, dictionary.getGroup(group))) {
+        tasks.add(
+            () -> {
+              readTuples(disk, entry, 0, List.of(group), loader);
+              if (completedCount.incrementAndGet() == tasks.size()) {
+                listener.accept(new DictionaryFile(dictionary, entry, getTupleCounts(dictionary)));
+              }
+              return true;
+            });
+      }
+    }
+    return tasks;
+  }
+
   /** Adds the tuples of longerEntry, a longer prefix of the same file, to the dictionary. */
   public DictionaryFile loadRemainder(Disk disk, FileEntry longerEntry) throws IOException {
     return loadTuples(disk, longerEntry, entry.sizeBytes(), dictionary);
@@ -54,7 +86,7 @@ public record DictionaryFile(Dictionary dictionary, FileEntry entry, List<Intege
 
   /** Reads the prefix and throws unless every checksum is right. */
   public static void verifyFile(Disk disk, FileEntry entry) throws IOException {
-    readChunks(disk, entry, 0, _ -> {});
+    readTuples(disk, entry, 0, DimensionGroup.ALL, (_, _, _, _, _) -> {});
   }
 
   /** Appends and syncs the tuples that were added since this prefix, and returns the new prefix. */
@@ -83,8 +115,28 @@ public record DictionaryFile(Dictionary dictionary, FileEntry entry, List<Intege
 
   private static DictionaryFile loadTuples(
       Disk disk, FileEntry entry, long startOffset, Dictionary dictionary) throws IOException {
-    readChunks(disk, entry, startOffset, chunk -> addTuples(chunk, dictionary));
+    readTuples(
+        disk,
+        entry,
+        startOffset,
+        DimensionGroup.ALL,
+        (group, _, chunk, start, end) ->
+            dictionary.getGroup(group).internTuple(Arrays.copyOfRange(chunk, start, end)));
     return new DictionaryFile(dictionary, entry, getTupleCounts(dictionary));
+  }
+
+  private static List<TupleVisitor> listColumnLoaders(
+      DimensionGroup group, GroupDictionary target) {
+    List<TupleVisitor> loaders = new ArrayList<>();
+    loaders.add(
+        (_, _, chunk, start, end) ->
+            target.addEntry(ByteDictionary.computeHash(chunk, start, end), chunk, start, end));
+    for (Dimension dimension : group.getDimensions()) {
+      loaders.add(
+          (_, code, chunk, start, _) ->
+              target.addValue(dimension.getIndexInGroup(), code, chunk, start));
+    }
+    return loaders;
   }
 
   private static List<Integer> getTupleCounts(Dictionary dictionary) {
@@ -121,28 +173,56 @@ public record DictionaryFile(Dictionary dictionary, FileEntry entry, List<Intege
     }
   }
 
-  private static void readChunks(
-      Disk disk, FileEntry entry, long startOffset, Consumer<byte[]> consumer) throws IOException {
+  /** Verifies the chunks of groups, and visits their tuples, which it numbers from 0. */
+  private static void readTuples(
+      Disk disk,
+      FileEntry entry,
+      long startOffset,
+      List<DimensionGroup> groups,
+      TupleVisitor visitor)
+      throws IOException {
     String path = StoreDirectory.getPath(entry.name());
     try (DiskFile file = disk.open(path)) {
       checkSize(file, entry);
+      byte[] header = new byte[HEADER_BYTES];
+      int tupleCount = 0;
       for (long position = startOffset; position < entry.sizeBytes(); ) {
-        byte[] chunk = readChunk(path, file, position, entry.sizeBytes() - position);
-        consumer.accept(chunk);
-        position += chunk.length;
+        file.read(position, ByteBuffer.wrap(header));
+        int length = LittleEndian.getInt(header, 0);
+        int groupIndex = LittleEndian.getInt(header, 3 * Integer.BYTES);
+        if (length <= HEADER_BYTES
+            || length > Math.min(entry.sizeBytes() - position, 2 * TARGET_CHUNK_BYTES)
+            || groupIndex < 0
+            || groupIndex >= DimensionGroup.COUNT) {
+          throw new CorruptFileException(
+              path,
+              "chunkLength=%d or groupIndex=%d at offset=%d is out of range"
+                  .formatted(length, groupIndex, position));
+        }
+        DimensionGroup group = DimensionGroup.ALL.get(groupIndex);
+        if (groups.contains(group)) {
+          tupleCount =
+              visitChunk(readChunk(path, file, position, length), group, tupleCount, visitor);
+        }
+        position += length;
       }
     }
   }
 
-  private static byte[] readChunk(String path, DiskFile file, long position, long remainingBytes)
-      throws IOException {
-    byte[] header = new byte[Integer.BYTES];
-    file.read(position, ByteBuffer.wrap(header));
-    int length = LittleEndian.getInt(header, 0);
-    if (length <= HEADER_BYTES || length > Math.min(remainingBytes, 2 * TARGET_CHUNK_BYTES)) {
-      throw new CorruptFileException(
-          path, "chunkLength=%d at offset=%d is out of range".formatted(length, position));
+  /** Returns the index that follows those of the chunk's tuples. */
+  private static int visitChunk(
+      byte[] chunk, DimensionGroup group, int firstIndex, TupleVisitor visitor) {
+    int index = firstIndex;
+    for (int position = HEADER_BYTES; position < chunk.length - Integer.BYTES; ) {
+      int start = position + Integer.BYTES;
+      position = start + LittleEndian.getInt(chunk, position);
+      visitor.visitTuple(group, index++, chunk, start, position);
     }
+    return index;
+  }
+
+  private static byte[] readChunk(String path, DiskFile file, long position, int length)
+      throws IOException {
     byte[] chunk = new byte[length];
     file.read(position, ByteBuffer.wrap(chunk));
     int checksumOffset = length - Integer.BYTES;
@@ -156,15 +236,5 @@ public record DictionaryFile(Dictionary dictionary, FileEntry entry, List<Intege
           "File %s is not a dictionary of formatVersion=%d".formatted(path, FORMAT_VERSION));
     }
     return chunk;
-  }
-
-  private static void addTuples(byte[] chunk, Dictionary dictionary) {
-    GroupDictionary group =
-        dictionary.getGroup(DimensionGroup.ALL.get(LittleEndian.getInt(chunk, 3 * Integer.BYTES)));
-    for (int position = HEADER_BYTES; position < chunk.length - Integer.BYTES; ) {
-      int start = position + Integer.BYTES;
-      position = start + LittleEndian.getInt(chunk, position);
-      group.internTuple(Arrays.copyOfRange(chunk, start, position));
-    }
   }
 }

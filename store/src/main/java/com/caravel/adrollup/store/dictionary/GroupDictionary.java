@@ -108,16 +108,29 @@ public final class GroupDictionary {
     if (existingCode >= 0) {
       return existingCode;
     }
-    long code = tuples.getEntryCount();
     for (int index = 0; index < values.length; index++) {
-      projections[index]
-          .ensureCapacity((code + 1) * Integer.BYTES)
-          .setAtIndex(LittleEndian.INT_LAYOUT, code, internValue(bytes, start, index));
+      addValue(index, tuples.getEntryCount(), bytes, start);
     }
+    // The entry comes last because it publishes the code to lock-free readers.
+    return addEntry(hash, bytes, start, end);
+  }
+
+  /**
+   * Records one value of the tuple at start. Calls for different indexes and of {@link #addEntry}
+   * share no memory, so they may run in parallel while the dictionary has no reader.
+   */
+  void addValue(int index, long tupleCode, byte[] bytes, int start) {
+    projections[index]
+        .ensureCapacity((tupleCode + 1) * Integer.BYTES)
+        .setAtIndex(LittleEndian.INT_LAYOUT, tupleCode, internValue(bytes, start, index));
+  }
+
+  /** Assigns the next code to an absent tuple. */
+  int addEntry(long hash, byte[] bytes, int start, int end) {
+    long code = tuples.getEntryCount();
     tupleHashes
         .ensureCapacity((code + 1) * Long.BYTES)
         .setAtIndex(LittleEndian.LONG_LAYOUT, code, hash);
-    // The entry comes last because it publishes the code to lock-free readers.
     return tuples.addEntry(hash, bytes, start, end);
   }
 

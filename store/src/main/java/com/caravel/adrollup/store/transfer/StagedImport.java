@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -112,11 +113,11 @@ public final class StagedImport implements SnapshotImport {
   }
 
   @Override
-  public void preloadFile(String name) throws IOException {
-    FileEntry entry = verifiedEntriesByName.get(name);
-    if (name.equals(preloadedName) && entry != null && !preloadStarted.getAndSet(true)) {
-      preloaded = DictionaryFile.load(directory.getDisk(), entry);
-    }
+  public List<Callable<Boolean>> createPreloadTasks(String name) {
+    return name.equals(preloadedName) && isVerified(name) && !preloadStarted.getAndSet(true)
+        ? DictionaryFile.createLoadTasks(
+            directory.getDisk(), getLocalEntry(name), loaded -> preloaded = loaded)
+        : List.of();
   }
 
   /** Returns the coverage of the other store, which can exceed that of {@link #openFiles}. */

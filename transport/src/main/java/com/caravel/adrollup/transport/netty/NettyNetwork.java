@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
 /**
@@ -38,11 +39,12 @@ import java.util.function.Function;
  */
 public final class NettyNetwork implements Network, AutoCloseable {
   private static final int CORES_PER_THREAD = 4;
+  private static final int FILE_CONNECTION_COUNT = 4;
   private static final int CONNECT_TIMEOUT_MS = 4_000;
   private static final WriteBufferWaterMark WRITE_BUFFER_LIMITS =
       new WriteBufferWaterMark(128 << 10, 256 << 10);
 
-  private record LinkKey(String peerName, Lane lane) {}
+  private record LinkKey(String peerName, Lane lane, int connectionIndex) {}
 
   private final NodeTls nodeTls;
   private final PeerDirectory directory;
@@ -50,6 +52,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private final EventLoopGroup group;
   private final Map<LinkKey, PeerLink> links = new ConcurrentHashMap<>();
   private final Map<EventExecutor, Set<Connection>> connectionsByLoop = new HashMap<>();
+  private final AtomicInteger fileRequestCount = new AtomicInteger();
   private volatile Receiver receiver =
       (_, _) -> CompletableFuture.failedFuture(new IOException("The node is starting"));
 
@@ -102,10 +105,15 @@ public final class NettyNetwork implements Network, AutoCloseable {
   @Override
   public CompletableFuture<ByteBuffer> send(
       String nodeName, Lane lane, List<ByteBuffer> request, long timeoutMs) {
+    int connectionIndex =
+        lane == Lane.FILES
+            ? Math.floorMod(fileRequestCount.getAndIncrement(), FILE_CONNECTION_COUNT)
+            : 0;
     try {
       return links
           .computeIfAbsent(
-              new LinkKey(nodeName, lane), _ -> new PeerLink(nodeName, lane, group.next(), this))
+              new LinkKey(nodeName, lane, connectionIndex),
+              _ -> new PeerLink(nodeName, lane, group.next(), this))
           .sendRequest(request, timeoutMs);
     } catch (RejectedExecutionException e) {
       return CompletableFuture.failedFuture(new IOException("The network is closed", e));
@@ -166,9 +174,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   private void cancelBackoff(String peerName) {
     for (Lane lane : Lane.values()) {
-      PeerLink link = links.get(new LinkKey(peerName, lane));
-      if (link != null) {
-        link.cancelBackoff();
+      for (int index = 0; index < FILE_CONNECTION_COUNT; index++) {
+        PeerLink link = links.get(new LinkKey(peerName, lane, index));
+        if (link != null) {
+          link.cancelBackoff();
+        }
       }
     }
   }
