@@ -19,15 +19,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 
 /** Connects nodes within this process. Messages are encoded and copied, without sockets or TLS. */
 public final class InMemoryNetwork {
   private final Topology topology;
   private final Map<String, Network.Receiver> receiversByNode = new ConcurrentHashMap<>();
+  private final Set<String> pausedNodes = ConcurrentHashMap.newKeySet();
 
   public InMemoryNetwork(int shardCount, Settings settings) {
     topology =
@@ -39,6 +41,15 @@ public final class InMemoryNetwork {
             (name, role) -> new NodeSpec(name, role, 1, name + ":1", "http://" + name));
   }
 
+  public Topology getTopology() {
+    return topology;
+  }
+
+  /** Drops all later requests from and to a node. */
+  public void pauseNode(String name) {
+    pausedNodes.add(name);
+  }
+
   /** Returns the environment of the central node with nodeIndex, counted shard by shard. */
   public NodeEnvironment createEnvironment(int nodeIndex, EventLoop loop, Path directory)
       throws IOException {
@@ -48,9 +59,14 @@ public final class InMemoryNetwork {
             .get(nodeIndex / Topology.REPLICATION_FACTOR)
             .replicas()
             .get(nodeIndex % Topology.REPLICATION_FACTOR);
+    return createEnvironment(name, loop, directory);
+  }
+
+  public NodeEnvironment createEnvironment(String name, EventLoop loop, Path directory)
+      throws IOException {
     Disk disk = new LocalDisk(Files.createDirectories(directory));
     TopologyStore topologyStore = TopologyStore.open(loop, disk, topology);
-    Rpc rpc = new Rpc(name, 1, loop, new Port(name, receiversByNode), topologyStore);
+    Rpc rpc = new Rpc(name, 1, loop, new Port(name, receiversByNode, pausedNodes), topologyStore);
     return new NodeEnvironment(name, loop, Clock.SYSTEM, disk, rpc, topologyStore, new Random());
   }
 
@@ -60,11 +76,16 @@ public final class InMemoryNetwork {
     Runtime.getRuntime().halt(1);
   }
 
-  private record Port(String name, Map<String, Receiver> receiversByNode) implements Network {
+  private record Port(String name, Map<String, Receiver> receiversByNode, Set<String> pausedNodes)
+      implements Network {
     @Override
     public CompletableFuture<ByteBuffer> send(
         String nodeName, Lane lane, List<ByteBuffer> request, long timeoutMs) {
-      return Objects.requireNonNull(receiversByNode.get(nodeName))
+      Receiver receiver = receiversByNode.get(nodeName);
+      if (receiver == null || pausedNodes.contains(name) || pausedNodes.contains(nodeName)) {
+        return new CompletableFuture<ByteBuffer>().orTimeout(timeoutMs, TimeUnit.MILLISECONDS);
+      }
+      return receiver
           .receive(name, concatenateBuffers(request))
           .thenApply(Port::concatenateBuffers);
     }

@@ -4,7 +4,9 @@ import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Timer;
 import com.caravel.adrollup.transport.WorkerPool;
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -13,8 +15,10 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -26,10 +30,11 @@ import org.jspecify.annotations.Nullable;
 public final class ThreadEventLoop implements EventLoop, AutoCloseable {
   private static final int DISK_THREAD_COUNT = 16;
   private static final int MIN_ARCHIVE_THREAD_COUNT = 16;
+  private static final long IDLE_TIMEOUT_SECONDS = 60;
 
   private final ScheduledThreadPoolExecutor loopExecutor;
-  private final Map<WorkerPool, WorkerThreads> workers = new EnumMap<>(WorkerPool.class);
-  private final Executor lowPriorityExecutor;
+  private final Map<WorkerPool, Executor> workers = new EnumMap<>(WorkerPool.class);
+  private final List<ExecutorService> threadPools = new ArrayList<>();
   private final Consumer<Throwable> haltAction;
   private final Set<Runnable> mappingErrorListeners = new CopyOnWriteArraySet<>();
   private final AtomicBoolean stopped = new AtomicBoolean();
@@ -47,12 +52,15 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
     loopExecutor.setRemoveOnCancelPolicy(true);
     loopExecutor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     for (WorkerPool pool : WorkerPool.values()) {
-      workers.put(pool, new WorkerThreads(getParallelism(pool), createWorkerFactory(pool)));
+      ExecutorService threads = createThreadPool(pool);
+      threadPools.add(threads);
+      int threadCount = getParallelism(pool);
+      workers.put(
+          pool,
+          pool == WorkerPool.LOW_PRIORITY_QUERY
+              ? new IdleCoreExecutor(threads, threadCount)
+              : new LimitedExecutor(threads, () -> threadCount));
     }
-    lowPriorityExecutor =
-        new IdleCoreExecutor(
-            getWorkers(WorkerPool.LOW_PRIORITY_QUERY),
-            getParallelism(WorkerPool.LOW_PRIORITY_QUERY));
   }
 
   @Override
@@ -71,9 +79,8 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
   public <T extends @Nullable Object> CompletableFuture<T> offload(
       WorkerPool pool, Callable<T> task) {
     CompletableFuture<T> result = new CompletableFuture<>();
-    Executor executor =
-        pool == WorkerPool.LOW_PRIORITY_QUERY ? lowPriorityExecutor : getWorkers(pool);
-    executor.execute(() -> runOrHalt(() -> execute(Futures.callDeferred(task, result))));
+    Objects.requireNonNull(workers.get(pool))
+        .execute(() -> runOrHalt(() -> execute(Futures.callDeferred(task, result))));
     return result;
   }
 
@@ -117,11 +124,7 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
   public void close() {
     stopped.set(true);
     loopExecutor.shutdown();
-    workers.values().forEach(WorkerThreads::shutDown);
-  }
-
-  private Executor getWorkers(WorkerPool pool) {
-    return Objects.requireNonNull(workers.get(pool));
+    threadPools.forEach(ExecutorService::shutdown);
   }
 
   private void runOrHalt(Runnable task) {
@@ -140,9 +143,20 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
         && (failure instanceof InternalError || isMappingError(failure.getCause()));
   }
 
-  private static ThreadFactory createWorkerFactory(WorkerPool pool) {
+  /**
+   * A task goes to the thread that became idle last. A fixed pool would rotate through all of its
+   * threads, and so run each task on a core with cold caches.
+   */
+  private static ExecutorService createThreadPool(WorkerPool pool) {
     ThreadFactory factory = createThreadFactory(pool.name().toLowerCase(Locale.ROOT));
-    return pool == WorkerPool.LOW_PRIORITY_QUERY ? new LowPriorityThreadFactory(factory) : factory;
+    return new ThreadPoolExecutor(
+        0,
+        Integer.MAX_VALUE,
+        IDLE_TIMEOUT_SECONDS,
+        TimeUnit.SECONDS,
+        new SynchronousQueue<>(),
+        pool == WorkerPool.LOW_PRIORITY_QUERY ? new LowPriorityThreadFactory(factory) : factory,
+        new ThreadPoolExecutor.DiscardPolicy());
   }
 
   private static ThreadFactory createThreadFactory(String name) {
