@@ -76,3 +76,17 @@ Fory's JSON module is only six months old, so `JsonConformanceTest` compares it 
 found no difference. Jackson keeps two small jobs. It unescapes strings, because Fory builds Strings through the JDK's
 internals. And it finds the end of an array element with invalid text or an inexact integer, after which Fory cannot
 resume. Lines are now found first and parsed one by one, so the runs described above are gone.
+
+## What remains
+
+Removing stages one by one divided 906 ns into 477 for tokens and validation, 146 for ids and tuples, 175 for the four
+dictionaries and 108 for LZ4. The same code takes up to 1,700 ns while the machine is busy.
+
+| Option, left out | Before, ns/event | After |
+|---|---|---|
+| Line ends and backslashes found with the Vector API, and a key matched with its colon (`options/vector-line-search.patch`, on 79338d8) | 1,562; 932; 938 | 1,540; 906; 925 |
+| One Fory reader for a whole request instead of one per line (`options/shared-json-reader.patch`, on f8aaf4e) | 946; 1,672; 1,680 | 948; 1,613; 1,655 |
+| Short strings copied as one word, the type matched as bytes, and the batch size checked every 16 rows | 848 | 859 |
+
+The profile had charged the two searches with 12%, and a count of instructions agreed. A first trial of the shared reader
+showed 8%, which three later ones did not repeat. None of the options pays for its code.

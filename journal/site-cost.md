@@ -38,6 +38,28 @@ Local clusters on large machines take the lower thresholds. They keep G1: the co
 serial collection of a full heap would stop a node for seconds. Young pauses of 40 to 57 ms came with growth of the young
 generation into untouched memory; with a bounded one they were 3 to 4 ms.
 
+## Leaving per-request code to C1
+
+The lower thresholds had a price. In the first minute at 1.5M events/s, the 18 copies of C2 took 1.7 to 2.5 µs an event,
+more than the parser's 1.4. Local site nodes now give C2 only the code that runs per event or per byte, and size their
+thread pools for their share of the machine. A node on its own machine keeps the JVM's defaults, since it compiles once.
+
+Three alternating runs of `bin/benchmark run --events 10000000 --event-rate 1500000 --seconds 20 --warmup-seconds 6` on 32
+cores. The same commit turned off Netty's leak detector and kept a sealed segment's index, each about 1% of a profile.
+
+| | Before (2791c59) | After (2be1631) |
+|---|---|---|
+| Sites' CPU seconds in the live phase | 327, 268, 263 | 173, 184, 185 |
+| Event loop and network threads, seconds since the start | 70, 62, 60 | 70, 75, 74 |
+| Acknowledgement p99, ms | 50, 38, 36 | 39, 40, 52 |
+| Report p99, ms | 83, 65, 58 | 53, 60, 68 |
+
+So the protocol's code is about 15% slower, and a local cluster that stays at the peak rate for many minutes loses a
+little. An acknowledgement p99 of 443 ms, seen once with this warm-up, recurred in none of the six runs.
+
+A profile of the rest is flat. Per event, the network threads take 0.39 µs, disk threads 0.34, HTTP 0.37 and the event
+loop 0.21. Waking threads is 0.23 µs of that, and copies in the JVM 0.2.
+
 ## Tried and left out
 
 Zero-filling log files ahead of the writer was expected to halve fsync, which then has no size to record. Three writers
