@@ -64,7 +64,9 @@ final class AntiEntropy implements Subscriber {
 
   @Override
   public Coverage adjustDemand(String group, Coverage known) {
-    Coverage demand = known.union(getPeerCoverage().filterByGroup(group));
+    Coverage urgent = catchUp.getUrgentBatches().filterByGroup(group);
+    Coverage demand =
+        urgent.isEmpty() ? known.union(getPeerCoverage().filterByGroup(group)) : urgent;
     return repair != null && bulkRepair ? demand.difference(repair.getCoverage()) : demand;
   }
 
@@ -90,7 +92,7 @@ final class AntiEntropy implements Subscriber {
     } else if (filesRequired) {
       selectPeer(PeerMonitor::isSameShard)
           .ifPresent(peer -> startRepair(new FileRepair(context, peer, false), true));
-    } else if (catchUp.isAnswering() || !startBulkRepair()) {
+    } else if (catchUp.isCaughtUp() || !startBulkRepair()) {
       Coverage stalled = findStalledBatches(subscriptionsByGroup);
       selectPeer(peer -> !stalled.intersection(peer.getCoverage()).isEmpty())
           .ifPresent(peer -> startRepair(new RowRepair(context, peer), false));

@@ -3,6 +3,7 @@ package com.caravel.adrollup.replica;
 import com.caravel.adrollup.model.coverage.Coverage;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +11,10 @@ import org.jspecify.annotations.Nullable;
 final class CatchUp {
   private enum Phase {
     BEHIND,
+    /** Contains the answer targets of the reachable peers. */
     ANSWERING,
+    /** Contains their catch-up targets too. */
+    CAUGHT_UP,
     FLUSHING,
     READY
   }
@@ -19,12 +23,34 @@ final class CatchUp {
   private final Collection<PeerMonitor> peers;
   private final Runnable readyListener;
   private volatile Phase phase = Phase.BEHIND;
+  private @Nullable Coverage initialCoverage;
 
   /** Creates the state machine over a live view of peers. */
   CatchUp(ReplicaContext context, Collection<PeerMonitor> peers, Runnable readyListener) {
     this.context = context;
     this.peers = peers;
     this.readyListener = readyListener;
+    initialCoverage = context.store().getCoverage();
+  }
+
+  /** Returns the coverage at the start, or null once the replica has answered. */
+  @Nullable Coverage getInitialCoverage() {
+    return initialCoverage;
+  }
+
+  /** Returns the batches that the replica needs to answer, unless a peer is ready. */
+  Coverage getUrgentBatches() {
+    return phase != Phase.BEHIND || peers.stream().anyMatch(PeerMonitor::isReady)
+        ? Coverage.EMPTY
+        : peers.stream()
+            .filter(PeerMonitor::isReachable)
+            .map(PeerMonitor::getAnswerTarget)
+            .reduce(Coverage.EMPTY, Coverage::union)
+            .difference(context.getSettledCoverage());
+  }
+
+  boolean isCaughtUp() {
+    return phase != Phase.ANSWERING && isAnswering();
   }
 
   /** Thread-safe. */
@@ -48,14 +74,19 @@ final class CatchUp {
     if (phase == Phase.READY
         || phase == Phase.FLUSHING
         || !peers.stream().allMatch(PeerMonitor::isAttempted)
-        || !listPeersAhead().isEmpty()) {
+        || !listPeersAhead(PeerMonitor::getAnswerTarget).isEmpty()) {
       return;
     }
     long reachableCount = peers.stream().filter(PeerMonitor::isReachable).count();
     if (reachableCount == 0) {
       return;
     }
-    phase = Phase.ANSWERING;
+    initialCoverage = null;
+    if (!listPeersAhead(PeerMonitor::getCatchUpTarget).isEmpty()) {
+      phase = phase == Phase.BEHIND ? Phase.ANSWERING : phase;
+      return;
+    }
+    phase = Phase.CAUGHT_UP;
     if (reachableCount == peers.size() || freshWatermarks) {
       phase = Phase.FLUSHING;
       context
@@ -67,7 +98,7 @@ final class CatchUp {
                   .handle(
                       (_, failure) -> {
                         if (phase == Phase.FLUSHING) {
-                          phase = failure == null ? Phase.READY : Phase.ANSWERING;
+                          phase = failure == null ? Phase.READY : Phase.CAUGHT_UP;
                           readyListener.run();
                         }
                         return true;
@@ -86,7 +117,7 @@ final class CatchUp {
     } else if (phase == Phase.FLUSHING) {
       return "writing the caught-up state to disk";
     }
-    List<String> peersAhead = listPeersAhead();
+    List<String> peersAhead = listPeersAhead(PeerMonitor::getCatchUpTarget);
     if (!peersAhead.isEmpty()) {
       return "catching up with " + String.join(" and ", peersAhead);
     }
@@ -108,10 +139,10 @@ final class CatchUp {
         .difference(context.store().getCoverage());
   }
 
-  private List<String> listPeersAhead() {
+  private List<String> listPeersAhead(Function<PeerMonitor, Coverage> target) {
     Coverage settled = context.getSettledCoverage();
     return peers.stream()
-        .filter(peer -> peer.isReachable() && !settled.containsAll(peer.getCatchUpTarget()))
+        .filter(peer -> peer.isReachable() && !settled.containsAll(target.apply(peer)))
         .map(PeerMonitor::getNodeName)
         .toList();
   }

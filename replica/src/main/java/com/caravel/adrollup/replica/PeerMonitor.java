@@ -18,7 +18,11 @@ final class PeerMonitor {
 
   /** A peer's state at one instant. */
   record State(
-      boolean ready, Coverage coverage, Coverage durable, Map<String, Long> watermarksMs) {}
+      boolean ready,
+      Coverage coverage,
+      Coverage durable,
+      Map<String, Long> watermarksMs,
+      @Nullable Coverage initialCoverage) {}
 
   private final ReplicaContext context;
   private final WatermarkTracker watermarks;
@@ -81,7 +85,8 @@ final class PeerMonitor {
                   response.ready(),
                   coverage,
                   coverage.difference(response.unflushed()),
-                  response.watermarksMs()));
+                  response.watermarksMs(),
+                  response.initialCoverage()));
         });
   }
 
@@ -126,6 +131,16 @@ final class PeerMonitor {
   /** Returns what the peer has held ever since this replica first reached it. */
   Coverage getCatchUpTarget() {
     return catchUpTarget == null ? Coverage.EMPTY : catchUpTarget;
+  }
+
+  /**
+   * Returns the part of the catch-up target that this replica needs before it answers. That
+   * excludes what the peer has folded since a restart after which it has not answered: two such
+   * replicas would wait for each other's batches until both had drained most of their backlog.
+   */
+  Coverage getAnswerTarget() {
+    Coverage initial = state == null ? null : state.initialCoverage();
+    return initial == null ? getCatchUpTarget() : getCatchUpTarget().intersection(initial);
   }
 
   /** Discards what is known about the peer, as a restart of this replica would. */

@@ -135,7 +135,8 @@ final class ReplicaNode {
         catchUp.isReady(),
         encoder.encodeCoverage(coverage, request.baseId()),
         coverage.difference(durable),
-        watermarksMs);
+        watermarksMs,
+        catchUp.getInitialCoverage());
   }
 
   private void publishStatus() {

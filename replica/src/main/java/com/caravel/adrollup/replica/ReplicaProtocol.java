@@ -11,6 +11,7 @@ import com.caravel.adrollup.transport.Empty;
 import com.caravel.adrollup.transport.Endpoint;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The operations between replicas. Only {@link #GET_STATE} is meant for other modules. */
 public final class ReplicaProtocol {
@@ -74,9 +75,14 @@ public final class ReplicaProtocol {
    *
    * @param unflushed the part of coverage that is not on disk
    * @param watermarksMs by group; each forms a checkpoint with that group's part of coverage
+   * @param initialCoverage what the replica found on its disk, or null once it has answered queries
    */
   public record StateResponse(
-      boolean ready, CoverageDelta coverage, Coverage unflushed, Map<String, Long> watermarksMs) {}
+      boolean ready,
+      CoverageDelta coverage,
+      Coverage unflushed,
+      Map<String, Long> watermarksMs,
+      @Nullable Coverage initialCoverage) {}
 
   /** Identifies a pinned snapshot by a random number that the caller chose. */
   record SessionRequest(long sessionId) {}

@@ -11,6 +11,8 @@ import com.caravel.adrollup.simulation.Simulation;
 import java.io.IOException;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RepairTest {
   /** Sites delete what is released, so that only a peer can supply it. */
@@ -88,6 +90,25 @@ class RepairTest {
         .hasMessageContaining("waiting for an answer from");
     fixture.startNode(fixture.getCandidate(1));
     fixture.awaitConvergence(10_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {200, 80})
+  void answersSoonAfterTheWholeShardRestartsWithABacklog(int bandwidthPercent) {
+    fixture.writeFor(25_000);
+    String advancedNode = fixture.centralNodes.get(1);
+    simulation.await(fixture.getReplica(advancedNode).getStore().flush());
+    fixture.centralNodes.forEach(name -> simulation.getMachine(name).cutPower());
+    fixture.writeFor(25_000);
+    fixture.setBandwidth(fixture.getSavedBytes() / 50 * bandwidthPercent / 100);
+    String staleNode = fixture.centralNodes.getFirst();
+    fixture.startNode(staleNode);
+    fixture.writeFor(2_000);
+    fixture.startNode(advancedNode);
+
+    simulation.runUntil(() -> fixture.getReplica(advancedNode).getStatus().answering(), 500);
+    assertThat(fixture.getReplica(advancedNode).getStatus().ready()).isFalse();
+    assertThat(fixture.getReplica(staleNode).getStatus().answering()).isFalse();
   }
 
   @Test

@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
-import java.util.regex.Matcher;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
 /** Cut links, lost nodes and pushback. */
@@ -76,7 +76,7 @@ final class FaultScenarios {
     signalNodes(load, "KILL", List.of(nodeName));
     TimeWindow outage = load.runPhase();
     Path dataDirectory = Path.of(load.cluster.readClusterFile().getNode(nodeName).dataDir());
-    Files.move(dataDirectory, dataDirectory.resolveSibling(nodeName + ".lost"));
+    Files.move(dataDirectory, dataDirectory.resolveSibling(nodeName + ".lost-" + outage.endMs()));
     long startMs = System.currentTimeMillis();
     restoreNodes(load);
     TimeWindow rebuild = new TimeWindow(startMs, System.currentTimeMillis());
@@ -167,12 +167,15 @@ final class FaultScenarios {
     return System.currentTimeMillis();
   }
 
-  /** Describes the repair from its first request until its files are installed. */
+  /** Describes the last repair from its first request until its files are installed. */
   private static String describeCopy(Path logFile) throws IOException {
-    Matcher repair = REPAIR_PATTERN.matcher(Files.readString(logFile));
-    if (!repair.find()) {
-      throw new IOException("logFile=%s records no file copy".formatted(logFile));
-    }
+    MatchResult repair =
+        REPAIR_PATTERN
+            .matcher(Files.readString(logFile))
+            .results()
+            .reduce((_, later) -> later)
+            .orElseThrow(
+                () -> new IOException("logFile=%s records no file copy".formatted(logFile)));
     double seconds = Long.parseLong(repair.group(1)) / 1e3;
     double megabytes = Long.parseLong(repair.group(2)) / 1e6;
     return "%.0f MB in %.2f s, %.0f MB/s".formatted(megabytes, seconds, megabytes / seconds);

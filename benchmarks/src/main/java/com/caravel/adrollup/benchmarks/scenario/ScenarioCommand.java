@@ -83,13 +83,16 @@ public final class ScenarioCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException, TimeoutException {
-    // Only the query scenarios leave no state behind.
-    List<String> statefulNames = names.stream().filter(name -> !name.startsWith("query-")).toList();
+    // Only rebuild and the query scenarios leave no state behind.
+    List<String> statefulNames =
+        names.stream()
+            .filter(name -> !name.startsWith("query-") && !name.equals("rebuild"))
+            .toList();
     if (!SCENARIOS.keySet().containsAll(names)
         || new HashSet<>(statefulNames).size() < statefulNames.size()) {
       throw new ParameterException(
           command.commandLine(),
-          "%s must be elements of %s, and only query scenarios may repeat"
+          "%s must be elements of %s, and only rebuild and query scenarios may repeat"
               .formatted(names, SCENARIOS.keySet()));
     }
     List<String> sites = DeliveryPlan.SITES.stream().limit(siteCount).toList();

@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 public final class HistoryChecker {
   static final String REQUIRED_ROWS = "rows that a watermark required during the load";
 
+  static final String UNEXPLAINED_REFUSALS =
+      "reads refused with shard_unavailable while no whole shard was down";
+
+  private final ShardOutages outages = new ShardOutages();
   private final Findings findings = new Findings();
   private final WriteIndex writes;
   private final FinalStateChecker finalState;
@@ -45,7 +49,10 @@ public final class HistoryChecker {
                       findings.addCount("events sent as " + part.variant(), part.getEventCount()));
       case HistoryEntry.WriteResult result -> checkWriteResult(result);
       case HistoryEntry.Read read -> checkRead(read);
-      case HistoryEntry.Action action -> findings.addCount("actions: " + action.name(), 1);
+      case HistoryEntry.Action action -> {
+        findings.addCount("actions: " + action.name(), 1);
+        outages.recordAction(action);
+      }
       case HistoryEntry.ReplicaCount count -> finalState.checkCount(count);
       case HistoryEntry.End end -> finalReplicas = end.replicas();
     }
@@ -67,6 +74,9 @@ public final class HistoryChecker {
   private void checkRead(HistoryEntry.Read read) {
     if (!read.response().isSuccessful()) {
       checkFailure("reads", read.response());
+      if (read.response().parseBody().path("code").asText().equals("shard_unavailable")) {
+        findings.addCount(UNEXPLAINED_REFUSALS, outages.hasOutageSince(read.timeMs()) ? 0 : 1);
+      }
       return;
     }
     Answer answer = Answer.parseRead(read);

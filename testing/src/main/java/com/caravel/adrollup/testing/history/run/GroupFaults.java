@@ -1,6 +1,7 @@
 package com.caravel.adrollup.testing.history.run;
 
 import com.caravel.adrollup.cli.local.ClusterFile;
+import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.testing.history.record.HistoryFile;
 import java.io.IOException;
 import java.time.Duration;
@@ -28,29 +29,35 @@ final class GroupFaults {
   private final RecordingClient client;
   private final HistoryFile history;
   private final Duration maxLag;
+  private final boolean wholeShardFaults;
   private final Random random;
 
   GroupFaults(
       ClusterDriver cluster,
       RecordingClient client,
       HistoryFile history,
-      Duration maxLag,
+      RunOptions options,
       long seed) {
     this.cluster = cluster;
     this.client = client;
     this.history = history;
-    this.maxLag = maxLag;
+    this.maxLag = options.maxLag;
+    this.wholeShardFaults = options.wholeShardFaults;
     this.random = new Random(seed);
   }
 
   /** Returns once the group has recovered from the fault. Thread-safe for different groups. */
-  void injectFault(FaultKind kind, List<ClusterFile.Node> group)
+  void injectFault(FaultKind scheduledKind, List<ClusterFile.Node> group)
       throws IOException, InterruptedException {
     cluster.waitUntilReady(group, client);
     List<ClusterFile.Node> shuffled = new ArrayList<>(group);
     Collections.shuffle(shuffled, random);
+    boolean wholeShard = wholeShardFaults && group.getFirst().role() == NodeRole.CENTRAL;
+    FaultKind kind = wholeShard ? FaultKind.KILL_SEVERAL : scheduledKind;
     List<ClusterFile.Node> targets =
-        shuffled.subList(0, kind == FaultKind.KILL_SEVERAL ? random.nextInt(2, 4) : 1);
+        wholeShard
+            ? shuffled
+            : shuffled.subList(0, kind == FaultKind.KILL_SEVERAL ? random.nextInt(2, 4) : 1);
     ClusterFile.Node node = targets.getFirst();
     if (!cluster.containsNode(node)) {
       return;

@@ -104,7 +104,7 @@ public final class HistoryRun {
     AtomicBoolean active = new AtomicBoolean(true);
     try (TaskGroup tasks = new TaskGroup(Integer.MAX_VALUE)) {
       if (!options.faultsDisabled && cluster instanceof ClusterDriver driver) {
-        var faults = new GroupFaults(driver, client, history, options.maxLag, seeds.nextLong());
+        var faults = new GroupFaults(driver, client, history, options, seeds.nextLong());
         var schedule = new FaultSchedule(driver, faults, seeds.nextLong());
         tasks.startTask(() -> schedule.injectFaults(options.faultInterval, active::get));
       }

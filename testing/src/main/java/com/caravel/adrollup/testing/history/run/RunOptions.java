@@ -59,6 +59,11 @@ public final class RunOptions {
   boolean faultsDisabled;
 
   @Option(
+      names = "--whole-shard-faults",
+      description = "Replace each fault of a shard by SIGKILL of all its replicas.")
+  boolean wholeShardFaults;
+
+  @Option(
       names = "--command",
       description =
           "Space-separated adrollup arguments, such as 'topology split-shard 0'. Each command"

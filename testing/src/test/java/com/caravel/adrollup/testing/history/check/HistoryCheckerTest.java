@@ -176,6 +176,27 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void countsRefusalsOutsideWholeShardOutages() throws IOException {
+    String problem = "{\"code\":\"shard_unavailable\",\"detail\":\"No replica\"}";
+    long timeMs = START_MS;
+    for (String nodes : List.of("[a, b]", "[a, b, c]", "[b, c]")) {
+      entries.add(new HistoryEntry.Action(++timeMs, "CENTRAL KILL_SEVERAL", nodes));
+      entries.add(
+          new HistoryEntry.Read(
+              ++timeMs,
+              "d",
+              false,
+              Query.selectAll(Grouping.CREATIVE, false, START_MS),
+              new Response(timeMs, 503, "1", problem)));
+      entries.add(new HistoryEntry.Action(++timeMs, "recovered", nodes));
+    }
+    assertThat(
+            HistoryChecker.checkHistory(writeHistory())
+                .getCount(HistoryChecker.UNEXPLAINED_REFUSALS))
+        .isEqualTo(2);
+  }
+
+  @Test
   void rejectsWrongAcceptedCount() throws IOException {
     addWrite(25, 39, ORIGINAL);
     assertThat(findViolations()).containsExactly(INVALID_RESPONSE);
