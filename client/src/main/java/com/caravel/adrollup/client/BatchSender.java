@@ -20,6 +20,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -150,9 +151,19 @@ final class BatchSender implements AutoCloseable {
       CompletableFuture<HttpResponse<byte[]>> attempt =
           httpClient.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
       attemptsByNode.put(node, attempt);
+      // The request's own timeout ends with the response's headers.
       var _ =
-          attempt.whenCompleteAsync(
-              (response, error) -> handleOutcome(node, response, error), scheduler);
+          attempt
+              .copy()
+              .orTimeout(options.requestTimeout.toNanos(), TimeUnit.NANOSECONDS)
+              .whenCompleteAsync(
+                  (response, error) -> {
+                    if (error instanceof TimeoutException) {
+                      attempt.cancel(true);
+                    }
+                    handleOutcome(node, response, error);
+                  },
+                  scheduler);
     }
 
     private void handleOutcome(

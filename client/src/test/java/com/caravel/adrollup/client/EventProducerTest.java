@@ -98,6 +98,25 @@ class EventProducerTest {
   }
 
   @Test
+  void retriesWhenAResponseStallsAfterItsHeaders() throws IOException {
+    AtomicInteger requestCount = new AtomicInteger();
+    try (FakeNode node =
+            new FakeNode(
+                request ->
+                    requestCount.getAndIncrement() == 0
+                        ? Reply.STALLED_BODY
+                        : Reply.acceptAll(request));
+        EventProducer producer =
+            new EventProducer(
+                FakeNode.createConfig(node),
+                new ProducerOptions()
+                    .setRequestTimeout(Duration.ofSeconds(1))
+                    .setDeliveryTimeout(Duration.ofSeconds(20)))) {
+      assertThat(producer.send(createEvent(0)).join().code()).isEmpty();
+    }
+  }
+
+  @Test
   void waitsForRetryAfter() throws IOException {
     AtomicInteger requestCount = new AtomicInteger();
     try (FakeNode node =

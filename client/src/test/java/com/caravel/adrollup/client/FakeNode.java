@@ -22,6 +22,9 @@ final class FakeNode implements AutoCloseable {
   record Request(URI uri, String authorization, String body, long timeNanos) {}
 
   record Reply(int status, String body, int retryAfterSeconds) {
+    /** Sends the headers, and then nothing until the node is closed. */
+    static final Reply STALLED_BODY = new Reply(200, "stalled", 0);
+
     static Reply acceptAll(Request request) {
       return new Reply(200, "{\"accepted\": " + request.body().lines().count() + "}", 0);
     }
@@ -87,6 +90,10 @@ final class FakeNode implements AutoCloseable {
       Reply reply = handler.handleRequest(request);
       exchange.getResponseHeaders().set("Retry-After", Integer.toString(reply.retryAfterSeconds()));
       exchange.sendResponseHeaders(reply.status(), 0);
+      if (reply.equals(Reply.STALLED_BODY)) {
+        exchange.getResponseBody().flush();
+        reply = Reply.neverRespond(request);
+      }
       exchange.getResponseBody().write(reply.body().getBytes(UTF_8));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.metadata;
 
 import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.transport.Access;
 import com.caravel.adrollup.transport.Empty;
 import com.caravel.adrollup.transport.Endpoint;
@@ -17,7 +18,7 @@ final class DocumentProtocol {
   /** Asks for the ids under keyPrefix, unless their fingerprint equals the caller's. */
   record ListRequest(String keyPrefix, String fingerprint) {}
 
-  record ListResponse(List<DocumentId> ids) {}
+  record ListResponse(List<DocumentId> ids, List<String> uncopiedPeers) {}
 
   static final Endpoint<ListRequest, ListResponse> LIST =
       new Endpoint<>("documents.list", ListRequest.class, ListResponse.class, Access.CENTRAL);
@@ -38,12 +39,14 @@ final class DocumentProtocol {
                 loop.offload(
                     WorkerPool.DISK,
                     () -> {
+                      List<String> uncopiedPeers = documents.selectUncopied(listPeers(environment));
                       List<DocumentId> ids = documents.listIds(request.body().keyPrefix());
                       return Message.of(
                           new ListResponse(
                               computeFingerprint(ids).equals(request.body().fingerprint())
                                   ? List.of()
-                                  : ids));
+                                  : ids,
+                              uncopiedPeers));
                     }));
     environment
         .rpc()
@@ -70,6 +73,13 @@ final class DocumentProtocol {
                       documents.writeContent(request.body(), copyPayload(request));
                       return Empty.MESSAGE;
                     }));
+  }
+
+  static List<String> listPeers(NodeEnvironment environment) {
+    return environment.topology().getCentralNodes().stream()
+        .map(NodeSpec::name)
+        .filter(name -> !name.equals(environment.nodeName()))
+        .toList();
   }
 
   static String computeFingerprint(List<DocumentId> ids) {

@@ -1,7 +1,7 @@
 package com.caravel.adrollup.metadata;
 
+import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
-import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.transport.Endpoint;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Lane;
@@ -9,7 +9,11 @@ import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
@@ -23,8 +27,9 @@ import org.slf4j.LoggerFactory;
  * copy. Copies merge by keeping each document's highest revision, so nodes converge without a
  * leader.
  *
- * <p>A write is on two disks before it returns, and a listing consults all nodes but one, so it
- * finds every completed write. Thread-safe; methods block, so they are not for the event loop.
+ * <p>A write is on two disks before it returns, and is offered to all nodes. A read needs half of
+ * the other nodes, and so can miss a write whose holders are all unreachable; only {@link
+ * #listCompletely} cannot. Thread-safe; methods block, so they are not for the event loop.
  */
 public final class DocumentStore implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DocumentStore.class);
@@ -53,7 +58,7 @@ public final class DocumentStore implements AutoCloseable {
     Thread.ofVirtual().name("documents").start(this::runSynchronization);
   }
 
-  /** Returns whether this node has copied its peers' documents since it started. */
+  /** Returns whether this node has copied the reachable peers' documents since it started. */
   public boolean isCaughtUp() {
     return caughtUp;
   }
@@ -64,15 +69,43 @@ public final class DocumentStore implements AutoCloseable {
    */
   public void putDocument(String kind, String name, long version, byte[] content)
       throws IOException, InterruptedException {
+    if (content.length > Message.MAX_PAYLOAD_BYTES) {
+      throw new ServiceException(
+          ErrorCategory.TOO_LARGE,
+          "result_too_large",
+          "The %s has %d bytes, above the limit of %d"
+              .formatted(kind, content.length, Message.MAX_PAYLOAD_BYTES));
+    }
     DocumentId id = new DocumentId(kind, name, version, DocumentId.computeDigest(content));
     Message<DocumentId> request = new Message<>(id, ByteBuffer.wrap(content));
     documents.writeContent(id, content);
-    callPeers(getPeers(), 1, 0, DocumentProtocol.PUT, request);
+    callPeers(DocumentProtocol.listPeers(environment), 1, 0, DocumentProtocol.PUT, request);
   }
 
-  /** Returns the cluster's newest revisions of kind, in name order, after copying them here. */
+  /**
+   * Returns the reachable nodes' newest revisions of kind, in name order, after copying them here.
+   */
   public List<DocumentId> listDocuments(String kind) throws IOException, InterruptedException {
     synchronizeWithCluster(kind + '.');
+    return documents.listIds(kind + '.');
+  }
+
+  /**
+   * Works like {@link #listDocuments}, but throws unless the result includes every completed write.
+   */
+  public List<DocumentId> listCompletely(String kind) throws IOException, InterruptedException {
+    List<String> peers = DocumentProtocol.listPeers(environment);
+    List<String> silentPeers = new ArrayList<>(peers);
+    Set<String> uncopiedPeers = new HashSet<>(documents.selectUncopied(peers));
+    for (var response : copyNewerRevisions(peers, peers.size() - 1, kind + '.')) {
+      silentPeers.remove(response.nodeName());
+      uncopiedPeers.addAll(response.body().uncopiedPeers());
+    }
+    if (silentPeers.stream().anyMatch(uncopiedPeers::contains)) {
+      throw createUnavailableError(
+          "node=%s does not answer, and another node has not copied its documents since it started"
+              .formatted(silentPeers.getFirst()));
+    }
     return documents.listIds(kind + '.');
   }
 
@@ -92,7 +125,7 @@ public final class DocumentStore implements AutoCloseable {
     return LocalDocuments.getPath(id);
   }
 
-  /** Returns the newest content of a document, or null if the cluster has none. */
+  /** Returns the newest content of a document, or null if no reachable node has it. */
   public byte @Nullable [] getDocument(String kind, String name)
       throws IOException, InterruptedException {
     String key = DocumentId.createKey(kind, name);
@@ -122,7 +155,10 @@ public final class DocumentStore implements AutoCloseable {
       do {
         runSynchronizationRound(round++);
       } while (!closed.await(
-          caughtUp ? SYNCHRONIZATION_INTERVAL_MS : RETRY_AFTER_MS, TimeUnit.MILLISECONDS));
+          documents.selectUncopied(DocumentProtocol.listPeers(environment)).isEmpty()
+              ? SYNCHRONIZATION_INTERVAL_MS
+              : RETRY_AFTER_MS,
+          TimeUnit.MILLISECONDS));
     } catch (InterruptedException e) {
       environment.loop().halt(e);
     }
@@ -139,37 +175,45 @@ public final class DocumentStore implements AutoCloseable {
       if (!ids.isEmpty()) {
         documents.readContent(ids.get(Math.floorMod(round, ids.size())));
       }
-      List<String> peers = getPeers();
-      copyNewerRevisions(List.of(peers.get(environment.random().nextInt(peers.size()))), 1, "");
+      List<String> peers = DocumentProtocol.listPeers(environment);
+      Set<String> sources = new TreeSet<>(documents.selectUncopied(peers));
+      sources.add(peers.get(environment.random().nextInt(peers.size())));
+      copyNewerRevisions(List.copyOf(sources), 1, "");
     } catch (IOException | RuntimeException e) {
       LOGGER.debug("Document synchronization failed, and will be repeated", e);
     }
   }
 
   private void synchronizeWithCluster(String keyPrefix) throws IOException, InterruptedException {
-    List<String> peers = getPeers();
-    copyNewerRevisions(peers, peers.size() - 1, keyPrefix);
+    List<String> peers = DocumentProtocol.listPeers(environment);
+    copyNewerRevisions(peers, peers.size() / 2, keyPrefix);
   }
 
-  private void copyNewerRevisions(List<String> peers, int requiredCount, String keyPrefix)
+  private List<PeerResponse<DocumentProtocol.ListResponse>> copyNewerRevisions(
+      List<String> peers, int requiredCount, String keyPrefix)
       throws IOException, InterruptedException {
     var request =
         new DocumentProtocol.ListRequest(
             keyPrefix, DocumentProtocol.computeFingerprint(documents.listIds(keyPrefix)));
     // Before catch-up this node may have lost one of a write's two copies, so it awaits every peer.
-    for (var response :
+    var responses =
         callPeers(
             peers,
             requiredCount,
             caughtUp ? STRAGGLER_TIMEOUT_MS : TIMEOUT_MS,
             DocumentProtocol.LIST,
-            Message.of(request))) {
+            Message.of(request));
+    for (var response : responses) {
       for (DocumentId id : response.body().ids()) {
         if (documents.needsRevision(id)) {
           documents.writeContent(id, fetchContent(response.nodeName(), id));
         }
       }
+      if (keyPrefix.isEmpty()) {
+        documents.markCopied(response.nodeName());
+      }
     }
+    return responses;
   }
 
   private byte[] fetchContent(String peer, DocumentId id) throws InterruptedException {
@@ -219,13 +263,6 @@ public final class DocumentStore implements AutoCloseable {
     }
     var _ = allEnded.await(stragglerTimeoutMs, TimeUnit.MILLISECONDS);
     return List.copyOf(responses);
-  }
-
-  private List<String> getPeers() {
-    return environment.topology().getCentralNodes().stream()
-        .map(NodeSpec::name)
-        .filter(name -> !name.equals(environment.nodeName()))
-        .toList();
   }
 
   private static ServiceException createUnavailableError(String detail) {

@@ -4,6 +4,8 @@ import com.caravel.adrollup.transport.Disk;
 import java.io.IOException;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,6 +23,7 @@ final class LocalDocuments {
 
   private final Disk disk;
   private final NavigableMap<String, DocumentId> idsByKey = new ConcurrentSkipListMap<>();
+  private final Set<String> copiedPeers = ConcurrentHashMap.newKeySet();
 
   LocalDocuments(Disk disk) throws IOException {
     this.disk = disk;
@@ -39,6 +42,16 @@ final class LocalDocuments {
   /** Returns the ids whose keys start with keyPrefix, in key order, without blocking. */
   List<DocumentId> listIds(String keyPrefix) {
     return List.copyOf(idsByKey.subMap(keyPrefix, keyPrefix + Character.MAX_VALUE).values());
+  }
+
+  /** Records that this node has just copied every document of peer. */
+  void markCopied(String peer) {
+    copiedPeers.add(peer);
+  }
+
+  /** Returns the peers that may hold the only copy of a revision that this disk has lost. */
+  List<String> selectUncopied(List<String> peers) {
+    return peers.stream().filter(peer -> !copiedPeers.contains(peer)).toList();
   }
 
   boolean needsRevision(DocumentId id) {
@@ -64,6 +77,7 @@ final class LocalDocuments {
     byte[] content = disk.exists(getPath(id)) ? disk.readAll(getPath(id)) : null;
     if (content == null || !DocumentId.computeDigest(content).equals(id.digest())) {
       LOGGER.error("File {} is missing or corrupt, and will be copied from a peer", getPath(id));
+      copiedPeers.clear();
       idsByKey.remove(id.getKey());
       return null;
     }

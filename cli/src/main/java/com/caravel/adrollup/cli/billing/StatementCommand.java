@@ -7,6 +7,7 @@ import com.caravel.adrollup.cli.query.TimeArguments;
 import com.caravel.adrollup.client.ApiClient;
 import com.caravel.adrollup.client.ApiException;
 import com.caravel.adrollup.client.ApiRequest;
+import com.caravel.adrollup.client.ApiResponse;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.reconcile.StatementGate;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -127,8 +128,11 @@ public final class StatementCommand {
                 .parseJson()
                 .forEachEntry((name, value) -> printField(name, value, output));
         case JSON -> output.println(client.sendRequest(request).getText());
-        case CSV ->
-            output.print(client.sendRequest(request.withHeader("Accept", "text/csv")).getText());
+        case CSV -> {
+          ApiResponse response = client.sendRequest(request.withHeader("Accept", "text/csv"));
+          output.print(response.getText());
+          ReportPrinter.printCompletenessHeaders(response.getHeaders());
+        }
       }
     }
     output.flush();

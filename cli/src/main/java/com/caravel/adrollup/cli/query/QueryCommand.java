@@ -6,7 +6,6 @@ import com.caravel.adrollup.client.ApiRequest;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpResponse;
-import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -23,8 +22,6 @@ import picocli.CommandLine.Spec;
     footer =
         "%nExample:%n  adrollup query --data-dir D --from now-7d --group-by day,country --filter device=phone")
 public final class QueryCommand implements Callable<Integer> {
-  private static final String COMPLETENESS_HEADER_PREFIX = "adrollup-";
-
   private enum Format {
     TABLE,
     JSON,
@@ -62,18 +59,7 @@ public final class QueryCommand implements Callable<Integer> {
 
   private static void printCsv(HttpResponse<InputStream> response) throws IOException {
     copyBody(response);
-    response
-        .headers()
-        .map()
-        .forEach(
-            (name, values) -> {
-              if (name.toLowerCase(Locale.ROOT).startsWith(COMPLETENESS_HEADER_PREFIX)) {
-                System.err.println(
-                    name.substring(COMPLETENESS_HEADER_PREFIX.length())
-                        + ": "
-                        + String.join(", ", values));
-              }
-            });
+    ReportPrinter.printCompletenessHeaders(response.headers());
   }
 
   private static void copyBody(HttpResponse<InputStream> response) throws IOException {

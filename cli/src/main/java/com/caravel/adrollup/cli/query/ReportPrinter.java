@@ -2,10 +2,29 @@ package com.caravel.adrollup.cli.query;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.PrintWriter;
+import java.net.http.HttpHeaders;
+import java.util.Locale;
 
 /** Prints a report and its completeness for a person. */
 public final class ReportPrinter {
+  private static final String COMPLETENESS_HEADER_PREFIX = "adrollup-";
+
   private ReportPrinter() {}
+
+  /** Prints to standard error the completeness that a CSV body cannot hold. */
+  public static void printCompletenessHeaders(HttpHeaders headers) {
+    headers
+        .map()
+        .forEach(
+            (name, values) -> {
+              if (name.toLowerCase(Locale.ROOT).startsWith(COMPLETENESS_HEADER_PREFIX)) {
+                System.err.println(
+                    name.substring(COMPLETENESS_HEADER_PREFIX.length())
+                        + ": "
+                        + String.join(", ", values));
+              }
+            });
+  }
 
   public static void printReport(JsonNode report, PrintWriter output) {
     TextTable.printRows(report.path("rows"), output);

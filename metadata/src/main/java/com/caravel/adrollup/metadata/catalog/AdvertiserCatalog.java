@@ -4,6 +4,7 @@ import com.caravel.adrollup.metadata.DocumentId;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.transport.Clock;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -21,10 +22,12 @@ public final class AdvertiserCatalog {
   private record Summary(DocumentId revision, AdvertiserEntry entry) {}
 
   private final DocumentStore documents;
+  private final Clock clock;
   private final Map<String, Summary> summariesById = new ConcurrentHashMap<>();
 
-  public AdvertiserCatalog(DocumentStore documents) {
+  public AdvertiserCatalog(DocumentStore documents, Clock clock) {
     this.documents = documents;
+    this.clock = clock;
   }
 
   /** Replaces the entries of the given advertisers, and leaves the others as they are. */
@@ -36,12 +39,11 @@ public final class AdvertiserCatalog {
             "duplicate_advertiser", "advertisers lists id=%s twice".formatted(entry.id()));
       }
     }
+    // The time orders this upload after one whose copies are all unreachable.
     long version =
-        1
-            + documents.listDocuments(DOCUMENT_KIND).stream()
-                .mapToLong(DocumentId::version)
-                .max()
-                .orElse(0);
+        documents.listDocuments(DOCUMENT_KIND).stream()
+            .mapToLong(id -> id.version() + 1)
+            .reduce(clock.getWallTimeMs(), Math::max);
     for (AdvertiserEntry entry : entries) {
       documents.putDocument(DOCUMENT_KIND, entry.id(), version, Json.toBytes(entry));
     }

@@ -4,6 +4,7 @@ import com.caravel.adrollup.query.result.Completeness;
 import com.caravel.adrollup.query.result.Report;
 import java.io.IOException;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 
@@ -13,7 +14,16 @@ public final class ReportHeaders {
 
   /** Returns the headers for {@code report}. A missing watermark is the text {@code null}. */
   public static Map<String, String> createHeaders(Report report) throws IOException {
-    Completeness completeness = report.completeness();
+    Map<String, String> headers = createCompletenessHeaders(report.completeness());
+    headers.put("Adrollup-Truncated", Boolean.toString(report.truncated()));
+    if (report.totals() != null) {
+      headers.put(
+          "Adrollup-Totals", JsonReportWriter.formatTotals(report.query(), report.totals()));
+    }
+    return headers;
+  }
+
+  public static Map<String, String> createCompletenessHeaders(Completeness completeness) {
     Map<String, String> headers = new LinkedHashMap<>();
     headers.put("Adrollup-Status", completeness.status().toString());
     headers.put("Adrollup-Watermark", String.valueOf(completeness.watermark()));
@@ -23,19 +33,17 @@ public final class ReportHeaders {
         completeness.sites().stream()
             .map(site -> site.site() + "=" + site.watermark() + (site.delayed() ? ";delayed" : ""))
             .collect(Collectors.joining(", ")));
-    if (!completeness.dataLoss().isEmpty()) {
-      headers.put(
-          "Adrollup-Data-Loss",
-          completeness.dataLoss().stream()
-              .map(Completeness.LostRanges::site)
-              .distinct()
-              .collect(Collectors.joining(", ")));
-    }
-    headers.put("Adrollup-Truncated", Boolean.toString(report.truncated()));
-    if (report.totals() != null) {
-      headers.put(
-          "Adrollup-Totals", JsonReportWriter.formatTotals(report.query(), report.totals()));
-    }
+    headers.putAll(createDataLossHeaders(completeness.dataLoss()));
     return headers;
+  }
+
+  /** Returns the header that names the sites of dataLoss, or none if it is empty. */
+  public static Map<String, String> createDataLossHeaders(List<Completeness.LostRanges> dataLoss) {
+    String sites =
+        dataLoss.stream()
+            .map(Completeness.LostRanges::site)
+            .distinct()
+            .collect(Collectors.joining(", "));
+    return dataLoss.isEmpty() ? Map.of() : Map.of("Adrollup-Data-Loss", sites);
   }
 }

@@ -11,22 +11,22 @@ import com.caravel.adrollup.model.query.DimensionKey;
 import com.caravel.adrollup.model.query.ReportOptions;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.TimeRange;
+import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.query.QueryService;
 import com.caravel.adrollup.query.result.Completeness;
 import com.caravel.adrollup.query.result.Report;
 import com.caravel.adrollup.reconcile.StatementGate;
-import com.caravel.adrollup.transport.Clock;
 import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongPredicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Freezes statements and computes their adjustments. Thread-safe; methods block. */
@@ -36,24 +36,21 @@ public final class StatementService {
   /** What has changed since a statement, in its period and the earlier ones of its chain. */
   public record Adjustments(List<StatementRow> rows, Completeness completeness) {}
 
+  private final NodeEnvironment environment;
   private final QueryService queries;
   private final DocumentStore documents;
   private final StatementGate gate;
-  private final Clock clock;
-  private final Supplier<LongPredicate> purgedAdvertisers;
   private final Map<String, StatementPeriod> periodsById = new ConcurrentHashMap<>();
 
   public StatementService(
+      NodeEnvironment environment,
       QueryService queries,
       DocumentStore documents,
-      StatementGate gate,
-      Clock clock,
-      Supplier<LongPredicate> purgedAdvertisers) {
+      StatementGate gate) {
+    this.environment = environment;
     this.queries = queries;
     this.documents = documents;
     this.gate = gate;
-    this.clock = clock;
-    this.purgedAdvertisers = purgedAdvertisers;
   }
 
   /**
@@ -62,7 +59,7 @@ public final class StatementService {
    * @throws ServiceException UNAVAILABLE until the period is closed and reconciled
    */
   public String createStatement(StatementPeriod period) throws IOException, InterruptedException {
-    long requestTimeMs = clock.getWallTimeMs();
+    long requestTimeMs = environment.clock().getWallTimeMs();
     if (period.previous() != null) {
       period.checkFollows(getStatement(period.previous()).period());
     }
@@ -93,6 +90,12 @@ public final class StatementService {
 
   public Statement getStatement(String id) throws IOException, InterruptedException {
     byte[] content = id.matches("[0-9a-f]{64}") ? documents.getDocument(DOCUMENT_KIND, id) : null;
+    if (content == null
+        && documents.listCompletely(DOCUMENT_KIND).stream()
+            .map(DocumentId::name)
+            .anyMatch(id::equals)) {
+      content = documents.getDocument(DOCUMENT_KIND, id);
+    }
     if (content == null) {
       throw new ServiceException(
           ErrorCategory.NOT_FOUND, "statement_not_found", "No statement has id=%s".formatted(id));
@@ -103,7 +106,7 @@ public final class StatementService {
   /** Returns every statement's id and period, by the period's start. */
   public List<Map.Entry<String, StatementPeriod>> listStatements()
       throws IOException, InterruptedException {
-    for (DocumentId document : documents.listDocuments(DOCUMENT_KIND)) {
+    for (DocumentId document : documents.listCompletely(DOCUMENT_KIND)) {
       if (!periodsById.containsKey(document.name())) {
         periodsById.put(document.name(), getStatement(document.name()).period());
       }
@@ -135,11 +138,12 @@ public final class StatementService {
             new TimeRange(statement.period().from().epochMs(), toMs),
             statement.period().advertiser(),
             new CompletenessRequirement(false, false, minWatermarkMs));
-    // A purge deletes an advertiser's events, but is no refund.
-    LongPredicate isPurged = purgedAdvertisers.get();
+    // A purge is no refund. The store may not have applied it yet, but this node's topology is at
+    // least as new as that of each replica that answered.
+    Set<Long> purgedAdvertisers = environment.settings().get(RetentionSettings.PURGED_ADVERTISERS);
     return new Adjustments(
         StatementRow.computeDifferences(toRows(current), billed).stream()
-            .filter(row -> !isPurged.test(row.advertiser()))
+            .filter(row -> !purgedAdvertisers.contains(row.advertiser()))
             .toList(),
         current.completeness());
   }

@@ -21,7 +21,6 @@ import com.caravel.adrollup.server.http.Exchange;
 import com.caravel.adrollup.server.node.Feature;
 import com.caravel.adrollup.server.node.NodeContext;
 import com.caravel.adrollup.server.query.QueryRoutes;
-import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
 import java.util.List;
@@ -73,15 +72,10 @@ public final class BillingFeature implements Feature {
             });
     StatementService statements =
         new StatementService(
+            environment,
             node.getComponent(QueryService.class),
             documents,
-            new StatementGate(environment, reconciler),
-            environment.clock(),
-            () -> {
-              try (StoreSnapshot snapshot = replica.pinSnapshot()) {
-                return snapshot.getRetention()::isPurged;
-              }
-            });
+            new StatementGate(environment, reconciler));
     new StatementRoutes(statements).addRoutes(node.getRouter());
   }
 

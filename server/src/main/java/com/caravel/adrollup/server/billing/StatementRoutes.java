@@ -2,6 +2,7 @@ package com.caravel.adrollup.server.billing;
 
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.query.RequestValue;
+import com.caravel.adrollup.query.output.ReportHeaders;
 import com.caravel.adrollup.reconcile.statement.Statement;
 import com.caravel.adrollup.reconcile.statement.StatementPeriod;
 import com.caravel.adrollup.reconcile.statement.StatementRow;
@@ -60,6 +61,7 @@ record StatementRoutes(StatementService statements) {
     Statement statement = statements.getStatement(id);
     exchange.setHeader("Content-Location", "/v1/statements/" + id);
     if (prefersCsv(exchange)) {
+      ReportHeaders.createDataLossHeaders(statement.dataLoss()).forEach(exchange::setHeader);
       sendCsv(exchange, statement.rows(), statement.adjustments());
       return;
     }
@@ -80,9 +82,8 @@ record StatementRoutes(StatementService statements) {
             exchange.getPathParameter("id"),
             minWatermark.isPresent() ? minWatermark.asTimeMs(ZoneOffset.UTC) : null);
     if (prefersCsv(exchange)) {
-      exchange.setHeader("Adrollup-Status", adjustments.completeness().status().toString());
-      exchange.setHeader(
-          "Adrollup-Watermark", String.valueOf(adjustments.completeness().watermark()));
+      ReportHeaders.createCompletenessHeaders(adjustments.completeness())
+          .forEach(exchange::setHeader);
       sendCsv(exchange, List.of(), adjustments.rows());
     } else {
       exchange.sendJson(200, adjustments);

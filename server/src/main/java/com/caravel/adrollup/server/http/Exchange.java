@@ -23,6 +23,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.regex.Pattern;
 import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.BufferUtil;
@@ -194,9 +196,21 @@ public final class Exchange {
     output.finish();
   }
 
-  /** Sends a body of any size through a bounded buffer. */
+  /**
+   * Sends a body of any size through a bounded buffer. In HTTP/1.0 an aborted body ends like a
+   * complete one, so that version gets only JSON, whose syntax shows a truncation.
+   */
   public void sendStream(int status, String contentType, BodyWriter writer)
       throws IOException, InterruptedException {
+    if (request.getConnectionMetaData().getHttpVersion() == HttpVersion.HTTP_1_0
+        && !contentType.equals("application/json")) {
+      setHeader("Upgrade", "HTTP/1.1");
+      throw new ClientException(
+          HttpStatus.UPGRADE_REQUIRED_426,
+          "upgrade_required",
+          "A response of type %s needs HTTP/1.1, because HTTP/1.0 cannot report its truncation. In nginx, set proxy_http_version 1.1"
+              .formatted(contentType));
+    }
     ResponseBody output = startResponse(status, contentType);
     writer.writeTo(output);
     output.finish();

@@ -41,7 +41,8 @@ public final class MetadataFeature implements Feature {
                 ? Optional.empty()
                 : Optional.of(
                     "Statements and the catalog are not yet copied from the other central nodes"));
-    addCatalogRoutes(node.getRouter(), new AdvertiserCatalog(documents));
+    addCatalogRoutes(
+        node.getRouter(), new AdvertiserCatalog(documents, node.getEnvironment().clock()));
   }
 
   private static void addCatalogRoutes(Router router, AdvertiserCatalog catalog) {

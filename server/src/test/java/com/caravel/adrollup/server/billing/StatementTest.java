@@ -2,18 +2,30 @@ package com.caravel.adrollup.server.billing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.caravel.adrollup.mirror.MirrorSettings;
 import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.settings.RetentionSettings;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.replica.Replica;
+import com.caravel.adrollup.server.Features;
 import com.caravel.adrollup.server.TestCluster;
 import com.caravel.adrollup.server.auth.Scope;
+import com.caravel.adrollup.server.node.NodeContext;
+import com.caravel.adrollup.store.Retention;
+import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.NodeEnvironment;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class StatementTest {
+  private static final List<String> CENTRAL_NODES = List.of("central-1", "central-2", "central-3");
   private static final String PATH = "/v1/statements";
   private static final Map<String, String> MARCH = Map.of("from", "2026-03-01", "to", "2026-04-01");
 
@@ -81,6 +93,77 @@ class StatementTest {
                   cluster.sendRequest(
                       "central-2", Scope.BILLING, PATH + "/" + "0".repeat(64), null)))
           .isEqualTo("404 statement_not_found");
+    }
+  }
+
+  @Test
+  void refusesToDenyAStatementWhileOneCopyIsLostAndTheOtherIsUnreachable(@TempDir Path root)
+      throws Exception {
+    try (BillingCluster cluster = new BillingCluster(root)) {
+      cluster.nodes.stopNode("central-3");
+      String id = cluster.fetchJson("central-1", PATH, MARCH).get("id").asText();
+      cluster.nodes.stopNode("central-1");
+      cluster.nodes.stopNode("central-2");
+      Files.move(Path.of(cluster.nodes.readConfig("central-2").dataDir()), root.resolve("lost"));
+      cluster.nodes.startNode("central-2", Features.ALL);
+      cluster.nodes.startNode("central-3", Features.ALL);
+
+      for (String node : List.of("central-2", "central-3")) {
+        for (String path : List.of(PATH, PATH + "/" + id)) {
+          assertThat(TestCluster.getOutcome(cluster.sendRequest(node, Scope.BILLING, path, null)))
+              .isEqualTo("503 documents_unavailable");
+        }
+      }
+      cluster.nodes.startNode("central-1", Features.ALL);
+      assertThat(cluster.fetchJson("central-2", PATH, null).findValuesAsText("id"))
+          .containsExactly(id);
+    }
+  }
+
+  @Test
+  void refundsNothingWhileReplicasApplyAPurge(@TempDir Path root) throws Exception {
+    try (BillingCluster cluster = new BillingCluster(root)) {
+      cluster.sendEvents(List.of(BillingCluster.createEvent(0, BillingCluster.MARCH_MS, 5)));
+      String id = cluster.fetchJson("central-1", PATH, MARCH).get("id").asText();
+      // Replicas apply a purge once per poll interval. This test applies it to one after another.
+      installSetting(cluster, MirrorSettings.POLL_INTERVAL.key(), "1m");
+      Thread.sleep(500);
+      installSetting(
+          cluster,
+          RetentionSettings.PURGED_ADVERTISERS.key(),
+          Long.toString(TestCluster.ADVERTISER));
+      Retention purge =
+          new Retention(Long.MIN_VALUE, Long.MIN_VALUE, Set.of(TestCluster.ADVERTISER));
+
+      for (String replica : CENTRAL_NODES) {
+        NodeContext context = cluster.nodes.getContext(replica);
+        Futures.await(
+            Futures.composeOn(
+                context.getEnvironment().loop(),
+                () -> context.getComponent(Replica.class).getStore().applyRetention(purge)));
+        for (String coordinator : CENTRAL_NODES) {
+          assertThat(
+                  cluster
+                      .fetchJson(coordinator, PATH + "/" + id + "/adjustments", null)
+                      .get("rows"))
+              .isEmpty();
+        }
+      }
+    }
+  }
+
+  private static void installSetting(BillingCluster cluster, String key, String value)
+      throws InterruptedException {
+    Topology current = cluster.nodes.getContext("central-1").getEnvironment().topology();
+    Topology next =
+        cluster
+            .nodes
+            .getDirectory()
+            .signTopology(current.withSettings(current.settings().with(key, value)));
+    for (String node : CENTRAL_NODES) {
+      NodeEnvironment environment = cluster.nodes.getContext(node).getEnvironment();
+      Futures.await(
+          Futures.composeOn(environment.loop(), () -> environment.topologyStore().install(next)));
     }
   }
 

@@ -121,6 +121,17 @@ class HttpServerTest {
   }
 
   @Test
+  void refusesToStreamRowsOverHttp10WhereTruncationIsUndetectable() throws IOException {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      socket
+          .getOutputStream()
+          .write("GET /fail/200000 HTTP/1.0\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+      assertThat(readResponse(socket).lines().findFirst())
+          .hasValue("HTTP/1.1 426 Upgrade Required");
+    }
+  }
+
+  @Test
   void namesTheInvalidJsonKey() throws Exception {
     assertThat(postBody("/echo", "{\"name\":\"a\",\"count\":2}").body())
         .isEqualTo("{\"name\":\"a\",\"count\":2}");

@@ -2,13 +2,16 @@ package com.caravel.adrollup.server.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.server.Features;
 import com.caravel.adrollup.server.TestCluster;
 import com.caravel.adrollup.server.auth.Scope;
+import com.caravel.adrollup.server.node.Feature;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,6 +57,25 @@ class CatalogTest {
       cluster.stopNode("central-2");
       assertThat(TestCluster.getOutcome(readCatalog(cluster, "/7")))
           .isEqualTo("503 documents_unavailable");
+    }
+  }
+
+  @Test
+  void servesEntriesAndBecomesReadyWhileOneNodeOfEachShardIsDown(@TempDir Path root)
+      throws Exception {
+    try (TestCluster cluster = new TestCluster(root, "http", 2)) {
+      List<Feature> features = List.of(new MetadataFeature());
+      for (NodeSpec node : cluster.getDirectory().readTopology().getCentralNodes()) {
+        cluster.startNode(node.name(), features);
+      }
+      TestCluster.waitUntil(
+          () -> uploadCatalog(cluster, UPLOAD.formatted("First")).statusCode() == 200);
+      List.of("central-1", "central-3", "central-4").forEach(cluster::stopNode);
+      cluster.startNode("central-3", features);
+
+      assertThat(readCatalog(cluster, "/7").body()).contains("First");
+      TestCluster.waitUntil(
+          () -> cluster.getContext("central-3").collectNotReadyReasons().isEmpty());
     }
   }
 
