@@ -39,6 +39,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -78,7 +79,7 @@ class EnginePropertyTest {
    * Sizes at which a few thousand rows are pruned, spilled, given wide keys and split into several
    * passes.
    */
-  private static final Tuning TINY_TUNING = new Tuning(1024, 64, 32, 64, 64, 1L << 26);
+  private static final Tuning TINY_TUNING = new Tuning(1024, 64, 32, 64, 64, 512, 1L << 26);
 
   /** The property {@code engine.seedCount} runs more seeds. */
   static IntStream listSeeds() {
@@ -174,6 +175,40 @@ class EnginePropertyTest {
 
       assertThat(Futures.await(Futures.collectAll(differences))).allMatch(Optional::isEmpty);
       assertThat(engine.getReservedBytes()).isZero();
+    }
+  }
+
+  /** The first value nominates cells by a sample, and the second by their exact bounds. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, Integer.MAX_VALUE})
+  void prunesTopGroupsExactly(int minSamplingRowsPerGroup) {
+    long startMs = Instant.parse(START_TIMES.getFirst()).toEpochMilli();
+    long endMs = startMs + Duration.ofHours(6).toMillis();
+    var events = new EventGenerator(CATALOG, EVENT_COUNT, startMs, endMs);
+    TestShards shards = new TestShards(1, events, 1, Settings.DEFAULTS, false);
+    EventLoop loop = shards.simulation.getMachine("us-east-1").start().loop();
+    Tuning tuning = new Tuning(1024, 64, 32, 64, 64, minSamplingRowsPerGroup, 1L << 26);
+    ShardEngine engine =
+        new ShardEngine(loop, new Resources(160_000, tuning), new ReportGatherer(loop));
+    for (Metric metric : Metric.SUMS) {
+      for (String secondKey : List.of("device", "placement")) {
+        ObjectNode request =
+            Json.MAPPER.createObjectNode().put("from", startMs).put("to", endMs).put("limit", 8);
+        request.putArray("group_by").add("creative").add(secondKey);
+        request
+            .putArray("order_by")
+            .addObject()
+            .put("field", metric.name().toLowerCase(Locale.ROOT))
+            .put("direction", "desc");
+        ReportQuery query = ReportQueryParser.parseQuery(request.toString());
+        PartialResult report =
+            shards.simulation.await(gatherReport(engine, shards, query, MAX_ROW_COUNT));
+        ArrayNode expectedRows =
+            ReferenceEvaluator.evaluateQuery(request, shards.winningEvents).getRows();
+        assertThat(RowComparison.findDifference(expectedRows, formatRows(query, report)))
+            .as(request.toString())
+            .isEmpty();
+      }
     }
   }
 

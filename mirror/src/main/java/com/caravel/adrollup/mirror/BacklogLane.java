@@ -30,6 +30,12 @@ final class BacklogLane implements ChunkFetcher.Listener {
 
   private static final int FRESH_BYTES_PER_GUARANTEED_BYTE = 10;
 
+  /**
+   * A smaller response waits for the outstanding fetches, until the next poll at most. A chunk has
+   * less for each reader as shards are added, and a message costs as much CPU as 300 KB do.
+   */
+  private static final int MIN_RESPONSE_BYTES = 1 << 20;
+
   private static final class Reader {
     final Delivery delivery;
     final long requestTimeMs;
@@ -62,7 +68,7 @@ final class BacklogLane implements ChunkFetcher.Listener {
     fetcher = new ChunkFetcher(context, Lane.BACKLOG, this);
   }
 
-  /** Answers once a part of missing is cached, or after a heartbeat interval. */
+  /** Answers once enough of missing is cached, or after a heartbeat interval. */
   CompletableFuture<Message<BacklogResponse>> readBatches(
       String nodeName, Coverage missing, Delivery delivery) {
     Reader reader = new Reader(missing, delivery, context.getNowMs());
@@ -71,7 +77,8 @@ final class BacklogLane implements ChunkFetcher.Listener {
     if (previous != null) {
       sendResponse(previous);
     }
-    respondIfCached(reader);
+    context.index().fillDelivery(missing, delivery);
+    respondIfLarge(reader);
     resumeFetching();
     return reader.response;
   }
@@ -82,7 +89,7 @@ final class BacklogLane implements ChunkFetcher.Listener {
     long heartbeatIntervalMs =
         MirrorSettings.getHeartbeatIntervalMs(context.environment().topology());
     for (Reader reader : readersByNode.values()) {
-      if (nowMs - reader.requestTimeMs >= heartbeatIntervalMs) {
+      if (!reader.delivery.isEmpty() || nowMs - reader.requestTimeMs >= heartbeatIntervalMs) {
         sendResponse(reader);
       }
     }
@@ -143,7 +150,13 @@ final class BacklogLane implements ChunkFetcher.Listener {
   public void acceptChunk(Chunk chunk) {
     chunks.add(chunk);
     cachedBytes += chunk.getSizeBytes();
-    readersByNode.values().forEach(this::respondIfCached);
+    Coverage added = chunk.getRun().toCoverage();
+    for (Reader reader : readersByNode.values()) {
+      if (!reader.response.isDone() && !added.intersection(reader.missing).isEmpty()) {
+        reader.delivery.offerChunk(chunk);
+        respondIfLarge(reader);
+      }
+    }
   }
 
   // Planning is linear in the number of readers, so their simultaneous requests share one pass.
@@ -163,6 +176,11 @@ final class BacklogLane implements ChunkFetcher.Listener {
     if (cachedBytes <= capacityBytes / 2 && context.getNowMs() < prefetchExpiryMs) {
       fetcher.fetchBatches(
           demand.difference(freshLane.getUnfetched()), Math.min(getWindowBytes(), allowanceBytes));
+    }
+    if (fetcher.isIdle()) {
+      readersByNode.values().stream()
+          .filter(reader -> !reader.delivery.isEmpty())
+          .forEach(this::sendResponse);
     }
   }
 
@@ -198,16 +216,14 @@ final class BacklogLane implements ChunkFetcher.Listener {
     }
   }
 
-  private void respondIfCached(Reader reader) {
-    if (!reader.response.isDone()
-        && !reader.missing.intersection(context.index().getCoverage()).isEmpty()) {
+  private void respondIfLarge(Reader reader) {
+    if (reader.delivery.hasPayloadOf(MIN_RESPONSE_BYTES)) {
       sendResponse(reader);
     }
   }
 
   private void sendResponse(Reader reader) {
     if (!reader.response.isDone()) {
-      context.index().fillDelivery(reader.missing, reader.delivery);
       List<BatchRun> runs = reader.delivery.getRuns();
       reader.missing = reader.missing.difference(BatchRun.uniteAll(runs.stream()));
       reader.response.complete(

@@ -101,6 +101,10 @@ final class ChunkFetcher {
     return BatchRun.uniteAll(fetches.stream().map(Fetch::run));
   }
 
+  boolean isIdle() {
+    return fetches.isEmpty();
+  }
+
   long getFetchedBytes() {
     return fetchedBytes;
   }

@@ -30,6 +30,15 @@ final class Delivery {
     return true;
   }
 
+  boolean isEmpty() {
+    return chunks.isEmpty();
+  }
+
+  /** Returns whether the payload is full or has at least minBytes. */
+  boolean hasPayloadOf(int minBytes) {
+    return byteCount >= Math.min(minBytes, maxBytes);
+  }
+
   int getPartIndex() {
     return partIndex;
   }
@@ -38,12 +47,7 @@ final class Delivery {
     return chunks.stream().map(Chunk::getRun).toList();
   }
 
-  ByteBuffer createPayload() {
-    if (chunks.size() == 1) {
-      return ByteBuffer.wrap(chunks.getFirst().getFrames(partIndex));
-    }
-    ByteBuffer payload = ByteBuffer.allocate(byteCount);
-    chunks.forEach(chunk -> payload.put(chunk.getFrames(partIndex)));
-    return payload.flip();
+  List<ByteBuffer> createPayload() {
+    return chunks.stream().map(chunk -> ByteBuffer.wrap(chunk.getFrames(partIndex))).toList();
   }
 }

@@ -117,8 +117,9 @@ final class GroupMirror {
     unusedExpiryMs = context.getNowMs() + context.scaleTimeoutMs(UNUSED_TIMEOUT_MS);
   }
 
+  /** The readers of an idle stripe wait for longer than the timeout, without a new request. */
   boolean isUnused() {
-    return context.getNowMs() > unusedExpiryMs;
+    return waitersByReader.isEmpty() && context.getNowMs() > unusedExpiryMs;
   }
 
   boolean isCompatibleWith(Topology topology) {

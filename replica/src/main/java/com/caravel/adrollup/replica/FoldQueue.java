@@ -2,6 +2,7 @@ package com.caravel.adrollup.replica;
 
 import com.caravel.adrollup.mirror.BatchFrames;
 import com.caravel.adrollup.mirror.BatchRun;
+import com.caravel.adrollup.mirror.Stripe;
 import com.caravel.adrollup.model.batch.BatchCodec;
 import com.caravel.adrollup.model.batch.CorruptBatchException;
 import com.caravel.adrollup.model.batch.EventBatch;
@@ -14,6 +15,7 @@ import com.caravel.adrollup.transport.WorkerPool;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +35,7 @@ final class FoldQueue {
   private static final int MAX_QUEUED_BYTES = Math.clamp(HEAP_BYTES / 64, 2 << 20, 64 << 20);
   private static final int MAX_FRESH_ROWS = Math.clamp(HEAP_BYTES / 4_096, 1 << 15, 1 << 18);
   private static final int TASK_ROWS = 8_192;
+  private static final double MIN_BACKLOG_SHARE = 0.25;
   private static final long RETRY_DELAY_MS = 2_000;
 
   /** Consecutive batches that one worker decodes and one fold adds. */
@@ -58,6 +61,7 @@ final class FoldQueue {
   private final WatermarkTracker watermarks;
   private final LaneQueue freshQueue = new LaneQueue(MAX_FRESH_ROWS);
   private final LaneQueue backlogQueue = new LaneQueue(MAX_FRESH_ROWS / 2);
+  private final Map<Stripe, Long> backlogSizesByStripe = new HashMap<>();
   private Coverage queued = Coverage.EMPTY;
   private Coverage undecodable = Coverage.EMPTY;
 
@@ -69,6 +73,23 @@ final class FoldQueue {
   /** Returns the payload size that one request on lane may ask for; 0 if its queue is full. */
   int getRequestBytes(Lane lane) {
     return getQueue(lane).queuedBytes < MAX_QUEUED_BYTES ? MAX_QUEUED_BYTES / 4 : 0;
+  }
+
+  /** Records that batchCount batches of stripe are still to be requested. */
+  void setBacklogSize(Stripe stripe, long batchCount) {
+    backlogSizesByStripe.compute(stripe, (_, _) -> batchCount == 0 ? null : batchCount);
+  }
+
+  /**
+   * Returns {@link #getRequestBytes} of the backlog lane, in proportion to the backlog of stripe.
+   * With equal shares, the largest site's mirrors would do all of the work at the end of a replay,
+   * and each memtable would hold a different hour of each site.
+   */
+  int getBacklogRequestBytes(Stripe stripe) {
+    double share =
+        (double) backlogSizesByStripe.getOrDefault(stripe, 0L)
+            / backlogSizesByStripe.values().stream().reduce(1L, Math::max);
+    return (int) (getRequestBytes(Lane.BACKLOG) * Math.max(MIN_BACKLOG_SHARE, share));
   }
 
   /** Runs callback once, when the full queue of lane has room again. */
@@ -208,7 +229,7 @@ final class FoldQueue {
         failure != null && Futures.unwrap(failure) instanceof CorruptBatchException;
     if (failure == null) {
       queued = queued.difference(coverage);
-      watermarks.advanceWatermarks();
+      watermarks.advanceWatermark(task.run().stream().group());
     } else if (corruptBatch && task.batches().size() > 1) {
       addTasks(queue, task.run(), task.batches(), 1);
     } else {

@@ -5,6 +5,7 @@ import com.caravel.adrollup.mirror.MirrorAssignment;
 import com.caravel.adrollup.mirror.MirrorProtocol;
 import com.caravel.adrollup.mirror.MirrorProtocol.ProbeRequest;
 import com.caravel.adrollup.mirror.Stripe;
+import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Lane;
@@ -14,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Chooses a replica's mirror for one stripe: the best-ranked candidate among those with the best
@@ -36,6 +38,17 @@ final class MirrorSelector {
    */
   private static final int LIVE_PROBE_COUNT = 3;
 
+  /**
+   * The time without a connected mirror after which the nodes of one shard after another also poll
+   * the site, in case only the candidates are cut off from it.
+   */
+  private static final long SEARCH_DELAY_MS = 15_000;
+
+  private static final long SEARCH_STEP_MS = 5_000;
+
+  /** A node that the search found yields to candidates that reconnect a little later. */
+  private static final int SEARCH_CONFIRMATION_ROUNDS = 10;
+
   private final ReplicaContext context;
   private final Stripe stripe;
   private List<String> candidates = List.of();
@@ -46,10 +59,12 @@ final class MirrorSelector {
   private int silentCount;
   private long nextProbeMs;
   private long failureExpiryMs;
+  private long lastConnectedMs;
 
   MirrorSelector(ReplicaContext context, Stripe stripe) {
     this.context = context;
     this.stripe = stripe;
+    lastConnectedMs = context.getNowMs();
     updateCandidates();
   }
 
@@ -72,27 +87,52 @@ final class MirrorSelector {
   void runMaintenance(Connectivity connectivity) {
     updateCandidates();
     boolean connected = connectivity == Connectivity.CONNECTED;
+    lastConnectedMs = connected ? context.getNowMs() : lastConnectedMs;
     if (context.getNowMs() < nextProbeMs || (connected && mirror.equals(candidates.getFirst()))) {
       return;
     }
     nextProbeMs = context.getNowMs() + context.scaleTimeoutMs(PROBE_INTERVAL_MS);
+    int rank = candidates.indexOf(mirror);
     int probeCount =
-        Math.max(candidates.indexOf(mirror) + 1, connected ? 0 : LIVE_PROBE_COUNT + silentCount);
-    List<String> probed = candidates.stream().limit(probeCount).toList();
+        Math.max(rank + 1, connected && rank >= 0 ? 0 : LIVE_PROBE_COUNT + silentCount);
+    List<String> preferred =
+        Stream.concat(candidates.stream().limit(probeCount), Stream.of(mirror)).distinct().toList();
+    List<String> probed =
+        Stream.concat(preferred.stream(), listSearchedNodes()).distinct().toList();
     List<CompletableFuture<Optional<Connectivity>>> probes =
         probed.stream().map(this::probeCandidate).toList();
     context
         .getLoop()
         .haltOnFailure(
-            Futures.collectAll(probes).thenAccept(results -> acceptProbes(probed, results)));
+            Futures.collectAll(probes)
+                .thenAccept(results -> acceptProbes(probed, preferred.size(), results)));
   }
 
-  private void acceptProbes(List<String> probed, List<Optional<Connectivity>> results) {
-    silentCount = Collections.frequency(results, Optional.empty());
+  /** The wall clock selects the shard, so that all replicas make the same nodes poll. */
+  private Stream<String> listSearchedNodes() {
+    if (context.getNowMs() - lastConnectedMs < context.scaleTimeoutMs(SEARCH_DELAY_MS)) {
+      return Stream.empty();
+    }
+    List<Shard> shards = context.environment().topology().getActiveShards();
+    long step =
+        context.environment().clock().getWallTimeMs() / context.scaleTimeoutMs(SEARCH_STEP_MS);
+    Shard shard = shards.get(Math.floorMod(step + stripe.index(), shards.size()));
+    return Stream.concat(Stream.of(proposedMirror), shard.replicas().stream());
+  }
+
+  /** The nodes in probed after the first preferredCount are those of the search. */
+  private void acceptProbes(
+      List<String> probed, int preferredCount, List<Optional<Connectivity>> results) {
+    silentCount = Collections.frequency(results.subList(0, preferredCount), Optional.empty());
     results.stream()
         .flatMap(Optional::stream)
         .max(Comparator.naturalOrder())
-        .ifPresent(best -> proposeMirror(probed.get(results.indexOf(Optional.of(best)))));
+        .map(best -> results.indexOf(Optional.of(best)))
+        .ifPresent(
+            index ->
+                proposeMirror(
+                    probed.get(index),
+                    index < preferredCount ? CONFIRMATION_ROUNDS : SEARCH_CONFIRMATION_ROUNDS));
   }
 
   private CompletableFuture<Optional<Connectivity>> probeCandidate(String nodeName) {
@@ -110,16 +150,22 @@ final class MirrorSelector {
                 failure == null ? Optional.of(response.body().connectivity()) : Optional.empty());
   }
 
-  private void proposeMirror(String nodeName) {
+  private void proposeMirror(String nodeName, int requiredRounds) {
     confirmationCount = nodeName.equals(proposedMirror) ? confirmationCount + 1 : 1;
     proposedMirror = nodeName;
-    if (confirmationCount >= CONFIRMATION_ROUNDS && candidates.contains(nodeName)) {
+    if (confirmationCount >= requiredRounds && isActiveNode(nodeName)) {
       selectMirror(nodeName);
     }
   }
 
+  private boolean isActiveNode(String nodeName) {
+    return context.environment().topology().getActiveShards().stream()
+        .anyMatch(shard -> shard.replicas().contains(nodeName));
+  }
+
   private void selectMirror(String nodeName) {
     mirror = nodeName;
+    proposedMirror = nodeName;
     confirmationCount = 0;
     nextProbeMs = context.getNowMs() + context.scaleTimeoutMs(PROBE_INTERVAL_MS);
   }
@@ -132,6 +178,8 @@ final class MirrorSelector {
           MirrorAssignment.rankCandidates(topology, stripe, context.environment().nodeName());
       if (!candidates.contains(mirror)) {
         selectMirror(candidates.getFirst());
+      } else if (!isActiveNode(proposedMirror)) {
+        proposedMirror = mirror;
       }
     }
   }

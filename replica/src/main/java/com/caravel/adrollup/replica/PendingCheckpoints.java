@@ -16,6 +16,11 @@ final class PendingCheckpoints {
   private final NavigableMap<Long, Coverage> coveragesByTimeMs = new TreeMap<>();
 
   void addCheckpoint(Checkpoint checkpoint) {
+    // The same batches at a later time make the earlier checkpoint useless.
+    var previous = coveragesByTimeMs.lowerEntry(checkpoint.timeMs());
+    if (previous != null && previous.getValue().equals(checkpoint.coverage())) {
+      coveragesByTimeMs.remove(previous.getKey());
+    }
     // Each coverage contains everything acknowledged before the time, so their intersection does.
     coveragesByTimeMs.merge(checkpoint.timeMs(), checkpoint.coverage(), Coverage::intersection);
     if (coveragesByTimeMs.size() > MAX_COUNT) {

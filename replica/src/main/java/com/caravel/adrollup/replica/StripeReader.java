@@ -103,6 +103,7 @@ final class StripeReader {
 
   void close() {
     closed = true;
+    foldQueue.setBacklogSize(stripe, 0);
   }
 
   void runMaintenance() {
@@ -174,7 +175,7 @@ final class StripeReader {
       watermarks.addCheckpoint(
           group.name(),
           new Checkpoint(checkpointTimeMs, reported.difference(response.afterCheckpoint())));
-      watermarks.advanceWatermarks();
+      watermarks.advanceWatermark(group.name());
     }
   }
 
@@ -189,6 +190,7 @@ final class StripeReader {
             .selectStreams(subscriber.adjustDemand(group.name(), known), group)
             .difference(pending)
             .difference(foldQueue.getReceived());
+    foldQueue.setBacklogSize(stripe, missing.getBatchCount());
     if (missing.isEmpty()) {
       return;
     }
@@ -201,7 +203,7 @@ final class StripeReader {
             readBacklog();
           }
         };
-    int maxBytes = foldQueue.getRequestBytes(Lane.BACKLOG);
+    int maxBytes = foldQueue.getBacklogRequestBytes(stripe);
     if (maxBytes == 0) {
       foldQueue.awaitCapacity(Lane.BACKLOG, continuation);
       return;

@@ -4,12 +4,13 @@ import com.caravel.adrollup.mirror.Checkpoint;
 import com.caravel.adrollup.model.coverage.Coverage;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** Raises each group's watermark to its newest checkpoint that is folded. Event loop only. */
 final class WatermarkTracker {
   private final ReplicaContext context;
-  private final Map<String, PendingCheckpoints> pendingByGroup = new TreeMap<>();
+  private final NavigableMap<String, PendingCheckpoints> pendingByGroup = new TreeMap<>();
 
   WatermarkTracker(ReplicaContext context) {
     this.context = context;
@@ -25,14 +26,23 @@ final class WatermarkTracker {
     }
   }
 
-  /** Only completed folds count, so no snapshot or manifest has a watermark without its events. */
   void advanceWatermarks() {
+    advanceGroups(pendingByGroup);
+  }
+
+  /** Like {@link #advanceWatermarks}, when only group has new checkpoints or folded batches. */
+  void advanceWatermark(String group) {
+    advanceGroups(pendingByGroup.subMap(group, true, group, true));
+  }
+
+  /** Only completed folds count, so no snapshot or manifest has a watermark without its events. */
+  private void advanceGroups(Map<String, PendingCheckpoints> groups) {
     if (context.isCorrupt()) {
       return;
     }
     Coverage settled = context.getSettledCoverage();
     Map<String, Long> watermarksMs = new TreeMap<>();
-    pendingByGroup.forEach(
+    groups.forEach(
         (group, pending) -> {
           Long timeMs = pending.takeNewestContained(settled);
           if (timeMs != null) {

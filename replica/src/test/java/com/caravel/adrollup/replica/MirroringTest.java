@@ -8,6 +8,8 @@ import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.store.StoreSettings;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -48,6 +50,33 @@ class MirroringTest {
       assertThat(fixture.getGroupStatus("central-1").mirror()).isEqualTo(fixture.getCandidate(0));
       assertThat(fixture.writeFor(2_500)).isLessThan(2_000);
     }
+  }
+
+  /** Real timers fire late, which short pauses imitate. */
+  @Test
+  void keepsIdleStripesSilentWhenTimersAreLate() {
+    var fixture = new ReplicationFixture(2, 4, Settings.DEFAULTS);
+    fixture.writeFor(500);
+    fixture.simulation.runFor(20_000);
+    long expectedBytes = measureIdleBytes(fixture, 0);
+
+    assertThat(measureIdleBytes(fixture, 100)).isLessThan(expectedBytes * 5 / 4);
+  }
+
+  private static long measureIdleBytes(ReplicationFixture fixture, int pauseMs) {
+    LongSupplier sentBytes =
+        () ->
+            fixture.centralNodes.stream()
+                .mapToLong(fixture.simulation.getNetwork()::getSentBytes)
+                .sum();
+    long startBytes = sentBytes.getAsLong();
+    for (int round = 0; round < 100; round++) {
+      fixture.centralNodes.forEach(name -> fixture.setPaused(name, true));
+      fixture.simulation.runFor(pauseMs);
+      fixture.centralNodes.forEach(name -> fixture.setPaused(name, false));
+      fixture.simulation.runFor(260 - pauseMs);
+    }
+    return sentBytes.getAsLong() - startBytes;
   }
 
   @ParameterizedTest
@@ -133,6 +162,35 @@ class MirroringTest {
     assertThat(fixture.listPollingNodes())
         .containsExactlyInAnyOrder(
             fixture.getCandidate(0), fixture.getCandidate(2), fixture.getCandidate(3));
+  }
+
+  /** With 7 shards, the node is not even among the 16 candidates that the replicas share. */
+  @ParameterizedTest
+  @CsvSource({"2,5", "7,16"})
+  void findsTheOnlyNodeThatReachesTheSite(int shardCount, int excludedRankCount) {
+    var fixture =
+        new ReplicationFixture(
+            10, shardCount, Settings.DEFAULTS.with(MirrorSettings.STRIPE_MIN_SHARDS.key(), "100"));
+    List<String> excluded =
+        IntStream.range(0, excludedRankCount).mapToObj(fixture::getCandidate).toList();
+    String connected =
+        fixture.centralNodes.stream()
+            .filter(name -> !excluded.contains(name))
+            .findFirst()
+            .orElseThrow();
+    List<String> partitioned =
+        fixture.centralNodes.stream().filter(name -> !name.equals(connected)).toList();
+    fixture.simulation.getNetwork().setPartitioned(fixture.siteNodes, partitioned, true);
+    fixture.writeFor(1_000);
+    fixture.awaitConvergence(30_000 + 5_000L * shardCount);
+    assertThat(fixture.writeFor(3_000)).isLessThan(2_000);
+    assertThat(fixture.centralNodes)
+        .allMatch(name -> fixture.getGroupStatus(name).mirror().equals(connected));
+
+    fixture.simulation.getNetwork().setPartitioned(fixture.siteNodes, partitioned, false);
+    fixture.simulation.runFor(15_000);
+    assertThat(fixture.centralNodes)
+        .allMatch(name -> fixture.getGroupStatus(name).mirror().equals(fixture.getCandidate(0)));
   }
 
   @Test

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -29,6 +30,11 @@ public record Envelope(
 
   /** Returns buffers whose concatenation is the wire form. The payload is not copied. */
   public List<ByteBuffer> encode() {
+    return encodeWithPayload(List.of(payload));
+  }
+
+  /** Like {@link #encode}, with the concatenation of payloadParts as the payload. */
+  List<ByteBuffer> encodeWithPayload(List<ByteBuffer> payloadParts) {
     byte[] clusterIdBytes = clusterId.getBytes(StandardCharsets.UTF_8);
     byte[] subjectBytes = subject.getBytes(StandardCharsets.UTF_8);
     ByteBuffer header =
@@ -38,7 +44,10 @@ public record Envelope(
     header.putInt(generation).putLong(topologyVersion);
     header.put((byte) subjectBytes.length).put(subjectBytes);
     header.putInt(body.remaining()).put(body.duplicate());
-    return List.of(header.flip(), payload.duplicate());
+    List<ByteBuffer> buffers = new ArrayList<>(1 + payloadParts.size());
+    buffers.add(header.flip());
+    payloadParts.forEach(part -> buffers.add(part.duplicate()));
+    return buffers;
   }
 
   /** Parses the remaining bytes of message, which the body and payload then share. */

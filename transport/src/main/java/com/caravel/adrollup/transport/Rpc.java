@@ -269,8 +269,8 @@ public final class Rpc {
                 topology.version(),
                 subject,
                 body,
-                message.payload())
-            .encode();
+                Empty.MESSAGE.payload())
+            .encodeWithPayload(message.payloadParts());
     buffers.forEach(buffer -> sentBytes.add(buffer.remaining()));
     return buffers;
   }

@@ -131,6 +131,14 @@ public final class ClusterClient implements EventSink, QueryTarget, AutoCloseabl
     return new ClusterMetrics(pages);
   }
 
+  /** Reads the metrics of node over an open connection, or of its successor if it is down. */
+  public ClusterMetrics readMetrics(ClusterFile.Node node)
+      throws IOException, InterruptedException {
+    ApiClient client = Objects.requireNonNull(clients.get(node));
+    return new ClusterMetrics(
+        List.of(client.sendRequest(ApiRequest.of("GET", "/metrics")).getText()));
+  }
+
   /** Waits until every replica counts every event that was acknowledged before this call. */
   public void waitUntilVisible(Duration timeout)
       throws IOException, InterruptedException, TimeoutException {
@@ -148,8 +156,14 @@ public final class ClusterClient implements EventSink, QueryTarget, AutoCloseabl
   /** Waits until all acknowledged events are flushed and compacted, and have their rollups. */
   public void waitUntilCompacted(Duration timeout)
       throws IOException, InterruptedException, TimeoutException {
-    long startNanos = System.nanoTime();
     waitUntilVisible(timeout);
+    waitUntilStoresIdle(timeout);
+  }
+
+  /** Waits until no replica has rows to flush or days to compact. */
+  public void waitUntilStoresIdle(Duration timeout)
+      throws IOException, InterruptedException, TimeoutException {
+    long startNanos = System.nanoTime();
     int idleCount = 0;
     while (idleCount < IDLE_POLL_COUNT) {
       ClusterMetrics metrics = readMetrics(NodeRole.CENTRAL);

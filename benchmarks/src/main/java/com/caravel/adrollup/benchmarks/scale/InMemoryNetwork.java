@@ -7,6 +7,7 @@ import com.caravel.adrollup.transport.Clock;
 import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.Lane;
+import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.Network;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.Rpc;
@@ -86,20 +87,13 @@ public final class InMemoryNetwork {
         return new CompletableFuture<ByteBuffer>().orTimeout(timeoutMs, TimeUnit.MILLISECONDS);
       }
       return receiver
-          .receive(name, concatenateBuffers(request))
-          .thenApply(Port::concatenateBuffers);
+          .receive(name, Message.concatenateBuffers(request))
+          .thenApply(Message::concatenateBuffers);
     }
 
     @Override
     public void setReceiver(Receiver receiver) {
       receiversByNode.put(name, receiver);
-    }
-
-    private static ByteBuffer concatenateBuffers(List<ByteBuffer> buffers) {
-      ByteBuffer message =
-          ByteBuffer.allocate(buffers.stream().mapToInt(ByteBuffer::remaining).sum());
-      buffers.forEach(buffer -> message.put(buffer.duplicate()));
-      return message.flip();
     }
   }
 }

@@ -9,50 +9,68 @@ import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.transport.system.JvmCommands;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * A local cluster of six sites in which each central node has one CPU of its own. The site nodes,
- * the link proxy and this process share the other CPUs. So do the central nodes' JIT compiler
- * threads, which would take a third of the CPU for the first minutes. It needs Linux and {@code
- * taskset}.
+ * A local cluster of six sites in which each central node can have one CPU of its own. The site
+ * nodes, the link proxy, the central nodes' JIT compiler threads and this process then share the
+ * other CPUs.
  */
 final class PinnedCluster implements AutoCloseable {
   private static final String CENTRAL_OPTIONS =
-      "-XX:ActiveProcessorCount=1 -Xms1280m -Xmx1280m -XX:+AlwaysPreTouch";
-  private static final String SITE_OPTIONS = "-XX:ActiveProcessorCount=2";
+      "-XX:ActiveProcessorCount=1 -Xms1g -Xmx1g -XX:+AlwaysPreTouch";
+  private static final String SITE_OPTIONS = "-XX:ActiveProcessorCount=2 -XX:-AlwaysPreTouch";
+  private static final Duration CONTROL_DURATION = Duration.ofSeconds(2);
   private static final int USER_TIME_FIELD_INDEX = 12;
   private static final double TICKS_PER_SECOND = 100;
-  private static final String CPU_LIST_FIELD = "Cpus_allowed_list:";
 
   private final LocalCluster cluster;
-  private final List<Integer> cpus = readAllowedCpus();
+  private final List<Integer> cpus = CpuAffinity.readAllowedCpus();
+  private final int shardCount;
+  private final boolean pinsCpus;
   private final Thread shutdownHook = new Thread(this::stopNodes);
 
-  PinnedCluster(Path directory) throws IOException {
+  /** If pinsCpus is false, no method changes the CPUs of any process. */
+  PinnedCluster(Path directory, int shardCount, boolean pinsCpus) throws IOException {
+    this.shardCount = shardCount;
+    this.pinsCpus = pinsCpus;
+    if (pinsCpus && getCentralCount() >= cpus.size()) {
+      throw new IllegalArgumentException(
+          "--shards=%d needs more than %d CPUs, but this process has %d"
+              .formatted(shardCount, getCentralCount(), cpus.size()));
+    }
     cluster = new LocalCluster(directory);
     Runtime.getRuntime().addShutdownHook(shutdownHook);
   }
 
-  /** Starts the nodes, waits until they are ready, and pins them unless pinsCpus is false. */
-  void startNodes(int shardCount, Map<String, String> settings, boolean pinsCpus)
+  int getShardCount() {
+    return shardCount;
+  }
+
+  int getCentralCount() {
+    return Topology.REPLICATION_FACTOR * shardCount;
+  }
+
+  /** Measures control on the CPUs that the central nodes get. */
+  IndependentClusters.Rates measureControl(IndependentClusters control)
       throws IOException, InterruptedException {
-    int centralCount = Topology.REPLICATION_FACTOR * shardCount;
-    if (pinsCpus && centralCount >= cpus.size()) {
-      throw new IllegalArgumentException(
-          "--shards=%d needs more than %d CPUs, but this process has %d"
-              .formatted(shardCount, centralCount, cpus.size()));
-    }
+    long pid = ProcessHandle.current().pid();
+    CpuAffinity.pinProcess(pid, pinsCpus ? cpus.subList(0, getCentralCount()) : cpus);
+    IndependentClusters.Rates rates = control.measureRates(shardCount, CONTROL_DURATION);
+    CpuAffinity.pinProcess(pid, cpus);
+    return rates;
+  }
+
+  /** Starts the nodes on all CPUs, and waits until they are ready. */
+  void startNodes(Map<String, String> settings) throws IOException, InterruptedException {
     List<String> command =
         JvmCommands.createCommand(
             List.of(), Main.class, "local", "up", "--detach", "--shards=" + shardCount);
@@ -63,10 +81,34 @@ final class PinnedCluster implements AutoCloseable {
         .forEach(
             (name, options) ->
                 builder.environment().merge(name, options, (user, fixed) -> fixed + ' ' + user));
-    runProcess(builder);
-    if (pinsCpus) {
-      pinProcesses(centralCount);
+    CpuAffinity.runProcess(builder);
+  }
+
+  /** Gives each central node one CPU, or all processes all CPUs if pinned is false. */
+  void setPinned(boolean pinned) throws IOException, InterruptedException {
+    if (!pinsCpus) {
+      return;
     }
+    List<Integer> sharedCpus = cpus.subList(pinned ? getCentralCount() : 0, cpus.size());
+    Iterator<Integer> centralCpus = cpus.iterator();
+    for (ClusterFile.Node node : cluster.readClusterFile().nodes()) {
+      long pid = Objects.requireNonNull(node.pid());
+      if (pinned && node.role() == NodeRole.CENTRAL) {
+        CpuAffinity.pinProcess(pid, List.of(centralCpus.next()));
+        for (Path thread : listCompilerThreads(pid)) {
+          CpuAffinity.pinThread(thread.getFileName().toString(), sharedCpus);
+        }
+      } else {
+        CpuAffinity.pinProcess(pid, sharedCpus);
+      }
+    }
+    CpuAffinity.pinProcess(
+        cluster.getProcess(LocalCluster.PROXY_NAME).findRunning().orElseThrow().pid(), sharedCpus);
+    CpuAffinity.pinProcess(ProcessHandle.current().pid(), sharedCpus);
+  }
+
+  List<ClusterFile.Node> listCentralNodes() throws IOException {
+    return cluster.readClusterFile().getNodes(NodeRole.CENTRAL);
   }
 
   ClusterClient createClient() throws IOException {
@@ -83,13 +125,26 @@ final class PinnedCluster implements AutoCloseable {
   double[] readCentralCpuSeconds() throws IOException {
     DoubleStream.Builder result = DoubleStream.builder();
     for (long pid : listCentralPids()) {
-      double seconds = readCpuSeconds(Path.of("/proc/" + pid));
-      for (Path thread : listCompilerThreads(pid)) {
-        seconds -= readCpuSeconds(thread);
-      }
-      result.add(seconds);
+      result.add(readCpuSeconds(Path.of("/proc/" + pid)) - readCompilerCpuSeconds(pid));
     }
     return result.build().toArray();
+  }
+
+  /** Returns the CPU time of all central nodes' JIT compilers. */
+  double readCompilerCpuSeconds() throws IOException {
+    double seconds = 0;
+    for (long pid : listCentralPids()) {
+      seconds += readCompilerCpuSeconds(pid);
+    }
+    return seconds;
+  }
+
+  private static double readCompilerCpuSeconds(long pid) throws IOException {
+    double seconds = 0;
+    for (Path thread : listCompilerThreads(pid)) {
+      seconds += readCpuSeconds(thread);
+    }
+    return seconds;
   }
 
   /** Returns the bytes that all site links have carried, in both directions and with TLS. */
@@ -103,7 +158,7 @@ final class PinnedCluster implements AutoCloseable {
     Runtime.getRuntime().removeShutdownHook(shutdownHook);
     stopNodes();
     try {
-      pinProcess(ProcessHandle.current().pid(), cpus);
+      CpuAffinity.pinProcess(ProcessHandle.current().pid(), cpus);
       DataDirectories.deleteRecursively(cluster.getDirectory().root().resolve("data"));
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
@@ -120,48 +175,8 @@ final class PinnedCluster implements AutoCloseable {
     }
   }
 
-  private void pinProcesses(int centralCount) throws IOException, InterruptedException {
-    List<Integer> sharedCpus = cpus.subList(centralCount, cpus.size());
-    Iterator<Integer> centralCpus = cpus.iterator();
-    for (ClusterFile.Node node : cluster.readClusterFile().nodes()) {
-      pinProcess(
-          Objects.requireNonNull(node.pid()),
-          node.role() == NodeRole.CENTRAL ? List.of(centralCpus.next()) : sharedCpus);
-    }
-    for (long pid : listCentralPids()) {
-      for (Path thread : listCompilerThreads(pid)) {
-        runProcess(createTaskset("-pc", sharedCpus, thread.getFileName().toString()));
-      }
-    }
-    pinProcess(
-        cluster.getProcess(LocalCluster.PROXY_NAME).findRunning().orElseThrow().pid(), sharedCpus);
-    pinProcess(ProcessHandle.current().pid(), sharedCpus);
-  }
-
-  private static void pinProcess(long pid, List<Integer> allowedCpus)
-      throws IOException, InterruptedException {
-    ProcessBuilder builder = createTaskset("-apc", allowedCpus, Long.toString(pid));
-    try {
-      runProcess(builder);
-    } catch (IOException _) {
-      // taskset fails if a thread ends while it runs.
-      runProcess(builder);
-    }
-  }
-
-  private static ProcessBuilder createTaskset(
-      String options, List<Integer> allowedCpus, String id) {
-    return new ProcessBuilder(
-        "taskset",
-        options,
-        allowedCpus.stream().map(String::valueOf).collect(Collectors.joining(",")),
-        id);
-  }
-
   private List<Long> listCentralPids() throws IOException {
-    return cluster.readClusterFile().getNodes(NodeRole.CENTRAL).stream()
-        .map(node -> Objects.requireNonNull(node.pid()))
-        .toList();
+    return listCentralNodes().stream().map(node -> Objects.requireNonNull(node.pid())).toList();
   }
 
   private static List<Path> listCompilerThreads(long pid) throws IOException {
@@ -187,22 +202,5 @@ final class PinnedCluster implements AutoCloseable {
             .mapToLong(Long::parseLong)
             .sum()
         / TICKS_PER_SECOND;
-  }
-
-  private static void runProcess(ProcessBuilder builder) throws IOException, InterruptedException {
-    Process process = builder.redirectErrorStream(true).start();
-    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-    if (process.waitFor() != 0) {
-      throw new IOException("%s failed: %s".formatted(builder.command().getFirst(), output));
-    }
-  }
-
-  private static List<Integer> readAllowedCpus() throws IOException {
-    return Files.readAllLines(Path.of("/proc/self/status")).stream()
-        .filter(line -> line.startsWith(CPU_LIST_FIELD))
-        .flatMap(line -> Stream.of(line.substring(CPU_LIST_FIELD.length()).strip().split(",", -1)))
-        .map(range -> Stream.of(range.split("-", -1)).map(Integer::valueOf).toList())
-        .flatMap(bounds -> IntStream.rangeClosed(bounds.getFirst(), bounds.getLast()).boxed())
-        .toList();
   }
 }

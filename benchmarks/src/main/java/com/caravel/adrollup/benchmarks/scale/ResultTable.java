@@ -28,10 +28,14 @@ final class ResultTable {
       this.shardCount = shardCount;
     }
 
+    void printProgress(String message) {
+      System.err.printf("%tT %s %s%n", System.currentTimeMillis(), name, message);
+    }
+
     /** Also prints the value to standard error, as progress. */
     void addValue(String label, double value) {
       String text = String.format(Locale.ROOT, value >= 100 ? "%,.0f" : "%.2f", value);
-      System.err.printf("%tT %s %s: %s%n", System.currentTimeMillis(), name, label, text);
+      printProgress(label + ": " + text);
       rowsByLabel
           .computeIfAbsent(label, _ -> Json.MAPPER.createObjectNode().put(LABEL_COLUMN, label))
           .put(name, text);

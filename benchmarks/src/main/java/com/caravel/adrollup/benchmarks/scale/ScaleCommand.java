@@ -1,11 +1,7 @@
 package com.caravel.adrollup.benchmarks.scale;
 
 import com.caravel.adrollup.benchmarks.load.ClusterClient;
-import com.caravel.adrollup.model.batch.BatchCodec;
-import com.caravel.adrollup.model.batch.EventBatch;
-import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.workload.Catalog;
-import com.caravel.adrollup.workload.EventGenerator;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -28,6 +24,8 @@ import picocli.CommandLine.Spec;
     description =
         "Runs clusters of several sizes, with one CPU for each central node, and compares their throughput with linear growth. Fails if an answer is wrong.")
 public final class ScaleCommand implements Callable<Integer> {
+  private static final int CONTROL_WARMUP_ROUNDS = 3;
+
   @Spec private CommandSpec spec;
 
   @Option(names = "--output-dir", required = true, description = "A directory for the clusters.")
@@ -42,13 +40,13 @@ public final class ScaleCommand implements Callable<Integer> {
   @Option(
       names = "--events-per-shard",
       description = "A third of them are the warm-up (default: ${DEFAULT-VALUE}).")
-  private long eventsPerShard = 6_000_000;
+  private long eventsPerShard = 9_000_000;
 
   @Option(
       names = "--seconds",
       description =
-          "Duration of the timed queries; their warm-up takes twice as long (default: ${DEFAULT-VALUE}).")
-  private int durationSeconds = 10;
+          "Duration of the timed queries; their warm-up takes four times as long (default: ${DEFAULT-VALUE}).")
+  private int durationSeconds = 8;
 
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A cluster setting. Repeatable.")
   private Map<String, String> settings = new TreeMap<>();
@@ -67,18 +65,20 @@ public final class ScaleCommand implements Callable<Integer> {
     // Released log files would otherwise take more space than the stores.
     settings.putIfAbsent("log_retention", "1s");
     PrintWriter output = spec.commandLine().getOut();
+    IndependentClusters control =
+        new IndependentClusters(Files.createDirectories(outputDirectory), seed);
+    for (int round = 0; round < CONTROL_WARMUP_ROUNDS; round++) {
+      control.measureRates(2, Duration.ofSeconds(3));
+    }
     for (int shardCount : shardCounts) {
-      Path directory =
-          Files.createTempDirectory(
-              Files.createDirectories(outputDirectory), shardCount + "-shards-");
+      Path directory = Files.createTempDirectory(outputDirectory, shardCount + "-shards-");
       ResultTable.Column column = table.addColumn("shards=" + shardCount, shardCount);
-      column.addThroughput(
-          "Independent threads, batches/s",
-          measureMachine(Topology.REPLICATION_FACTOR * shardCount));
-      try (PinnedCluster cluster = new PinnedCluster(directory)) {
-        cluster.startNodes(shardCount, settings, !sharedCpus);
+      try (PinnedCluster cluster = new PinnedCluster(directory, shardCount, !sharedCpus)) {
+        IndependentClusters.Rates rates = cluster.measureControl(control);
+        column.addThroughput("Independent clusters, events/s", rates.eventsPerSecond());
+        column.addThroughput("Independent clusters, scans/s", rates.queriesPerSecond());
+        cluster.startNodes(settings);
         try (ClusterClient client = cluster.createClient()) {
-
           new ScaleRun(cluster, client, column, new Catalog(seed), shardCount * eventsPerShard)
               .measureCluster(Duration.ofSeconds(durationSeconds), timesDashboards);
         }
@@ -87,18 +87,5 @@ public final class ScaleCommand implements Callable<Integer> {
       table.printRows(output);
     }
     return 0;
-  }
-
-  /**
-   * Returns the rate at which threads that share nothing encode and decode batches. CPUs that share
-   * cores or caches scale less than linearly under any program.
-   */
-  private double measureMachine(int threadCount) throws IOException, InterruptedException {
-    long nowMs = System.currentTimeMillis();
-    EventBatch batch =
-        EventBatch.of(new EventGenerator(seed, 5_000, nowMs, nowMs).getEvents(0, 5_000));
-    TimedLoop loop = new TimedLoop(threadCount, _ -> BatchCodec.decode(BatchCodec.encode(batch)));
-    loop.runFor(Duration.ofSeconds(2));
-    return loop.runFor(Duration.ofSeconds(1)).getRate();
   }
 }

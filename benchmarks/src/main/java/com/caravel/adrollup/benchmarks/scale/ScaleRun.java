@@ -6,7 +6,6 @@ import com.caravel.adrollup.benchmarks.load.ClusterMetrics;
 import com.caravel.adrollup.client.ApiException;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.topology.NodeRole;
-import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.workload.Catalog;
 import com.caravel.adrollup.workload.DeliveryPlan;
 import com.caravel.adrollup.workload.EventGenerator;
@@ -14,7 +13,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Arrays;
+import java.time.Instant;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.concurrent.TimeoutException;
@@ -23,26 +22,21 @@ import java.util.function.LongFunction;
 
 /** The measurements of one cluster size. */
 final class ScaleRun {
-  private static final Duration TIMEOUT = Duration.ofMinutes(5);
   private static final Duration HISTORY_DURATION = Duration.ofDays(2);
   private static final Duration IDLE_DURATION = Duration.ofSeconds(5);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final int MAX_ATTEMPTS = 500;
   private static final String SENT_BYTES_METRIC = "adrollup_rpc_sent_bytes_total";
   private static final int BATCH_SIZE = 5_000;
-  private static final int SCAN_CLIENT_COUNT = 18;
+  private static final int SCAN_CLIENT_COUNT = 32;
   private static final int DASHBOARD_CLIENTS_PER_NODE = 4;
   private static final int CHECKED_DASHBOARD_COUNT = 10;
 
-  /** The timed part of a replay. Before it, connections open and windows grow. */
-  private static final double START_FRACTION = 0.2;
+  /** Short scans give each of many coordinators enough queries to compile its code. */
+  private static final Duration WARMUP_RANGE = Duration.ofHours(1);
 
-  private static final double END_FRACTION = 0.8;
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(400);
   private static final List<ScanShape> SHAPES =
       List.of(ScanShape.FEW_GROUPS, ScanShape.MANY_GROUPS, ScanShape.UNSELECTIVE, ScanShape.TOP_N);
-
-  private record Progress(long timeNanos, double eventCount) {}
 
   private final PinnedCluster cluster;
   private final ClusterClient client;
@@ -68,87 +62,35 @@ final class ScaleRun {
 
   void measureCluster(Duration queryDuration, boolean timesDashboards)
       throws IOException, InterruptedException, TimeoutException {
-    measureIngest();
-    measureIdleTraffic();
+    new ReplayRun(cluster, client, column, plan).measureIngest();
     measureScans(queryDuration);
     if (timesDashboards) {
       measureDashboards(DashboardLoad.ALL, queryDuration);
       measureDashboards(DashboardLoad.SMALL, queryDuration);
     }
+    cluster.setPinned(false);
+    measureIdleTraffic();
     column.addValue("Refused and repeated queries", refusalCount.doubleValue());
     column.addValue("Distinct answers checked", answers.checkAnswers(history));
   }
 
-  /**
-   * Times the replay of events that the sites saved while their links were cut. With live writes,
-   * the CPUs that are left for the sites would set the rate.
-   */
-  private void measureIngest() throws IOException, InterruptedException, TimeoutException {
-    // A replay that starts on uncompiled code makes mirrors time out.
-    long warmupBatchCount = plan.getBatchCount() / 3;
-    client.sendHistory(plan, 0, warmupBatchCount, TIMEOUT);
-    client.waitUntilCompacted(TIMEOUT);
-    double warmupCount = (double) warmupBatchCount * BATCH_SIZE;
-    double eventCount = (double) history.getEventCount() - warmupCount;
-    cluster.setLinksCut(true);
-    client.sendHistory(plan, warmupBatchCount, plan.getBatchCount(), TIMEOUT);
-    long linkBytes = cluster.fetchLinkBytes();
-    double[] before = cluster.readCentralCpuSeconds();
-    long startNanos = System.nanoTime();
-    cluster.setLinksCut(false);
-    Progress start = waitUntilFolded(warmupCount + START_FRACTION * eventCount);
-    Progress end = waitUntilFolded(warmupCount + END_FRACTION * eventCount);
-    client.waitUntilVisible(TIMEOUT);
-    double seconds = (System.nanoTime() - startNanos) / 1e9;
-    linkBytes = cluster.fetchLinkBytes() - linkBytes;
-    client.waitUntilCompacted(TIMEOUT);
-    DoubleSummaryStatistics cpuSeconds =
-        ResultTable.summarizeIncrease(before, cluster.readCentralCpuSeconds());
-    column.addThroughput(
-        "Ingest, events/s",
-        (end.eventCount() - start.eventCount()) * 1e9 / (end.timeNanos() - start.timeNanos()));
-    column.addValue("Seconds until all events are on every replica", seconds);
-    column.addThroughput(
-        "Events per CPU second of the busiest node, compacted", eventCount / cpuSeconds.getMax());
-    column.addValue("Central CPU microseconds per event", cpuSeconds.getSum() * 1e6 / eventCount);
-    column.addValue("Busiest node's CPU / mean", cpuSeconds.getMax() / cpuSeconds.getAverage());
-    column.addValue("Link bytes per event", linkBytes / eventCount);
-  }
-
-  /** Waits until the replicas together hold three copies of minEventCount events. */
-  private Progress waitUntilFolded(double minEventCount)
-      throws IOException, InterruptedException, TimeoutException {
-    for (long poll = 0; poll < TIMEOUT.dividedBy(POLL_INTERVAL); poll++) {
-      Thread.sleep(POLL_INTERVAL);
-      long startNanos = System.nanoTime();
-      double eventCount =
-          Arrays.stream(readNodeValues("adrollup_stored_events")).sum()
-              / Topology.REPLICATION_FACTOR;
-      if (eventCount >= minEventCount) {
-        return new Progress(startNanos + (System.nanoTime() - startNanos) / 2, eventCount);
-      }
-    }
-    throw new TimeoutException("The replicas lack minEventCount=" + minEventCount);
-  }
-
   /** Times raw scans of all of the large advertiser's events, and checks every answer. */
   private void measureScans(Duration duration) throws IOException, InterruptedException {
-
     ObjectNode totals = ScanShape.createTotalsRequest(history);
     long rowCount =
         Json.MAPPER.readTree(client.executeQuery(totals)).at("/stats/raw_rows_scanned").asLong();
     totals.remove(List.of("advertiser", "source")).putArray("group_by").add("advertiser");
     answers.addAnswer(totals, client.executeQuery(totals));
 
-    TimedLoop loop =
-        new TimedLoop(
-            SCAN_CLIENT_COUNT,
-            index -> {
-              JsonNode request = SHAPES.get((int) (index % SHAPES.size())).createRequest(history);
-              answers.addAnswer(request, executeWithRetries(request));
-            });
+    long startMs = history.getArrivalTimeMs(0);
+    createScanLoop(startMs + WARMUP_RANGE.toMillis()).runFor(duration.multipliedBy(2));
+    column.printProgress("Warming up with full scans");
+    TimedLoop loop = createScanLoop(history.getArrivalTimeMs(history.getEventCount()));
     loop.runFor(duration.multipliedBy(2));
+    cluster.setPinned(true);
+    column.printProgress("Timing the scans");
     double[] before = cluster.readCentralCpuSeconds();
+    double compilerSeconds = cluster.readCompilerCpuSeconds();
     TimedLoop.Result result = loop.runFor(duration);
     DoubleSummaryStatistics cpuSeconds =
         ResultTable.summarizeIncrease(before, cluster.readCentralCpuSeconds());
@@ -158,15 +100,32 @@ final class ScaleRun {
     column.addValue(
         "Central CPU nanoseconds per row",
         cpuSeconds.getSum() * 1e9 / result.operationCount() / rowCount);
+    column.addValue(
+        "JIT compilers' CPU during them, % of the nodes'",
+        100 * (cluster.readCompilerCpuSeconds() - compilerSeconds) / cpuSeconds.getSum());
+  }
+
+  /** Returns the large query with index; they take several shapes in turn. */
+  static ObjectNode createScanRequest(EventGenerator history, long index) throws IOException {
+    return SHAPES.get((int) (index % SHAPES.size())).createRequest(history);
+  }
+
+  private TimedLoop createScanLoop(long toMs) {
+    return new TimedLoop(
+        SCAN_CLIENT_COUNT,
+        index -> {
+          JsonNode request =
+              createScanRequest(history, index).put("to", Instant.ofEpochMilli(toMs).toString());
+          answers.addAnswer(request, executeWithRetries(request));
+        });
   }
 
   private void measureDashboards(DashboardLoad load, Duration duration)
       throws IOException, InterruptedException {
     LongFunction<JsonNode> requests = load.createRequests(history);
-    int nodeCount = client.readMetrics(NodeRole.CENTRAL).pages().size();
     TimedLoop loop =
         new TimedLoop(
-            DASHBOARD_CLIENTS_PER_NODE * nodeCount,
+            DASHBOARD_CLIENTS_PER_NODE * cluster.getCentralCount(),
             index -> {
               JsonNode request = requests.apply(index);
               String answer = executeWithRetries(request);

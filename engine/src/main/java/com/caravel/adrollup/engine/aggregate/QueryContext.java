@@ -23,7 +23,7 @@ final class QueryContext {
   private static final int SELECTIVITY_MARGIN = 2;
   private static final int ROWS_PER_CELL = 64;
   private static final int MIN_CELL_COUNT = 1 << 8;
-  private static final int MAX_CELL_COUNT = 1 << 18;
+  static final int MAX_CELL_COUNT = 1 << 18;
   private static final int MIN_ROWS_PER_DENSE_KEY = 2;
   private static final int ALWAYS_DENSE_KEY_SPACE = 256;
 

@@ -19,6 +19,12 @@ final class SumPruning {
   /** Sampled sums are noisy, and one top group outside the candidates costs a second pass. */
   private static final int CANDIDATE_CELLS_PER_ROW = 4;
 
+  /** Smaller cells have fewer other groups, which a candidate's pass aggregates needlessly. */
+  private static final int EXACT_CELL_FACTOR = 4;
+
+  /** A cell's exact bound exceeds its largest group only by its other groups. */
+  private static final double EXACT_CANDIDATE_CELLS_PER_ROW = 1.5;
+
   private static final int EXTRA_CANDIDATE_CELLS = 32;
 
   /** Pruning is not attempted if the candidates would be more than this share of the cells. */
@@ -79,10 +85,19 @@ final class SumPruning {
   }
 
   /**
-   * Collects a top-N by {@code metric}. A sample nominates cells. One pass aggregates those and
-   * bounds all others. Another pass follows only if some other cell's bound reaches the N-th sum.
+   * Collects a top-N by {@code metric}. It aggregates candidate cells and bounds all others.
+   * Another pass follows only if some other cell's bound reaches the N-th sum.
    */
   CompletableFuture<?> collectTopGroups(Metric metric) {
+    boolean samples =
+        context.scans.getRowCount() / context.resources.tuning.minSamplingRowsPerGroup()
+            >= context.query.limit();
+    return (samples ? collectSampledCandidates(metric) : collectExactCandidates(metric))
+        .thenCompose(cells -> context.collectGroups(context.predicates, cells, 1));
+  }
+
+  /** Nominates cells by a sample, then bounds and aggregates in one pass. Returns the remaining. */
+  private CompletableFuture<Cells> collectSampledCandidates(Metric metric) {
     return computeBounds(metric, SAMPLE_DIVISOR, Math.min(CACHED_CELL_COUNT, context.cellCount))
         .thenCompose(
             sample ->
@@ -96,24 +111,41 @@ final class SumPruning {
         .thenCompose(
             candidates -> {
               CellBounds bounds = createBounds(metric, candidates.getCellCount());
-              ScanPass pass =
-                  new ScanPass(context, context.predicates)
-                      .computeBounds(bounds)
-                      .aggregateCells(
-                          candidates,
-                          context.createAggregator(
-                              4.0 * getCandidateCellCount() / candidates.getCellCount()));
-              return context
-                  .runWithinMemory(pass)
-                  .thenCompose(
-                      fitted ->
-                          context.job.runTask(
-                              () ->
-                                  fitted
-                                      ? findRemainingCells(metric, bounds, candidates)
-                                      : new Cells(context.cellCount, _ -> true)));
-            })
-        .thenCompose(cells -> context.collectGroups(context.predicates, cells, 1));
+              ScanPass pass = new ScanPass(context, context.predicates).computeBounds(bounds);
+              return collectCandidates(metric, pass, bounds, candidates);
+            });
+  }
+
+  /** Bounds all cells, then aggregates the highest in a second pass. Returns the remaining. */
+  private CompletableFuture<Cells> collectExactCandidates(Metric metric) {
+    int candidateCount =
+        (int) (EXACT_CANDIDATE_CELLS_PER_ROW * context.query.limit()) + EXTRA_CANDIDATE_CELLS;
+    ScanPass pass = new ScanPass(context, context.predicates);
+    int cellCount = Math.min(QueryContext.MAX_CELL_COUNT, EXACT_CELL_FACTOR * context.cellCount);
+    return computeBounds(metric, 1, cellCount)
+        .thenCompose(
+            bounds ->
+                context.job.composeTask(
+                    () ->
+                        collectCandidates(
+                            metric, pass, bounds, bounds.selectHighest(candidateCount))));
+  }
+
+  /** Aggregates candidates in pass, after which bounds must be complete. Returns the remaining. */
+  private CompletableFuture<Cells> collectCandidates(
+      Metric metric, ScanPass pass, CellBounds bounds, Cells candidates) {
+    pass.aggregateCells(
+        candidates,
+        context.createAggregator(4.0 * getCandidateCellCount() / candidates.getCellCount()));
+    return context
+        .runWithinMemory(pass)
+        .thenCompose(
+            fitted ->
+                context.job.runTask(
+                    () ->
+                        fitted
+                            ? findRemainingCells(metric, bounds, candidates)
+                            : new Cells(context.cellCount, _ -> true)));
   }
 
   /** Collects the groups of the cells whose bound satisfies {@code condition}. */

@@ -10,6 +10,8 @@ package com.caravel.adrollup.engine.aggregate;
  * @param runRecordCount the number of records that a thread sorts into partitions at a time; a
  *     power of two
  * @param minPruningRowCount the smallest scan, and key space, for which a top-N is pruned
+ * @param minSamplingRowsPerGroup the scanned rows for each result row from which a sample finds a
+ *     top-N's groups. A shard that returns extra rows to a coordinator often has fewer.
  * @param maxKeySpace the largest key space that is packed without a prefix table
  */
 public record Tuning(
@@ -18,7 +20,8 @@ public record Tuning(
     int localGroupCount,
     int runRecordCount,
     int minPruningRowCount,
+    int minSamplingRowsPerGroup,
     long maxKeySpace) {
   public static final Tuning DEFAULT =
-      new Tuning(1 << 17, 1 << 20, 31 << 10, 1 << 16, 1 << 17, Long.MAX_VALUE);
+      new Tuning(1 << 17, 1 << 20, 31 << 10, 1 << 16, 1 << 17, 1 << 15, Long.MAX_VALUE);
 }
