@@ -3,8 +3,10 @@ package com.caravel.adrollup.testing.simulation.check;
 import com.caravel.adrollup.log.Inventory;
 import com.caravel.adrollup.log.SiteLog;
 import com.caravel.adrollup.model.settings.CommonSettings;
+import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.store.ShardStore;
+import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.testing.simulation.cluster.CentralProcess;
 import com.caravel.adrollup.testing.simulation.cluster.SimulatedCluster;
 import com.caravel.adrollup.testing.simulation.cluster.SimulatedNode;
@@ -69,6 +71,16 @@ public final class ConvergenceChecker {
             .containsAll(history.getSavedCoverage())
         && topology.getReportedGroups().stream()
             .allMatch(
-                group -> store.getWatermarksMs().getOrDefault(group.name(), 0L) > minWatermarkMs);
+                group -> store.getWatermarksMs().getOrDefault(group.name(), 0L) > minWatermarkMs)
+        && hasAppliedPurges(store, topology);
+  }
+
+  private static boolean hasAppliedPurges(ShardStore store, Topology topology) {
+    try (StoreSnapshot snapshot = store.pinSnapshot()) {
+      return snapshot
+          .getRetention()
+          .purgedAdvertisers()
+          .equals(topology.settings().get(RetentionSettings.PURGED_ADVERTISERS));
+    }
   }
 }

@@ -152,8 +152,8 @@ public final class ReplicaChecker {
   }
 
   /** Reading archived rows would fill the node's page cache, so only answers check those. */
-  private static long findLocalStartMs(StoreSnapshot snapshot) {
-    long fromMs = snapshot.getRetention().rawFloorMs();
+  private long findLocalStartMs(StoreSnapshot snapshot) {
+    long fromMs = Math.min(snapshot.getRetention().rawFloorMs(), history.getRawFloorMs());
     while (snapshot.hasArchivedRows(fromMs, Long.MAX_VALUE)) {
       fromMs = Math.max(fromMs, Simulation.START_TIME_MS - 3 * DAY_MS) + DAY_MS;
     }
@@ -172,6 +172,11 @@ public final class ReplicaChecker {
           throw new InvariantViolation(
               Invariant.REPLICA_CONTENTS,
               "node=%s holds %s twice".formatted(node.getName(), event.getIdentity()));
+        }
+        if (snapshot.getRetention().isPurged(event.advertiser())) {
+          throw new InvariantViolation(
+              Invariant.REPLICA_CONTENTS,
+              "node=%s holds %s, whose advertiser it has purged".formatted(node.getName(), event));
         }
         if (!history.getSentBodies().getOrDefault(event.getIdentity(), Set.of()).contains(event)
             || !node.getHashRange().contains(IdentityHash.compute(event))) {
