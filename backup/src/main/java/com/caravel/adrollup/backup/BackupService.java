@@ -59,8 +59,12 @@ public final class BackupService implements AutoCloseable {
   private volatile long completedRequest;
 
   private String url = "";
+  private int lineage;
 
-  /** The monotonic time of the newest backup or, without one, of the change of url. */
+  /**
+   * The monotonic time of the lineage's newest backup or, without one, of the change of url or
+   * lineage.
+   */
   private long scheduleStartMs;
 
   /** The highest sequence number in the repository, corrupt backups included. */
@@ -192,8 +196,9 @@ public final class BackupService implements AutoCloseable {
   private BackupRepository openRepository(ClusterStorage storage) throws IOException {
     Clock clock = environment.clock();
     String configuredUrl = storage.topology().settings().get(CommonSettings.BACKUP_URL);
-    if (!configuredUrl.equals(url)) {
+    if (!configuredUrl.equals(url) || storage.getLineage() != lineage) {
       url = configuredUrl;
+      lineage = storage.getLineage();
       newest = null;
       scheduleStartMs = clock.getMonotonicMs();
     }
@@ -208,10 +213,12 @@ public final class BackupService implements AutoCloseable {
     } else if (known == null || !known.id().equals(manifest.id())) {
       manifest.checkCluster(environment.topology());
       newest = manifest;
-      // The limits keep a wrong wall clock from postponing backups or causing a takeover.
-      scheduleStartMs =
-          clock.getMonotonicMs()
-              - Math.clamp(clock.getWallTimeMs() - manifest.createdAtMs(), 0, getIntervalMs());
+      if (manifest.id().lineage() == lineage) {
+        // The limits keep a wrong wall clock from postponing backups or changing their author.
+        scheduleStartMs =
+            clock.getMonotonicMs()
+                - Math.clamp(clock.getWallTimeMs() - manifest.createdAtMs(), 0, getIntervalMs());
+      }
     }
     return repository;
   }

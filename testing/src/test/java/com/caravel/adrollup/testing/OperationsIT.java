@@ -2,12 +2,15 @@ package com.caravel.adrollup.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.caravel.adrollup.backup.BackupRepository;
 import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.cli.local.LocalCluster;
 import com.caravel.adrollup.client.ApiClient;
 import com.caravel.adrollup.client.ApiException;
 import com.caravel.adrollup.client.ApiRequest;
 import com.caravel.adrollup.client.ConnectionConfig;
+import com.caravel.adrollup.server.backup.NodeRestore;
+import com.caravel.adrollup.server.config.NodeConfig;
 import com.caravel.adrollup.server.setup.ClusterDirectory;
 import com.caravel.adrollup.testing.ingest.IngestCluster;
 import com.caravel.adrollup.testing.topology.CheckedLoad;
@@ -111,6 +114,37 @@ class OperationsIT {
   }
 
   @Test
+  void takeoverRestoresEveryEventAndReclaimsTheStorage(@TempDir Path storage) throws Exception {
+    String query =
+        "query --advertiser 8 --from now-1d --metrics clicks --format csv --min-watermark now";
+    runCommand("topology set backup_interval=4s backup_url=" + storage, 0);
+    try {
+      assertThat(sendEvent(readIngestToken())).isEqualTo("200");
+      long clickCount = parseCount(runCommand(query, 0));
+      runCommand("backup create", 0);
+      assertThat(runCommand("backup take-over --yes", 1))
+          .contains("A replica of every shard answers");
+      cluster.stopNodes("central-1", "central-2", "central-3");
+      assertThat(sendEvent(readIngestToken())).isEqualTo("200");
+
+      assertThat(runCommand("backup take-over --yes", 0)).contains("Started lineage 1");
+      BackupRepository repository = BackupRepository.open(storage.toString());
+      NodeRestore.restoreNode(
+          NodeConfig.read(new ClusterDirectory(directory).getNodeConfigFile("central-2")),
+          repository,
+          null);
+      cluster.startNodes();
+      assertThat(parseCount(runCommand(query, 0))).isEqualTo(clickCount + 1);
+      runCommand("backup create", 0);
+      runCommand("backup reclaim --yes", 0);
+      assertThat(repository.listBackups()).isNotEmpty().allMatch(id -> id.lineage() == 1);
+    } finally {
+      cluster.startNodes();
+      runCommand("topology set backup_url=", 0);
+    }
+  }
+
+  @Test
   void nodeWithASmallHeapRefusesExcessiveRequests() throws Exception {
     cluster.stopNodes("us-east-1");
     List<String> command = new ArrayList<>(CommandRunner.LAUNCHER);
@@ -167,6 +201,11 @@ class OperationsIT {
       node.destroyForcibly().waitFor();
       cluster.startNodes();
     }
+  }
+
+  private static long parseCount(String output) {
+    return Long.parseLong(
+        output.lines().filter(line -> line.matches("\\d+")).findFirst().orElseThrow());
   }
 
   private String readIngestToken() throws IOException {

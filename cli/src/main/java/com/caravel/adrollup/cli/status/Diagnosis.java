@@ -5,6 +5,7 @@ import static com.caravel.adrollup.cli.status.Quantities.formatDuration;
 import com.caravel.adrollup.backup.BackupStatus;
 import com.caravel.adrollup.log.SiteLogStatus;
 import com.caravel.adrollup.model.settings.CommonSettings;
+import com.caravel.adrollup.model.settings.LineageSettings;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Shard;
@@ -33,8 +34,15 @@ final class Diagnosis {
   static List<String> findProblems(ClusterView view) {
     Diagnosis diagnosis = new Diagnosis(view);
     view.getTopology().getActiveShards().forEach(diagnosis::checkShard);
-    view.getTopology().getReportedGroups().forEach(diagnosis::checkGroup);
-    view.getNodes().forEach(diagnosis::checkNode);
+    if (LineageSettings.isDrill(view.getTopology().settings())) {
+      // A drill has no site nodes.
+      view.getTopology()
+          .shards()
+          .forEach(shard -> view.getNodes(shard.replicas()).forEach(diagnosis::checkNode));
+    } else {
+      view.getTopology().getReportedGroups().forEach(diagnosis::checkGroup);
+      view.getNodes().forEach(diagnosis::checkNode);
+    }
     diagnosis.checkClocks();
     return diagnosis.problems;
   }
