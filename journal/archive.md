@@ -39,6 +39,14 @@ them. Such days are now exempt.
 A directory per node, as backups have, does not work: a rebuilt replica and a backup refer to another
 node's objects. Deleting by date breaks the replica that still has to build long-term rollups from them.
 So one node marks and sweeps. It needs an answer from every central node, and two sweeps a day apart.
+Restored copies of a cluster need [more rules](storage-ownership.md).
+
+## Finding lost objects
+
+Page checksums are in the nodes' segment files, where `backup verify` cannot use them, and they would add an integer per
+MiB to each backup manifest. So each object ends with its own name and checksum. A listing would find a missing object
+for less, but not a corrupt one, so the scrub reads everything: 17 MB/s for 10 TB a week. A segment's id selects its time
+in the interval, so a restart loses no progress. A replica does not repair itself, because its peers may share the object.
 
 ## Drill
 

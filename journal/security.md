@@ -53,6 +53,9 @@ that limit applies.
 693,607, `manifest` 548,861, `message` 48,958, `partial-result` 1,153,768, `query` 325,626 and `segment`
 214,832. The machine was busy, and the counts of `events` and `message` are too low to show much.
 
+All eight then ran for 5 minutes each, with a core each on a 32-core machine, and found nothing: `batch` 22.7 million
+inputs, `events` 2.2, `log-record` 15.7, `manifest` 18.3, `message` 23.2, `partial-result` 36.0, `query` 29.9 and `segment` 7.5.
+
 ## Installation
 
 `deploy/install-cluster` ran against OpenSSH and sudo on loopback, in a private mount namespace. With

@@ -114,7 +114,10 @@ final class OwnershipRun {
     BackupId id = random.nextBoolean() ? null : ids.get(random.nextInt(ids.size()));
     switch (random.nextInt(20)) {
       case 0, 1 -> storage.startTask("takeover " + step, () -> takeOver(configuration));
-      case 2, 3 -> configurations.add(createDrill(configuration.topology()));
+      case 2, 3 ->
+          configurations.add(
+              new ClusterStorage(
+                  createDrillTopology(configuration.topology(), "drill-" + step), _ -> storage));
       case 4 -> storage.startTask("end of drill " + step, () -> endDrill(configuration));
       case 5, 6, 7, 8 ->
           storage.startTask(
@@ -138,18 +141,16 @@ final class OwnershipRun {
     return configurations.getLast();
   }
 
-  private ClusterStorage createDrill(Topology original) {
-    return new ClusterStorage(
-        new Topology(
-            "drill-" + step,
-            1,
-            original.nodes(),
-            original.groups(),
-            original.shards(),
-            original
-                .settings()
-                .with(LineageSettings.DRILL_SOURCE.key(), original.getStorageClusterId())),
-        _ -> storage);
+  static Topology createDrillTopology(Topology original, String drillId) {
+    return new Topology(
+        drillId,
+        1,
+        original.nodes(),
+        original.groups(),
+        original.shards(),
+        original
+            .settings()
+            .with(LineageSettings.DRILL_SOURCE.key(), original.getStorageClusterId()));
   }
 
   private void restoreCluster(ClusterStorage configuration, @Nullable BackupId id)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.caravel.adrollup.simulation.MemoryStorage;
+import com.caravel.adrollup.simulation.SimulatedDisk;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,7 +25,6 @@ class OwnershipTest {
         throw new AssertionError("seed=" + seed, e);
       }
     }
-    System.out.println(eventCounts);
     assertThat(eventCounts)
         .hasSize(5)
         .allSatisfy((_, count) -> assertThat(count).isGreaterThan(SEED_COUNT / 2));
@@ -41,6 +41,29 @@ class OwnershipTest {
       copy.sweepArchive(1_000);
     }
     assertThat(storage.openArchive().listSegments()).hasSize(1).isEqualTo(original.segments);
+  }
+
+  @Test
+  void drillRefusesABackupThatExpiresBeforeItIsPinned() throws Exception {
+    MemoryStorage contents = new MemoryStorage();
+    ClusterStorage storage = OwnershipRun.createStorage(contents);
+    ModelCluster original = new ModelCluster(storage, List.of());
+    original.replaceSegment(1);
+    original.writeBackup(1);
+    BackupRepository backups = storage.openBackups();
+    // The restore opens the archive after it has read the manifest.
+    var drill =
+        new ClusterStorage(
+            OwnershipRun.createDrillTopology(storage.topology(), "drill"),
+            _ -> {
+              backups.deleteManifest(backups.listBackups().getFirst());
+              return contents;
+            });
+    assertThatThrownBy(
+            () ->
+                new BackupRestorer(drill, backups, "central-1")
+                    .restoreBackup(null, new SimulatedDisk(0), 1))
+        .hasMessageContaining("has expired");
   }
 
   @Test
