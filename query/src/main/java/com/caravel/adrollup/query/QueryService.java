@@ -58,7 +58,7 @@ public final class QueryService {
     loop = environment.loop();
     admission = new AdmissionController(environment);
     sessions = new SessionManager(environment, snapshotSupplier, admission);
-    coordinator = new QueryCoordinator(environment, sessions);
+    coordinator = new QueryCoordinator(environment, sessions, admission);
     groupOperation = new GroupOperation(environment, engine, admission);
     composer = new ReportComposer(engine, groupOperation);
     sessions.registerOperation(groupOperation);

@@ -37,9 +37,14 @@ public final class OpenLoop implements AutoCloseable {
 
   /** Creates a loop whose rate is zero. */
   public OpenLoop(String name, int maxConcurrency, Operation operation) {
+    this(name, maxConcurrency, Executors.newCachedThreadPool(createThreadFactory(name)), operation);
+  }
+
+  /** Creates a loop that runs its operations on workers, which it owns. */
+  OpenLoop(String name, int maxConcurrency, ExecutorService workers, Operation operation) {
     this.operation = operation;
     permits = new Semaphore(maxConcurrency);
-    workers = Executors.newCachedThreadPool(createThreadFactory(name));
+    this.workers = workers;
     scheduler = Thread.ofPlatform().daemon().name(name).start(this::scheduleOperations);
   }
 

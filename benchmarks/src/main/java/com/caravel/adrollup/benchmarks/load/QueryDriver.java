@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
@@ -49,7 +50,16 @@ public final class QueryDriver implements AutoCloseable {
     this.target = target;
     this.queries = queries;
     this.answerListener = answerListener;
-    loop = new OpenLoop("query", MAX_QUERIES_IN_FLIGHT, this::sendQuery);
+    // Starting a platform thread waits until it has had a core, which delays the schedule of a
+    // burst.
+    loop =
+        target instanceof ClusterClient
+            ? new OpenLoop(
+                "query",
+                MAX_QUERIES_IN_FLIGHT,
+                Executors.newVirtualThreadPerTaskExecutor(),
+                this::sendQuery)
+            : new OpenLoop("query", MAX_QUERIES_IN_FLIGHT, this::sendQuery);
   }
 
   public void setRate(double queriesPerSecond) {

@@ -44,7 +44,7 @@ final class OverloadScenarios {
                 index -> load.executeQuery(load.queries.getQuery(index).request()))
             .successRate();
     try (QueryDriver overload =
-        new QueryDriver(load::executeQuery, load.queries::getQuery, (_, _) -> {})) {
+        new QueryDriver(load.getClient(), load.queries::getQuery, (_, _) -> {})) {
       overload.setRate(OVERLOAD_FACTOR * capacity);
       TimeWindow window = load.runPhase();
       overload.drainQueries(ScenarioLoad.TIMEOUT);

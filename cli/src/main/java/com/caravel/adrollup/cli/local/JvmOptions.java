@@ -60,9 +60,12 @@ final class JvmOptions {
       options.addAll(DELAYED_C2_OPTIONS);
       options.addAll(central ? List.of(VECTOR_MODULE_OPTION) : getAotCacheOptions());
     } else {
+      // G1 resizes the heap within its pauses (journal/garbage-collector.md).
       options.addAll(
           List.of(
-              "-Xms" + heapMib / 2 + "m", "-XX:+UseTransparentHugePages", VECTOR_MODULE_OPTION));
+              "-Xms" + (central ? heapMib : heapMib / 2) + "m",
+              "-XX:+UseTransparentHugePages",
+              VECTOR_MODULE_OPTION));
       options.addAll(central ? List.of() : prepareSiteOptions(nodeCount, runDirectory));
     }
     if (Runtime.getRuntime().availableProcessors() >= SERVER_CORE_COUNT) {

@@ -2,8 +2,8 @@ package com.caravel.adrollup.engine.aggregate;
 
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +14,11 @@ final class ArrayPool {
   private static final int MIN_POOLED_LENGTH = 1 << 15;
 
   private final long maxIdleBytes;
-  private final Map<Integer, ArrayDeque<long[]>> idleArraysByLength = new HashMap<>();
+
+  /** The length that was released longest ago is first. */
+  private final SequencedMap<Integer, ArrayDeque<long[]>> idleArraysByLength =
+      new LinkedHashMap<>();
+
   private long idleBytes;
 
   ArrayPool(long maxIdleBytes) {
@@ -36,11 +40,21 @@ final class ArrayPool {
     return array;
   }
 
+  /** Keeps {@code array}, and drops arrays of lengths that are no longer in use to make room. */
   synchronized void releaseArray(long[] array) {
-    long bytes = (long) array.length * Long.BYTES;
-    if (array.length >= MIN_POOLED_LENGTH && idleBytes + bytes <= maxIdleBytes) {
-      idleArraysByLength.computeIfAbsent(array.length, _ -> new ArrayDeque<>()).addLast(array);
-      idleBytes += bytes;
+    if (array.length < MIN_POOLED_LENGTH) {
+      return;
+    }
+    ArrayDeque<long[]> idleArrays =
+        idleArraysByLength.computeIfAbsent(array.length, _ -> new ArrayDeque<>());
+    idleArrays.addLast(array);
+    idleArraysByLength.putLast(array.length, idleArrays);
+    idleBytes += (long) array.length * Long.BYTES;
+    for (int length : idleArraysByLength.keySet()) {
+      boolean hasArray = true;
+      while (hasArray && idleBytes > maxIdleBytes) {
+        hasArray = pollIdleArray(length) != null;
+      }
     }
   }
 

@@ -49,6 +49,10 @@ final class DenseAggregator implements Aggregator {
     packedSums = new PackedSums[workerCount];
   }
 
+  int getWorkerCount() {
+    return packedSums.length;
+  }
+
   @Override
   public long getRequiredBytes() {
     return arrays.getMaxBytes() + packedArrays.getMaxBytes();

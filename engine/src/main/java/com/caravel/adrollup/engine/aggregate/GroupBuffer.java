@@ -43,7 +43,9 @@ final class GroupBuffer {
 
   GroupBuffer selectRows(IntStream rows) {
     GroupBuffer selected = new GroupBuffer(layout, encoder);
-    selected.addGroups(this, rows);
+    int[] selectedRows = rows.toArray();
+    selected.ensureCapacity(selectedRows.length);
+    selected.addGroups(this, Arrays.stream(selectedRows));
     return selected;
   }
 

@@ -82,7 +82,9 @@ public final class GroupPrefetcher {
     Resources.Lease granted =
         aggregation
             .resources()
-            .leaseMemory((long) (bytesPerHash * remainingWidth) + BYTES_PER_GROUP);
+            .leaseMemory(
+                (long) (bytesPerHash * remainingWidth) + BYTES_PER_GROUP,
+                aggregation.job().getPriority());
     long width = Math.min(remainingWidth, (long) (granted.byteCount() / bytesPerHash));
     if (width / MIN_RANGES_PER_WINDOW < selection.hashEnd() - selection.hashStart()) {
       granted.close();

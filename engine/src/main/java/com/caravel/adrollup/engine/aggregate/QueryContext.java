@@ -27,6 +27,9 @@ final class QueryContext {
   private static final int MIN_ROWS_PER_DENSE_KEY = 2;
   private static final int ALWAYS_DENSE_KEY_SPACE = 256;
 
+  /** One worker with an array is about as fast as this many with hash tables. */
+  private static final int DENSE_SPEEDUP = 3;
+
   final ReportQuery query;
   final ScanSet scans;
   final Job job;
@@ -80,17 +83,29 @@ final class QueryContext {
   Aggregator createAggregator(double share) {
     long keySpace = encoder.getKeySpace();
     long rowCount = (long) Math.ceil(scans.getRowCount() * Math.min(1, share));
-    // Each worker clears and merges a whole array, which must cost less than hashing its rows.
-    if (keySpace <= resources.tuning.maxDenseKeySpace()
-        && keySpace
-            <= Math.max(ALWAYS_DENSE_KEY_SPACE, rowCount / workerCount / MIN_ROWS_PER_DENSE_KEY)) {
+    int denseWorkerCount = countDenseWorkers(keySpace, rowCount);
+    if (keySpace <= resources.tuning.maxDenseKeySpace() && denseWorkerCount > 0) {
       Aggregator dense =
-          new DenseAggregator(layout, resources.arrays, 0, (int) keySpace, workerCount);
+          new DenseAggregator(layout, resources.arrays, 0, (int) keySpace, denseWorkerCount);
       if (dense.getRequiredBytes() <= resources.maxPassBytes) {
         return dense;
       }
     }
     return new HashAggregator(layout, resources, workerCount, rowCount);
+  }
+
+  /**
+   * Returns the number of workers that should aggregate {@code rowCount} rows in arrays, or 0. Each
+   * clears and merges a whole array, which must cost less than hashing its rows.
+   */
+  private int countDenseWorkers(long keySpace, long rowCount) {
+    if (keySpace <= ALWAYS_DENSE_KEY_SPACE) {
+      return workerCount;
+    }
+    int count = (int) Math.min(workerCount, rowCount / keySpace / MIN_ROWS_PER_DENSE_KEY);
+    // If most rows are rejected, the scan dominates and needs all workers.
+    int speedup = rowCount == scans.getRowCount() ? DENSE_SPEEDUP : 1;
+    return count * speedup >= workerCount ? count : 0;
   }
 
   /**

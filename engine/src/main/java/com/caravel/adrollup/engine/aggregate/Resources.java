@@ -37,19 +37,20 @@ public final class Resources {
 
   /**
    * Leases up to {@code maxBytes}. All leases together get what one pass may have, so passes can
-   * always run.
+   * always run. Those of a backlog get a third of that, which leaves room for other queries.
    */
-  Lease leaseMemory(long maxBytes) {
-    Lease lease = new Lease(addLeasedBytes(maxBytes), new CompletableFuture<>());
+  Lease leaseMemory(long maxBytes, Priority priority) {
+    long limitBytes = priority == Priority.LOW ? maxPassBytes / 3 : maxPassBytes;
+    Lease lease = new Lease(addLeasedBytes(maxBytes, limitBytes), new CompletableFuture<>());
     var _ =
         memory
             .runWithReservation(lease.byteCount(), Priority.NORMAL, lease::closed)
-            .thenRun(() -> addLeasedBytes(-lease.byteCount()));
+            .thenRun(() -> addLeasedBytes(-lease.byteCount(), limitBytes));
     return lease;
   }
 
-  private synchronized long addLeasedBytes(long maxBytes) {
-    long addedBytes = Math.min(maxBytes, maxPassBytes - leasedBytes);
+  private synchronized long addLeasedBytes(long maxBytes, long limitBytes) {
+    long addedBytes = Math.min(maxBytes, Math.max(0, limitBytes - leasedBytes));
     leasedBytes += addedBytes;
     return addedBytes;
   }

@@ -115,9 +115,11 @@ final class ScanPass {
   }
 
   private CompletableFuture<?> runStages() {
+    int parallelism =
+        aggregator instanceof DenseAggregator dense ? dense.getWorkerCount() : workers.length;
     CompletableFuture<?> stages =
         preparePredicates()
-            .thenCompose(_ -> context.job.runStage(morselCount, workers.length, this::scanMorsel));
+            .thenCompose(_ -> context.job.runStage(morselCount, parallelism, this::scanMorsel));
     CellBounds usedBounds = bounds;
     if (usedBounds != null) {
       stages =

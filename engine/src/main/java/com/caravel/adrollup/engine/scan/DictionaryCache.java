@@ -34,7 +34,7 @@ public final class DictionaryCache {
 
   /** The arrays of one dimension. A successor may share them and fill in later elements. */
   private static final class Tables {
-    static final Tables EMPTY = new Tables(0, true, new int[0], new AtomicLongArray(0));
+    static final Tables EMPTY = new Tables(0, true, new int[0], new AtomicLongArray(0), new int[0]);
 
     final int tupleCount;
 
@@ -46,15 +46,20 @@ public final class DictionaryCache {
     /** The first 8 bytes of each string, big-endian, or 0 if not yet read. */
     final AtomicLongArray prefixesByValue;
 
+    /** See {@link KeyField#getHashCache}. */
+    final int[] hashesByValue;
+
     Tables(
         int tupleCount,
         boolean isIdentity,
         int[] valueCodesByTuple,
-        AtomicLongArray prefixesByValue) {
+        AtomicLongArray prefixesByValue,
+        int[] hashesByValue) {
       this.tupleCount = tupleCount;
       this.isIdentity = isIdentity;
       this.valueCodesByTuple = valueCodesByTuple;
       this.prefixesByValue = prefixesByValue;
+      this.hashesByValue = hashesByValue;
     }
 
     Tables extendTo(int newTupleCount, StoreDictionary source, Dimension dimension) {
@@ -65,15 +70,17 @@ public final class DictionaryCache {
       int[] codes = new int[tuples.length];
       source.projectCodes(dimension, tuples, tuples.length, codes);
       boolean staysIdentity = isIdentity && Arrays.equals(tuples, codes);
+      int textCapacity = dimension.isNumeric() ? 0 : source.getValueCount(dimension) * 5 / 4;
       Tables extended =
           newTupleCount <= valueCodesByTuple.length
-              ? new Tables(newTupleCount, staysIdentity, valueCodesByTuple, prefixesByValue)
+              ? new Tables(
+                  newTupleCount, staysIdentity, valueCodesByTuple, prefixesByValue, hashesByValue)
               : new Tables(
                   newTupleCount,
                   staysIdentity,
                   Arrays.copyOf(valueCodesByTuple, newTupleCount * 5 / 4),
-                  new AtomicLongArray(
-                      dimension.isNumeric() ? 0 : source.getValueCount(dimension) * 5 / 4));
+                  new AtomicLongArray(textCapacity),
+                  new int[textCapacity]);
 
       System.arraycopy(codes, 0, extended.valueCodesByTuple, tupleCount, codes.length);
       return extended;
@@ -113,6 +120,10 @@ public final class DictionaryCache {
         }
       }
       return prefix;
+    }
+
+    int[] getHashCache(Dimension dimension) {
+      return getTables(dimension).hashesByValue;
     }
 
     @Override

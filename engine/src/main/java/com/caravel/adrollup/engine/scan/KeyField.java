@@ -28,6 +28,11 @@ public sealed interface KeyField {
   /** Returns the value's term of {@link GroupHash}. */
   int hashValue(int code);
 
+  /** Returns an array for each code's {@link #hashValue}, or 0, which other queries may share. */
+  default int[] getHashCache() {
+    return new int[getCodeCount()];
+  }
+
   static KeyField of(GroupKey key, ScanSet scans) {
     StoreDictionary dictionary = scans.getDictionary();
     TimeIndex timeIndex = scans.getTimeIndex();
@@ -114,6 +119,15 @@ public sealed interface KeyField {
     @Override
     public int hashValue(int code) {
       return GroupHash.hashText(dictionary.getUtf8(dimension, code));
+    }
+
+    @Override
+    public int[] getHashCache() {
+      if (dictionary instanceof DictionaryCache.View view
+          && view.getHashCache(dimension).length >= getCodeCount()) {
+        return view.getHashCache(dimension);
+      }
+      return KeyField.super.getHashCache();
     }
   }
 }

@@ -14,8 +14,7 @@ public final class KeyHasher {
 
   public KeyHasher(List<KeyField> fields) {
     this.fields = fields;
-    hashesByCode =
-        fields.stream().map(field -> new int[field.getCodeCount()]).toArray(int[][]::new);
+    hashesByCode = fields.stream().map(KeyField::getHashCache).toArray(int[][]::new);
   }
 
   /**

@@ -16,11 +16,20 @@ public final class MorselScheduler {
   /** A thread returns to the pool after this many tasks, so that the pool's other users can run. */
   private static final int TASKS_PER_TIME_SLICE = 8;
 
+  /**
+   * Threads wake each other in a tree of this degree, so the submitter pays for one wake-up, and a
+   * short stage ends before most threads have been woken.
+   */
+  private static final int WAKE_UP_DEGREE = 2;
+
   private final EventLoop loop;
   private final WorkerPool pool;
   private final int maxThreadCount;
   private final List<Stage> stages = new ArrayList<>();
   private int threadCount;
+
+  /** The threads that have been woken and have not yet asked for a task. */
+  private int startingThreadCount;
 
   /** Creates a scheduler for up to {@code maxThreadCount} threads of {@code pool}. */
   public MorselScheduler(EventLoop loop, WorkerPool pool, int maxThreadCount) {
@@ -58,13 +67,29 @@ public final class MorselScheduler {
     synchronized (this) {
       stages.add(stage);
       stage.isSuspended = false;
-      int requiredThreadCount =
-          stage.getStartableTaskCount() - (stage.job.continuingScheduler == this ? 1 : 0);
+      newThreadCount = stage.job.continuingScheduler == this ? 0 : reserveThreads(1);
       stage.job.continuingScheduler = null;
-      newThreadCount = Math.min(requiredThreadCount, maxThreadCount - threadCount);
-      threadCount += newThreadCount;
     }
-    for (int index = 0; index < newThreadCount; index++) {
+    startThreads(newThreadCount);
+  }
+
+  /**
+   * Counts up to {@code maxCount} further threads for tasks that have none, and returns their
+   * number.
+   */
+  private synchronized int reserveThreads(int maxCount) {
+    int requiredCount = -startingThreadCount;
+    for (Stage stage : stages) {
+      requiredCount += stage.getStartableTaskCount();
+    }
+    int count = Math.clamp(requiredCount, 0, Math.min(maxCount, maxThreadCount - threadCount));
+    threadCount += count;
+    startingThreadCount += count;
+    return count;
+  }
+
+  private void startThreads(int count) {
+    for (int index = 0; index < count; index++) {
       startTimeSlice();
     }
   }
@@ -80,14 +105,27 @@ public final class MorselScheduler {
   }
 
   private void runTimeSlice() {
-    for (int taskCount = 0; taskCount < TASKS_PER_TIME_SLICE; taskCount++) {
+    synchronized (this) {
+      startingThreadCount--;
+    }
+    for (int taskCount = 0; taskCount < TASKS_PER_TIME_SLICE || !tryYield(); taskCount++) {
       Stage.Assignment assignment = takeAssignmentOrExit();
       if (assignment == null) {
         return;
       }
+      startThreads(reserveThreads(WAKE_UP_DEGREE));
       runAssignment(assignment);
     }
     startTimeSlice();
+  }
+
+  /** Ends the time slice, unless the query pool has idle threads for its other users. */
+  private synchronized boolean tryYield() {
+    if (pool == WorkerPool.QUERY && threadCount < maxThreadCount) {
+      return false;
+    }
+    startingThreadCount++;
+    return true;
   }
 
   private synchronized Stage.@Nullable Assignment takeAssignmentOrExit() {

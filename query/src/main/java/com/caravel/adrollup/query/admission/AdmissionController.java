@@ -34,6 +34,7 @@ public final class AdmissionController {
   private final AdmissionQueue archiveQueue;
   private final AdmissionQueue backgroundQueue;
   private final Map<Long, Long> backlogTimeMsByFlow = new LinkedHashMap<>();
+  private long overloadEndMs = Long.MIN_VALUE;
   private boolean warmingUp;
 
   public AdmissionController(NodeEnvironment environment) {
@@ -92,9 +93,15 @@ public final class AdmissionController {
       backlogTimeMsByFlow.put(flowKey, nowMs);
     }
     return backlogTimeMsByFlow.containsKey(flowKey)
+            || nowMs < overloadEndMs
             || smallQueue.getWaitingAdvertiserCount() >= BACKLOG_SIZE
         ? Priority.LOW
         : Priority.NORMAL;
+  }
+
+  /** Lowers the priority of all tasks for a second, so that refusals find an idle core. */
+  public void recordOverload() {
+    overloadEndMs = environment.clock().getMonotonicMs() + LOW_PRIORITY_DURATION_MS;
   }
 
   /** Returns the key of an advertiser's fair share. Queries over all advertisers have one share. */

@@ -31,11 +31,15 @@ final class AdaptiveLimit {
   boolean admitsQuery(long nowMs) {
     if (hasBacklog(nowMs)) {
       limit = minLimit;
-    } else if (nowMs >= limitEndMs || startTimeMsById.size() < limit) {
+    } else if (!isActive(nowMs) || startTimeMsById.size() < limit) {
       return true;
     }
     limitEndMs = nowMs + LIMIT_DURATION_MS;
     return false;
+  }
+
+  boolean isActive(long nowMs) {
+    return nowMs < limitEndMs;
   }
 
   void addQuery(long id, long nowMs) {

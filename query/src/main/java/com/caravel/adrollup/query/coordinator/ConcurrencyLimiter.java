@@ -69,6 +69,11 @@ final class ConcurrencyLimiter {
     return permit;
   }
 
+  /** Returns whether the limit over all advertisers has refused a query within the last second. */
+  synchronized boolean isOverloaded() {
+    return nodeLimit.isActive(clock.getMonotonicMs());
+  }
+
   synchronized void release(Permit permit, boolean answered) {
     long nowMs = clock.getMonotonicMs();
     runningCount--;

@@ -3,6 +3,7 @@ package com.caravel.adrollup.query.coordinator;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.ReportQueryWriter;
 import com.caravel.adrollup.query.QuerySettings;
+import com.caravel.adrollup.query.admission.AdmissionController;
 import com.caravel.adrollup.query.admission.AdmissionQueue;
 import com.caravel.adrollup.query.session.SessionErrors;
 import com.caravel.adrollup.query.session.SessionManager;
@@ -29,13 +30,16 @@ public final class QueryCoordinator {
 
   private final NodeEnvironment environment;
   private final SessionManager sessions;
+  private final AdmissionController admission;
   private final ConcurrencyLimiter limiter;
   private final Map<String, RunningQuery<?>> queriesById = new LinkedHashMap<>();
   private final Map<QueryOutcome, Long> countsByOutcome = new ConcurrentSkipListMap<>();
 
-  public QueryCoordinator(NodeEnvironment environment, SessionManager sessions) {
+  public QueryCoordinator(
+      NodeEnvironment environment, SessionManager sessions, AdmissionController admission) {
     this.environment = environment;
     this.sessions = sessions;
+    this.admission = admission;
     limiter = new ConcurrencyLimiter(environment.clock());
     for (QueryOutcome outcome : QueryOutcome.values()) {
       countsByOutcome.put(outcome, 0L);
@@ -71,6 +75,9 @@ public final class QueryCoordinator {
   }
 
   private void startQuery(RunningQuery<?> runningQuery, CompletableFuture<?> result) {
+    if (limiter.isOverloaded()) {
+      admission.recordOverload();
+    }
     String queryId = HexFormat.of().toHexDigits(environment.random().nextLong());
 
     queriesById.put(queryId, runningQuery);

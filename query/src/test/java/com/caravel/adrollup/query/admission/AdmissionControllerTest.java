@@ -38,6 +38,15 @@ class AdmissionControllerTest {
     assertThat(admission.selectPriority(101L)).isEqualTo(Priority.LOW);
   }
 
+  @Test
+  void overloadLowersEveryPriorityForOneSecond() {
+    admission.recordOverload();
+    assertThat(admission.selectPriority(1L)).isEqualTo(Priority.LOW);
+
+    simulation.runFor(1_100);
+    assertThat(admission.selectPriority(1L)).isEqualTo(Priority.NORMAL);
+  }
+
   private void addTasks(long advertiser, int taskCount) {
     for (int index = 0; index < taskCount; index++) {
       var _ = admission.enqueueTask(QueryClass.SMALL, advertiser, 50_000).runTask(() -> taskResult);
