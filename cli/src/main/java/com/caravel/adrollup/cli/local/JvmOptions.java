@@ -21,8 +21,8 @@ final class JvmOptions {
 
   private static final int SMALL_MACHINE_CORE_COUNT = 4;
   private static final int SERVER_CORE_COUNT = 24;
-  private static final double CENTRAL_MEMORY_SHARE = 0.4;
-  private static final double SITE_MEMORY_SHARE = 0.15;
+  private static final double CENTRAL_MEMORY_SHARE = 0.3;
+  private static final double SITE_MEMORY_SHARE = 0.08;
   private static final long MIN_HEAP_MIB = 512;
   private static final long MAX_HEAP_MIB = 30 << 10;
 
@@ -62,10 +62,7 @@ final class JvmOptions {
     } else {
       // G1 resizes the heap within its pauses (journal/garbage-collector.md).
       options.addAll(
-          List.of(
-              "-Xms" + (central ? heapMib : heapMib / 2) + "m",
-              "-XX:+UseTransparentHugePages",
-              VECTOR_MODULE_OPTION));
+          List.of("-Xms" + heapMib + "m", "-XX:+UseTransparentHugePages", VECTOR_MODULE_OPTION));
       options.addAll(central ? List.of() : prepareSiteOptions(nodeCount, runDirectory));
     }
     if (Runtime.getRuntime().availableProcessors() >= SERVER_CORE_COUNT) {
