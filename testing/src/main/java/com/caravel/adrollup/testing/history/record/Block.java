@@ -58,7 +58,7 @@ public record Block(int id, long seed, int sliceSize, long timeMs, long timeStep
   }
 
   /** Appends the events of slice as NDJSON. */
-  void appendSlice(int slice, Variant variant, StringBuilder output) {
+  public void appendSlice(int slice, Variant variant, StringBuilder output) {
     String sharedFields =
         "\",\"event_time\":%s,\"advertiser\":%s,\"campaign\":%s,\"creative\":%s,\"revenue_micros\":%s"
             .formatted(

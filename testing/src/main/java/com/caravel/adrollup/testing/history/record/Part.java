@@ -16,13 +16,6 @@ public record Part(Block block, Variant variant, int sliceMask) {
     return Integer.bitCount(sliceMask) * block.sliceSize();
   }
 
-  /** Appends the events as NDJSON. */
-  public void appendEvents(StringBuilder output) {
-    for (int slice : getSlices()) {
-      block.appendSlice(slice, variant, output);
-    }
-  }
-
   /** Returns the slices of this part that are also in mask. */
   public Part selectSlices(int mask) {
     return new Part(block, variant, sliceMask & mask);

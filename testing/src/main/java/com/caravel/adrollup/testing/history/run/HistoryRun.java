@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntSupplier;
 
 /** Records a history under load and faults, on a new local cluster or a deployed one. */
 public final class HistoryRun {
@@ -48,8 +49,11 @@ public final class HistoryRun {
   }
 
   private static void checkOptions(RunOptions options, Path historyPath) {
-    if (options.eventsPerSecond < 1 || options.queriesPerSecond < 1) {
-      throw new IllegalArgumentException("--event-rate and --query-rate must be at least 1");
+    if (options.eventsPerSecond < 1
+        || options.maxFinalEventsPerSecond < 1
+        || options.queriesPerSecond < 1) {
+      throw new IllegalArgumentException(
+          "--event-rate, --max-final-event-rate and --query-rate must be at least 1");
     }
     if (options.deployed && !options.clusterArguments.isEmpty()) {
       throw new IllegalArgumentException("--deployed takes no options for 'adrollup local up'");
@@ -82,8 +86,7 @@ public final class HistoryRun {
       AtomicBoolean active = new AtomicBoolean(true);
       try (TaskGroup load = new TaskGroup(2)) {
         load.startTask(
-            () ->
-                writes.sendBlocks(previous.getNextBlockId(), options.eventsPerSecond, active::get));
+            () -> writes.sendBlocks(previous.getNextBlockId(), createEventRate(), active::get));
         load.startTask(() -> reads.sendQueries(options.queriesPerSecond, active::get));
         try {
           runFaultsAndCommands(client);
@@ -97,6 +100,15 @@ public final class HistoryRun {
       cluster.waitUntilReady(cluster.readClusterFile().nodes(), client);
       new FinalReads(cluster, client, history).readAllReplicas();
     }
+  }
+
+  /** Returns the events per second of a load that starts now. */
+  private IntSupplier createEventRate() {
+    long startNanos = System.nanoTime();
+    return () ->
+        System.nanoTime() - startNanos < options.duration.toNanos()
+            ? options.eventsPerSecond
+            : Math.min(options.eventsPerSecond, options.maxFinalEventsPerSecond);
   }
 
   private void runFaultsAndCommands(RecordingClient client)

@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
  */
 final class ReadLoad {
   private static final int MAX_REQUESTS_IN_FLIGHT = 512;
-  private static final int CAMPAIGNS_PER_QUERY = 24;
+  private static final int MIN_CAMPAIGNS_PER_QUERY = 24;
   private static final long MAX_AGE_MS = Duration.ofDays(2).toMillis();
 
   private final TargetCluster cluster;
@@ -97,13 +97,17 @@ final class ReadLoad {
         null);
   }
 
+  /** Returns the campaigns of at least two seconds of writes, around a watermark or any block. */
   private List<Integer> selectCampaigns(long nowMs) {
+    long watermarkMs = sampledWatermarkMs;
+    int watermarkBlockId = writes.findBlockId(watermarkMs);
     int blockId =
-        random.nextInt(4) == 0
-            ? random.nextInt(writes.findBlockId(nowMs) + 1)
-            : writes.findBlockId(sampledWatermarkMs);
-    int first = Math.max(0, blockId / Block.BLOCKS_PER_CAMPAIGN - CAMPAIGNS_PER_QUERY / 2);
-    return IntStream.range(first, first + CAMPAIGNS_PER_QUERY).boxed().toList();
+        random.nextInt(4) == 0 ? random.nextInt(writes.findBlockId(nowMs) + 1) : watermarkBlockId;
+    int blocksPerSecond = watermarkBlockId - writes.findBlockId(watermarkMs - 1000);
+    int campaignCount =
+        Math.max(MIN_CAMPAIGNS_PER_QUERY, 2 * blocksPerSecond / Block.BLOCKS_PER_CAMPAIGN);
+    int first = Math.max(0, blockId / Block.BLOCKS_PER_CAMPAIGN - campaignCount / 2);
+    return IntStream.range(first, first + campaignCount).boxed().toList();
   }
 
   /** Returns a log-uniform duration between 1 ms and 48 hours. */

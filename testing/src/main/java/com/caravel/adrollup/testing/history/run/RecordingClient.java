@@ -12,8 +12,10 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,13 +51,11 @@ final class RecordingClient implements AutoCloseable {
 
   Response writeEvents(ClusterFile.Node node, List<Part> parts, Duration timeout)
       throws IOException, InterruptedException {
-    StringBuilder body = new StringBuilder();
-    parts.forEach(part -> part.appendEvents(body));
     boolean hasCorrection = parts.stream().anyMatch(part -> part.variant().getRevision() > 0);
     HttpRequest.Builder request =
         createRequest(node, "/v1/events", hasCorrection ? tokens.backfill() : tokens.ingest())
             .header("Content-Type", "application/x-ndjson")
-            .POST(HttpRequest.BodyPublishers.ofString(body.toString()));
+            .POST(encodeEvents(parts));
     long writeId = nextWriteId.getAndIncrement();
     String site = Objects.requireNonNull(node.site());
     history.appendEntry(
@@ -94,6 +94,22 @@ final class RecordingClient implements AutoCloseable {
 
   private synchronized HttpClient getHttpClient(URI url) {
     return httpClients.computeIfAbsent(url.getAuthority(), _ -> builder.build());
+  }
+
+  /** Encodes one slice at a time, so that the text buffer stays in the CPU cache. */
+  private static HttpRequest.BodyPublisher encodeEvents(List<Part> parts) {
+    List<byte[]> encodedSlices = new ArrayList<>();
+    StringBuilder text = new StringBuilder();
+    for (Part part : parts) {
+      for (int slice : part.getSlices()) {
+        text.setLength(0);
+        part.block().appendSlice(slice, part.variant(), text);
+        encodedSlices.add(text.toString().getBytes(StandardCharsets.UTF_8));
+      }
+    }
+    return HttpRequest.BodyPublishers.fromPublisher(
+        HttpRequest.BodyPublishers.ofByteArrays(encodedSlices),
+        encodedSlices.stream().mapToLong(bytes -> bytes.length).sum());
   }
 
   private static HttpRequest.Builder createRequest(

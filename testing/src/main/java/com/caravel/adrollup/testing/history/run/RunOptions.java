@@ -41,6 +41,13 @@ public final class RunOptions {
   @Option(names = "--event-rate", description = "New events per second. Default: 2000.")
   int eventsPerSecond = 2000;
 
+  @Option(
+      names = "--max-final-event-rate",
+      description =
+          "Limit on --event-rate after --duration, while faults and commands finish. It saves"
+              + " disk space. Default: none.")
+  int maxFinalEventsPerSecond = Integer.MAX_VALUE;
+
   @Option(names = "--query-rate", description = "Pairs of queries per second. Default: 10.")
   int queriesPerSecond = 10;
 

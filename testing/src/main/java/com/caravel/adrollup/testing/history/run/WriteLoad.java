@@ -22,6 +22,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.stream.Gatherers;
 
 /**
@@ -30,8 +31,8 @@ import java.util.stream.Gatherers;
  */
 final class WriteLoad {
   private static final int MIN_REQUESTS_PER_SECOND = 10;
+  private static final int MAX_REQUESTS_PER_SECOND = 250;
   private static final int MAX_REQUESTS_PER_NODE = 8;
-  private static final int MAX_RETRIED_PARTS_PER_REQUEST = 2;
   private static final int FINAL_PARTS_PER_REQUEST = 32;
   private static final List<Integer> SITE_WEIGHTS = List.of(15, 9, 8, 7, 6, 5);
   private static final long MAX_TIME_STEP_MS = Duration.ofDays(2).toMillis() / Block.SLICE_COUNT;
@@ -44,7 +45,7 @@ final class WriteLoad {
   private final NavigableMap<Long, Block> blocksByTime = new ConcurrentSkipListMap<>();
 
   // A part that does not fit stays unacknowledged until the end of the run.
-  private final Queue<Part> retryQueue = new ArrayBlockingQueue<>(4096);
+  private final Queue<Part> retryQueue = new ArrayBlockingQueue<>(65_536);
 
   WriteLoad(RecordingClient client, List<ClusterFile.Node> siteNodes, long seed) {
     this.client = client;
@@ -67,18 +68,36 @@ final class WriteLoad {
     return Optional.ofNullable(blocksByTime.floorEntry(timeMs)).map(Map.Entry::getValue);
   }
 
-  void sendBlocks(int firstBlockId, int eventsPerSecond, BooleanSupplier isActive)
+  /**
+   * Sends blocks while isActive. The schedule is open-loop: requests that are overdue start as soon
+   * as others end, unless eventRate has changed meanwhile.
+   *
+   * @param eventRate the current number of new events per second
+   */
+  void sendBlocks(int firstBlockId, IntSupplier eventRate, BooleanSupplier isActive)
       throws IOException, InterruptedException {
-    int sliceSize =
-        Math.clamp(
-            eventsPerSecond / MIN_REQUESTS_PER_SECOND / Block.SLICE_COUNT, 1, Block.MAX_SLICE_SIZE);
-    long intervalNanos = 1_000_000_000L * sliceSize * Block.SLICE_COUNT / eventsPerSecond;
-    long startNanos = System.nanoTime();
     try (TaskGroup requests = new TaskGroup(permitsByNode.size() * MAX_REQUESTS_PER_NODE)) {
+      long dueNanos = System.nanoTime();
       while (isActive.getAsBoolean()) {
-        TimeUnit.NANOSECONDS.sleep(startNanos + blocks.size() * intervalNanos - System.nanoTime());
-        List<Part> parts = composeRequest(createBlock(firstBlockId + blocks.size(), sliceSize));
-        requests.startTask(() -> sendOnce(parts));
+        int eventsPerSecond = eventRate.getAsInt();
+        int sliceSize =
+            Math.clamp(
+                eventsPerSecond / MIN_REQUESTS_PER_SECOND / Block.SLICE_COUNT,
+                1,
+                Block.MAX_SLICE_SIZE);
+        int blockSize = sliceSize * Block.SLICE_COUNT;
+        int blockCount = Math.ceilDiv(eventsPerSecond, blockSize * MAX_REQUESTS_PER_SECOND);
+        TimeUnit.NANOSECONDS.sleep(dueNanos - System.nanoTime());
+        List<Part> parts = takeRetries(blockCount * blockSize);
+        for (int count = 0; count < blockCount; count++) {
+          addBlockAndVariants(createBlock(firstBlockId + blocks.size(), sliceSize), parts);
+        }
+        Collections.shuffle(parts, random);
+        requests.startTask(() -> sendOnce(parts, blockCount));
+        dueNanos =
+            eventRate.getAsInt() == eventsPerSecond
+                ? dueNanos + 1_000_000_000L * blockCount * blockSize / eventsPerSecond
+                : System.nanoTime();
       }
     }
   }
@@ -104,8 +123,7 @@ final class WriteLoad {
     return block;
   }
 
-  private List<Part> composeRequest(Block block) {
-    List<Part> parts = new ArrayList<>();
+  private void addBlockAndVariants(Block block, List<Part> parts) {
     parts.add(new Part(block, Variant.ORIGINAL, Part.ALL_SLICES));
     // A log-uniform age also selects blocks that are in this request or still in flight.
     Block earlier = blocks.get(blocks.size() - (int) Math.pow(blocks.size(), random.nextDouble()));
@@ -113,16 +131,24 @@ final class WriteLoad {
       Variant variant = Variant.ALL.get(random.nextInt(Variant.ALL.size()));
       parts.add(new Part(earlier, variant, 1 + random.nextInt(Part.ALL_SLICES)));
     }
-    for (int count = 0; count < MAX_RETRIED_PARTS_PER_REQUEST && !retryQueue.isEmpty(); count++) {
+  }
+
+  /** Removes parts from retryQueue until they have eventCount events, or it is empty. */
+  private List<Part> takeRetries(int eventCount) {
+    List<Part> parts = new ArrayList<>();
+    int remainingCount = eventCount;
+    while (remainingCount > 0 && !retryQueue.isEmpty()) {
       parts.add(retryQueue.remove());
+      remainingCount -= parts.getLast().getEventCount();
     }
-    Collections.shuffle(parts, random);
     return parts;
   }
 
   /** One request in 50 is abandoned early, and one failed request in 10 is not retried. */
-  private void sendOnce(List<Part> parts) throws IOException, InterruptedException {
-    Duration timeout = Duration.ofMillis(random.nextInt(50) == 0 ? random.nextInt(1, 20) : 5000);
+  private void sendOnce(List<Part> parts, int newBlockCount)
+      throws IOException, InterruptedException {
+    Duration timeout =
+        Duration.ofMillis(random.nextInt(50) == 0 ? random.nextInt(1, 20 * newBlockCount) : 5000);
     if (writeToAnyNode(parts, timeout) || random.nextInt(10) == 0) {
       return;
     }

@@ -282,7 +282,9 @@ class HistoryCheckerTest {
   private static List<JsonNode> parseEvents(Part... parts) throws IOException {
     StringBuilder text = new StringBuilder();
     for (Part part : parts) {
-      part.appendEvents(text);
+      for (int slice : part.getSlices()) {
+        part.block().appendSlice(slice, part.variant(), text);
+      }
     }
     List<JsonNode> events = new ArrayList<>();
     for (String line : text.toString().lines().toList()) {
