@@ -13,14 +13,12 @@ import java.util.stream.Stream;
  * An off-heap, append-only map from byte strings to consecutive codes. Any thread may read without
  * a lock while one thread adds entries.
  *
- * <p>An entry is an int32 code, an int32 length and the bytes, padded to a multiple of 8. A slot of
- * the open-addressing table is {@code (low 32 bits of the hash << 32) | (entry offset / 8)}, or 0.
+ * <p>The {@link Entries} are padded to a multiple of 8. A slot of the open-addressing table is
+ * {@code (low 32 bits of the hash << 32) | (entry offset / 8)}, or 0.
  */
 final class ByteDictionary {
   /** Hashes are part of stored digests, so this function must never change. */
   private static final Hasher64 HASHER = Hashing.wyhashFinal4();
-
-  private static final int ENTRY_HEADER_BYTES = 8;
 
   private final NativeBuffer entries = new NativeBuffer();
   private final NativeBuffer entryWordsByCode = new NativeBuffer();
@@ -60,53 +58,28 @@ final class ByteDictionary {
   }
 
   /**
-   * Sets codes[start, end) to the codes of those tuples of table, whose hashes are given. A code is
-   * -1 if the tuple is absent, and rarely if it is present. Each pass loads the memory for the next
-   * without a dependent branch, so that its cache misses overlap.
+   * Sets codes[i], for each i of indexes, to the code of that tuple of table, whose hash is
+   * hashes[i]. A code is -1 if the tuple is absent, and rarely if it is present. Each pass loads
+   * the memory for the next without a dependent branch, so that its cache misses overlap.
    */
-  void findCodes(TupleTable table, long[] hashes, int start, int end, int[] codes) {
+  void findCodes(TupleTable table, long[] hashes, int[] indexes, int[] codes) {
     MemorySegment slotTable = slots.getMemory();
-    long[] candidates = new long[end - start];
-    for (int index = start; index < end; index++) {
-      candidates[index - start] =
-          slotTable.get(LittleEndian.LONG_LAYOUT, getSlotOffset(slotTable, (int) hashes[index]));
+    long[] candidates = new long[indexes.length];
+    for (int position = 0; position < indexes.length; position++) {
+      candidates[position] =
+          slotTable.get(
+              LittleEndian.LONG_LAYOUT, getSlotOffset(slotTable, (int) hashes[indexes[position]]));
     }
-    resolveCollisions(slotTable, hashes, start, candidates);
+    for (int position = 0; position < indexes.length; position++) {
+      candidates[position] =
+          resolveCollision(slotTable, (int) hashes[indexes[position]], candidates[position]);
+    }
     VarHandle.acquireFence();
     MemorySegment memory = entries.getMemory();
-    prefetchEntries(memory, candidates, table, start, codes);
-    compareEntries(memory, candidates, table, start, codes);
-  }
-
-  /** Replaces each first slot in candidates by the first one that is empty or has its hash. */
-  private static void resolveCollisions(
-      MemorySegment table, long[] hashes, int start, long[] candidates) {
-    for (int index = 0; index < candidates.length; index++) {
-      int hash = (int) hashes[start + index];
-      for (int probe = hash + 1;
-          candidates[index] != 0 && (int) (candidates[index] >>> Integer.SIZE) != hash;
-          probe++) {
-        candidates[index] = table.get(LittleEndian.LONG_LAYOUT, getSlotOffset(table, probe));
-      }
-    }
-  }
-
-  /** Loads both ends of each candidate's entry. Overwrites scratch, which keeps the loads alive. */
-  private static void prefetchEntries(
-      MemorySegment memory, long[] candidates, TupleTable table, int start, int[] scratch) {
-    for (int index = start; index < start + candidates.length; index++) {
-      long offset = getEntryOffset(candidates[index - start]);
-      long endOffset = offset + ENTRY_HEADER_BYTES + table.getEnd(index) - table.getStart(index);
-      scratch[index] =
-          memory.get(ValueLayout.JAVA_BYTE, offset)
-              + memory.get(ValueLayout.JAVA_BYTE, Math.min(endOffset, memory.byteSize()) - 1);
-    }
-  }
-
-  private static void compareEntries(
-      MemorySegment memory, long[] candidates, TupleTable table, int start, int[] codes) {
-    for (int index = start; index < start + candidates.length; index++) {
-      long slot = candidates[index - start];
+    prefetchEntries(memory, candidates, table, indexes, codes);
+    for (int position = 0; position < indexes.length; position++) {
+      int index = indexes[position];
+      long slot = candidates[position];
       codes[index] =
           slot == 0
               ? -1
@@ -115,14 +88,32 @@ final class ByteDictionary {
     }
   }
 
-  /** Returns the code of the entry of slot if it is bytes[start, end), or else -1. */
+  /** Returns the first slot that is empty or has hash, given the content of hash's first slot. */
+  private static long resolveCollision(MemorySegment table, int hash, long firstSlot) {
+    long slot = firstSlot;
+    for (int probe = hash + 1; slot != 0 && (int) (slot >>> Integer.SIZE) != hash; probe++) {
+      slot = table.get(LittleEndian.LONG_LAYOUT, getSlotOffset(table, probe));
+    }
+    return slot;
+  }
+
+  /** Loads both ends of each candidate's entry. Overwrites scratch, which keeps the loads alive. */
+  private static void prefetchEntries(
+      MemorySegment memory, long[] candidates, TupleTable table, int[] indexes, int[] scratch) {
+    for (int position = 0; position < indexes.length; position++) {
+      int index = indexes[position];
+      long offset = getEntryOffset(candidates[position]);
+      long endOffset = offset + Entries.HEADER_BYTES + table.getEnd(index) - table.getStart(index);
+      scratch[index] =
+          memory.get(ValueLayout.JAVA_BYTE, offset)
+              + memory.get(ValueLayout.JAVA_BYTE, Math.min(endOffset, memory.byteSize()) - 1);
+    }
+  }
+
   private static int matchEntry(MemorySegment memory, long slot, byte[] bytes, int start, int end) {
     long offset = getEntryOffset(slot);
-    long header = memory.get(LittleEndian.LONG_LAYOUT, offset);
-    return (int) (header >>> Integer.SIZE) == end - start
-            && hasBytes(memory, offset + ENTRY_HEADER_BYTES, bytes, start, end - start)
-        ? (int) header
-        : -1;
+    return Entries.matchEntry(
+        memory, offset, Entries.readHeader(memory, offset), bytes, start, end);
   }
 
   /** Adds bytes[start, end), which must be absent, and returns its code. */
@@ -131,11 +122,11 @@ final class ByteDictionary {
     int length = end - start;
     long offset = entriesEnd;
     int entryWord = Math.toIntExact(offset / Long.BYTES);
-    entriesEnd += ENTRY_HEADER_BYTES + ((length + 7) & -8);
+    entriesEnd += Entries.HEADER_BYTES + ((length + 7) & -8);
     MemorySegment memory = entries.ensureCapacity(entriesEnd);
     memory.set(LittleEndian.LONG_LAYOUT, offset, ((long) length << Integer.SIZE) | code);
     MemorySegment.copy(
-        bytes, start, memory, ValueLayout.JAVA_BYTE, offset + ENTRY_HEADER_BYTES, length);
+        bytes, start, memory, ValueLayout.JAVA_BYTE, offset + Entries.HEADER_BYTES, length);
     entryWordsByCode
         .ensureCapacity((code + 1L) * Integer.BYTES)
         .setAtIndex(LittleEndian.INT_LAYOUT, code, entryWord);
@@ -147,13 +138,16 @@ final class ByteDictionary {
     return code;
   }
 
+  /** Returns the memory from the entry of code onward. */
+  MemorySegment sliceEntry(int code) {
+    int entryWord = entryWordsByCode.getMemory().getAtIndex(LittleEndian.INT_LAYOUT, code);
+    return entries.getMemory().asSlice(getEntryOffset(entryWord));
+  }
+
   byte[] getBytes(int code) {
-    long offset =
-        getEntryOffset(entryWordsByCode.getMemory().getAtIndex(LittleEndian.INT_LAYOUT, code));
-    MemorySegment memory = entries.getMemory();
-    byte[] bytes = new byte[memory.get(LittleEndian.INT_LAYOUT, offset + Integer.BYTES)];
-    MemorySegment.copy(
-        memory, ValueLayout.JAVA_BYTE, offset + ENTRY_HEADER_BYTES, bytes, 0, bytes.length);
+    MemorySegment entry = sliceEntry(code);
+    byte[] bytes = new byte[Entries.getLength(Entries.readHeader(entry, 0))];
+    MemorySegment.copy(entry, ValueLayout.JAVA_BYTE, Entries.HEADER_BYTES, bytes, 0, bytes.length);
     return bytes;
   }
 
@@ -179,24 +173,6 @@ final class ByteDictionary {
     }
     VarHandle.releaseFence();
     table.set(LittleEndian.LONG_LAYOUT, getSlotOffset(table, probe), slot);
-  }
-
-  private static boolean hasBytes(
-      MemorySegment memory, long offset, byte[] bytes, int start, int length) {
-    long difference = 0;
-    if (length < Long.BYTES) {
-      for (int index = 0; index < length; index++) {
-        difference |= memory.get(ValueLayout.JAVA_BYTE, offset + index) ^ bytes[start + index];
-      }
-    } else {
-      for (int index = 0; index < length; index += Long.BYTES) {
-        int position = Math.min(index, length - Long.BYTES);
-        difference |=
-            memory.get(LittleEndian.LONG_LAYOUT, offset + position)
-                ^ LittleEndian.getLong(bytes, start + position);
-      }
-    }
-    return difference == 0;
   }
 
   private void growSlots() {

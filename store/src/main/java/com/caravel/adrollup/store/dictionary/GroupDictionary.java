@@ -18,6 +18,7 @@ public final class GroupDictionary {
 
   private final DimensionGroup group;
   private final ByteDictionary tuples = new ByteDictionary();
+  private final EntryCache tupleCache = new EntryCache();
   private final NativeBuffer tupleHashes = new NativeBuffer();
   private final ByteDictionary[] values;
   private final NativeBuffer[] projections;
@@ -65,19 +66,36 @@ public final class GroupDictionary {
    * @param hashes the result of {@link #hashTuples}
    */
   public int[] internTuples(TupleTable table, long[] hashes) {
-    byte[] bytes = table.getBytes();
+
     int[] codes = new int[table.getTupleCount()];
 
+    long[] scratch = new long[Math.min(codes.length, PREFETCH_COUNT)];
+    int[] uncached = new int[2 * scratch.length];
+    int uncachedCount = 0;
     for (int start = 0; start < codes.length; start += PREFETCH_COUNT) {
-      tuples.findCodes(table, hashes, start, Math.min(codes.length, start + PREFETCH_COUNT), codes);
-    }
-    for (int index = 0; index < codes.length; index++) {
-      if (codes[index] < 0) {
-        codes[index] =
-            internHashedTuple(hashes[index], bytes, table.getStart(index), table.getEnd(index));
+      int end = Math.min(codes.length, start + PREFETCH_COUNT);
+      tupleCache.findCodes(table, start, end, hashes, codes, scratch);
+      for (int index = start; index < end; index++) {
+        uncached[uncachedCount] = index;
+        uncachedCount += codes[index] >>> (Integer.SIZE - 1);
+      }
+      if (uncachedCount >= PREFETCH_COUNT || end == codes.length) {
+        internUncachedTuples(table, hashes, Arrays.copyOf(uncached, uncachedCount), codes);
+        uncachedCount = 0;
       }
     }
     return codes;
+  }
+
+  private void internUncachedTuples(TupleTable table, long[] hashes, int[] indexes, int[] codes) {
+    tuples.findCodes(table, hashes, indexes, codes);
+    for (int index : indexes) {
+      if (codes[index] < 0) {
+        codes[index] =
+            internHashedTuple(
+                hashes[index], table.getBytes(), table.getStart(index), table.getEnd(index));
+      }
+    }
   }
 
   ByteDictionary getValues(Dimension dimension) {
@@ -92,7 +110,7 @@ public final class GroupDictionary {
   Stream<NativeBuffer> listBuffers() {
     return Stream.of(
             tuples.listBuffers(),
-            Stream.of(tupleHashes),
+            Stream.of(tupleHashes, tupleCache.getBuffer()),
             Arrays.stream(values).flatMap(ByteDictionary::listBuffers),
             Arrays.stream(projections))
         .flatMap(Function.identity());
@@ -127,11 +145,17 @@ public final class GroupDictionary {
 
   /** Assigns the next code to an absent tuple. */
   int addEntry(long hash, byte[] bytes, int start, int end) {
-    long code = tuples.getEntryCount();
+    int code = tuples.getEntryCount();
     tupleHashes
-        .ensureCapacity((code + 1) * Long.BYTES)
+        .ensureCapacity((code + 1L) * Long.BYTES)
         .setAtIndex(LittleEndian.LONG_LAYOUT, code, hash);
-    return tuples.addEntry(hash, bytes, start, end);
+    tuples.addEntry(hash, bytes, start, end);
+    for (int offered = tupleCache.growCache(code + 1) ? 0 : code; offered <= code; offered++) {
+      tupleCache.offerEntry(
+          getTupleHashes().getAtIndex(LittleEndian.LONG_LAYOUT, offered),
+          tuples.sliceEntry(offered));
+    }
+    return code;
   }
 
   private int internValue(byte[] bytes, int tupleStart, int valueIndex) {

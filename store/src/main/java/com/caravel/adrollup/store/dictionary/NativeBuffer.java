@@ -9,6 +9,8 @@ import java.lang.foreign.MemorySegment;
  * write; any may read what was published to it before it called {@link #getMemory}.
  */
 final class NativeBuffer {
+  static final int CACHE_LINE_BYTES = 64;
+
   /** A power of two, as hash tables require. */
   private static final int INITIAL_BYTES = 256;
 
@@ -16,7 +18,7 @@ final class NativeBuffer {
 
   static MemorySegment allocateMemory(long byteCount) {
     if (byteCount < PageAdvice.HUGE_PAGE_BYTES) {
-      return Arena.ofAuto().allocate(byteCount, Long.BYTES);
+      return Arena.ofAuto().allocate(byteCount, CACHE_LINE_BYTES);
     }
     // Accesses are random, so with small pages most of them would miss the TLB.
     MemorySegment memory = Arena.ofAuto().allocate(byteCount, PageAdvice.HUGE_PAGE_BYTES);
