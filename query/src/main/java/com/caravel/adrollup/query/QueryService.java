@@ -106,6 +106,11 @@ public final class QueryService {
     loop.execute(() -> sessions.setHomeSupplier(homeSupplier));
   }
 
+  /** While set, coordinators prefer this node's peers. {@link #warmUpEngine} clears it. */
+  public void setWarmingUp(boolean warmingUp) {
+    loop.execute(() -> admission.setWarmingUp(warmingUp));
+  }
+
   /**
    * Runs reports on this node's replica for some seconds, while coordinators prefer its peers.
    * Completes with their number.

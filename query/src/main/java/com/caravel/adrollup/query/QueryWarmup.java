@@ -2,7 +2,6 @@ package com.caravel.adrollup.query;
 
 import com.caravel.adrollup.engine.ShardEngine;
 import com.caravel.adrollup.engine.ShardPlan;
-import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.PartialResultCodec;
 import com.caravel.adrollup.engine.schedule.Cancellation;
@@ -16,6 +15,7 @@ import com.caravel.adrollup.transport.NodeEnvironment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -27,14 +27,21 @@ import java.util.function.Supplier;
 final class QueryWarmup {
   private static final long MAX_DURATION_MS = 15_000;
   private static final int MAX_QUERY_COUNT = 2_000;
-  private static final long MAX_QUERY_CPU_NANOS = 20_000_000;
-  private static final int ROW_LIMIT = 20;
+  private static final long MAX_QUERY_CPU_NANOS = 100_000_000;
+  private static final int ADVERTISER_COUNT = 50;
+  private static final long MIN_SEARCH_RANGE_MS = 500;
+  private static final List<Integer> ROW_LIMITS = List.of(20, 1_000);
+  private static final List<String> TIME_ZONES = List.of("UTC", "America/New_York", "Asia/Kolkata");
   private static final List<Duration> RANGES =
       List.of(Duration.ofSeconds(30), Duration.ofHours(1), Duration.ofDays(1), Duration.ofDays(30));
   private static final List<String> FIRST_KEYS = List.of("hour", "day", "campaign", "device");
   private static final List<String> SECOND_KEYS = List.of("creative", "publisher", "country", "os");
   private static final List<String> FILTERS =
-      List.of("", "{\"dimension\": \"country\", \"op\": \"not_in\", \"values\": [\"US\"]}");
+      List.of(
+          "",
+          "",
+          "{\"dimension\": \"country\", \"op\": \"in\", \"values\": [\"US\"]}",
+          "{\"dimension\": \"country\", \"op\": \"not_in\", \"values\": [\"US\"]}");
 
   private final NodeEnvironment environment;
   private final ShardEngine engine;
@@ -42,6 +49,11 @@ final class QueryWarmup {
   private final long deadlineMs;
   private final List<Long> advertisers = new ArrayList<>();
   private int queryCount;
+  private int executedCount;
+
+  // Bounds of a search for a recent period that has events and is cheap to group by advertiser.
+  private long emptyRangeMs;
+  private long costlyRangeMs = Duration.ofDays(400).toMillis();
 
   private QueryWarmup(
       NodeEnvironment environment, ShardEngine engine, Supplier<StoreSnapshot> snapshotSupplier) {
@@ -56,52 +68,86 @@ final class QueryWarmup {
       NodeEnvironment environment, ShardEngine engine, Supplier<StoreSnapshot> snapshotSupplier) {
     QueryWarmup warmup = new QueryWarmup(environment, engine, snapshotSupplier);
     return Futures.repeatWhile(environment.loop(), () -> Futures.invokeSafely(warmup::runNextQuery))
-        .thenApply(_ -> warmup.queryCount);
+        .thenApply(_ -> warmup.executedCount);
   }
 
   private CompletableFuture<Boolean> runNextQuery() {
-    boolean findsAdvertisers = advertisers.isEmpty();
-    ReportQuery query = createQuery();
+    long rangeMs =
+        advertisers.isEmpty()
+            ? Math.min(2 * emptyRangeMs + MIN_SEARCH_RANGE_MS, (emptyRangeMs + costlyRangeMs) / 2)
+            : selectRandomElement(RANGES).toMillis();
+    ReportQuery query = createQuery(Math.max(1, rangeMs));
     StoreSnapshot snapshot = snapshotSupplier.get();
-    return Futures.invokeSafely(() -> engine.planQuery(query, snapshot))
-        .thenCompose(plan -> executeIfCheap(query, plan, snapshot))
+    return Futures.invokeSafely(() -> executeIfCheap(query, snapshot))
         .whenComplete((_, _) -> snapshot.close())
         .thenApply(
             result -> {
-              PartialResult rows =
-                  PartialResultCodec.decodeResult(PartialResultCodec.encodeResult(result));
-              for (int row = 0; findsAdvertisers && row < rows.getRowCount(); row++) {
-                advertisers.add(rows.getLongKey(0, row));
+              executedCount += result.isPresent() ? 1 : 0;
+              if (advertisers.isEmpty()) {
+                recordAdvertisers(rangeMs, result);
               }
               return ++queryCount < MAX_QUERY_COUNT
                   && environment.clock().getMonotonicMs() < deadlineMs;
             });
   }
 
-  private CompletableFuture<PartialResult> executeIfCheap(
-      ReportQuery query, ShardPlan plan, StoreSnapshot snapshot) {
-    if (plan.estimateCpuNanos() > MAX_QUERY_CPU_NANOS
-        || snapshot.hasArchivedRows(query.fromMs(), query.toMs())) {
-      return CompletableFuture.completedFuture(PartialResult.createEmpty(query));
+  private void recordAdvertisers(long rangeMs, Optional<PartialResult> result) {
+    if (result.isEmpty()) {
+      costlyRangeMs = rangeMs;
+      return;
     }
-    return engine
-        .execute(plan, GroupSelection.ofReport(ROW_LIMIT), new Cancellation(), Priority.LOW)
-        .whenComplete((_, _) -> plan.close());
+    emptyRangeMs = rangeMs;
+    for (int row = 0; row < result.get().getRowCount(); row++) {
+      advertisers.add(result.get().getLongKey(0, row));
+    }
   }
 
-  private ReportQuery createQuery() {
+  private CompletableFuture<Optional<PartialResult>> executeIfCheap(
+      ReportQuery query, StoreSnapshot snapshot) {
+    if (snapshot.hasArchivedRows(query.fromMs(), query.toMs())) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    return engine
+        .planQuery(query, snapshot)
+        .thenCompose(
+            plan ->
+                plan.estimateCpuNanos() > MAX_QUERY_CPU_NANOS
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    : gatherRows(query, plan)
+                        .thenApply(Optional::of)
+                        .whenComplete((_, _) -> plan.close()));
+  }
+
+  /** Lets this replica answer for two shards, so that the merge and its codec run too. */
+  private CompletableFuture<PartialResult> gatherRows(ReportQuery query, ShardPlan plan) {
+    Cancellation cancellation = new Cancellation();
+    return engine.gatherReport(
+        query,
+        ROW_LIMITS.getLast(),
+        Math.min(2, environment.topology().getActiveShards().size()),
+        (_, selection) ->
+            engine
+                .execute(plan, selection, cancellation, Priority.LOW)
+                .thenCompose(
+                    rows ->
+                        engine.runTask(
+                            () ->
+                                PartialResultCodec.decodeResult(
+                                    PartialResultCodec.encodeResult(rows)))),
+        cancellation,
+        Priority.LOW);
+  }
+
+  private ReportQuery createQuery(long rangeMs) {
     long toMs = environment.clock().getWallTimeMs();
-    long fromMs =
-        Math.max(
-            toMs - selectRandomElement(RANGES).toMillis(),
-            environment.settings().get(RetentionSettings.RAW_FLOOR));
+    long fromMs = Math.max(toMs - rangeMs, environment.settings().get(RetentionSettings.RAW_FLOOR));
     if (advertisers.isEmpty()) {
       return ReportQueryParser.parseQuery(
           """
       {"from": %s, "to": %s, "limit": %s, "group_by": ["advertiser"],
        "order_by": [{"field": "impressions", "direction": "desc"}]}
       """
-              .formatted(fromMs, toMs, ROW_LIMIT));
+              .formatted(fromMs, toMs, ADVERTISER_COUNT));
     }
     String keys = selectRandomElement(FIRST_KEYS);
     if (environment.random().nextBoolean()) {
@@ -110,15 +156,16 @@ final class QueryWarmup {
     return ReportQueryParser.parseQuery(
         """
       {"from": %s, "to": %s, "limit": %s, "advertiser": %s, "group_by": ["%s"], "filters": [%s],
-       "order_by": [{"field": "cost_micros", "direction": "desc"}]}
+       "time_zone": "%s", "order_by": [{"field": "cost_micros", "direction": "desc"}]}
       """
             .formatted(
                 fromMs,
                 toMs,
-                ROW_LIMIT,
+                selectRandomElement(ROW_LIMITS),
                 selectRandomElement(advertisers),
                 keys,
-                selectRandomElement(FILTERS)));
+                selectRandomElement(FILTERS),
+                selectRandomElement(TIME_ZONES)));
   }
 
   private <T> T selectRandomElement(List<T> elements) {

@@ -46,6 +46,8 @@ public final class QueryFeature implements Feature {
     new QueryRoutes(service, responseMemory).addRoutes(node.getRouter());
     node.addStatusSection("query", () -> service.fetchStatus().join());
     node.getMetrics().addSource(sink -> addMetrics(service.fetchStatus().join(), sink));
+    // Otherwise queries would arrive between the end of the catch-up and the next poll.
+    service.setWarmingUp(true);
     scheduleWarmUp(node.getEnvironment().loop(), node.getComponent(Replica.class), service);
   }
 
@@ -65,6 +67,8 @@ public final class QueryFeature implements Feature {
                             LOGGER.info(
                                 "The engine's warm-up ended after {}",
                                 failure == null ? count + " queries" : failure.toString()));
+          } else {
+            service.setWarmingUp(false);
           }
         });
   }

@@ -14,7 +14,7 @@ class QueryWarmupTest {
   @Test
   void runsOnlyValidQueriesAndLeavesAnswersExact() {
     Settings settings = Settings.DEFAULTS.with("log_disk_reserve", "0B");
-    var run = new SimulationRun(1, Simulation.createTopology(List.of("east"), 1, settings));
+    var run = new SimulationRun(1, Simulation.createTopology(List.of("east"), 2, settings));
     SimulatedCluster cluster = run.getCluster();
     run.runTraffic(10);
     run.awaitConvergence();
