@@ -86,12 +86,31 @@ Six sites and two shards with TLS, on a 32-core machine. Each was run once, and 
 
 | Run | Seed | Events/s offered | Observations |
 |---|---|---|---|
-| Split, backup, reconciliation, home replicas, striped mirrors, faults | 492557062833150971 | 400,000 | The split took 103 s. The 8 retained backups verified, and no node logged a difference. 773 of 2,630 queries were refused with `shard_unavailable`; the reason for that share was not examined. |
+| Split, backup, reconciliation, home replicas, striped mirrors, faults | 492557062833150971 | 400,000 | The split took 103 s. The 8 retained backups verified, and no node logged a difference. 773 of 2,630 queries were refused with `shard_unavailable`; see below. |
 | Faults with `log_retention=0s`, as in run 5 | 5182314756167041045 | 500,000 | Row repairs took up to 68 s. A shard with two killed replicas was ready again after 88 s. |
 | Two power losses, with home replicas | -211835911095619730 at first | 400,000 | The first loss came late, during the final reads, so only the second interrupted writes. |
 
 None of them used the archive, because the check's events are at most 48 hours old. Archived rows meet faults in the
 simulator and in `ArchiveRecoveryTest` only, and the simulator does not run the archive's cleanup.
+
+## Refusals after a whole shard restarts
+
+The history with 29% refusals was not kept. The same command and seed at commit 761bf42 passed with 39 faults and no
+`shard_unavailable` among 2,512 reads. Its timing differed, so that no fault killed all three replicas of a shard.
+
+`--whole-shard-faults` makes every central fault do that. In one such run, 1,476 of 3,790 reads were refused, all
+after one of four such kills of an active shard. That run was stopped after three minutes, and its answers were not checked. Three
+outages lasted 7 to 12 s, until the JVMs were up. In the fourth, all three replicas ran and refused for another 53 s, so the
+faults alone do not explain such a share. There were two causes.
+
+| Cause | Evidence | Fix |
+|---|---|---|
+| A replica waited for the batches that a peer had folded since its own restart. The backlog lane supplies those last. | In `RepairTest`, with starts 2 s apart: 12.3 s to the first answer on a link of twice the write rate, and over 60 s at 0.8 times | It needs only what that peer found on its disk. Both cases take under 0.5 s. The run above already had this fix. |
+| Each disk had batches that the others lacked, so all three waited. Their row repairs took 65 and 87 s on the saturated machine. | The 53 s above | The replica with the most batches on its disk answers at once, under its own watermarks. |
+
+Requesting only the needed batches first was also in that run, did not prevent the outage, and was removed. The conditions for
+`/readyz` are unchanged, and an old or empty disk still waits for any peer that has more. The check's report now counts the
+refusals that no whole-shard fault explains.
 
 ## Assumptions about fsync and memory mapping
 

@@ -64,9 +64,7 @@ final class AntiEntropy implements Subscriber {
 
   @Override
   public Coverage adjustDemand(String group, Coverage known) {
-    Coverage urgent = catchUp.getUrgentBatches().filterByGroup(group);
-    Coverage demand =
-        urgent.isEmpty() ? known.union(getPeerCoverage().filterByGroup(group)) : urgent;
+    Coverage demand = known.union(getPeerCoverage().filterByGroup(group));
     return repair != null && bulkRepair ? demand.difference(repair.getCoverage()) : demand;
   }
 

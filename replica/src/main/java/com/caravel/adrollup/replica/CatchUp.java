@@ -38,17 +38,6 @@ final class CatchUp {
     return initialCoverage;
   }
 
-  /** Returns the batches that the replica needs to answer, unless a peer is ready. */
-  Coverage getUrgentBatches() {
-    return phase != Phase.BEHIND || peers.stream().anyMatch(PeerMonitor::isReady)
-        ? Coverage.EMPTY
-        : peers.stream()
-            .filter(PeerMonitor::isReachable)
-            .map(PeerMonitor::getAnswerTarget)
-            .reduce(Coverage.EMPTY, Coverage::union)
-            .difference(context.getSettledCoverage());
-  }
-
   boolean isCaughtUp() {
     return phase != Phase.ANSWERING && isAnswering();
   }
@@ -74,7 +63,7 @@ final class CatchUp {
     if (phase == Phase.READY
         || phase == Phase.FLUSHING
         || !peers.stream().allMatch(PeerMonitor::isAttempted)
-        || !listPeersAhead(PeerMonitor::getAnswerTarget).isEmpty()) {
+        || !listPeersAhead(this::getAnswerTarget).isEmpty()) {
       return;
     }
     long reachableCount = peers.stream().filter(PeerMonitor::isReachable).count();
@@ -129,6 +118,23 @@ final class CatchUp {
     return "waiting for an answer from "
         + silentPeers
         + (phase == Phase.ANSWERING ? ", or for a current checkpoint of every site" : "");
+  }
+
+  /**
+   * Returns the part of peer's catch-up target that this replica needs before it answers. Replicas
+   * that restart together each lack batches of the others, so all would wait. Among those, the one
+   * whose disk had the most batches answers at once, under its own watermarks.
+   */
+  private Coverage getAnswerTarget(PeerMonitor peer) {
+    Coverage peerInitial = peer.getInitialCoverage();
+    if (peerInitial == null || initialCoverage == null) {
+      return peer.getCatchUpTarget();
+    }
+    long ownBatchCount =
+        initialCoverage.intersection(context.store().getCoverage()).getBatchCount();
+    return ownBatchCount >= peerInitial.getBatchCount()
+        ? Coverage.EMPTY
+        : peer.getCatchUpTarget().intersection(peerInitial);
   }
 
   private Coverage getMissingRetired() {

@@ -133,14 +133,9 @@ final class PeerMonitor {
     return catchUpTarget == null ? Coverage.EMPTY : catchUpTarget;
   }
 
-  /**
-   * Returns the part of the catch-up target that this replica needs before it answers. That
-   * excludes what the peer has folded since a restart after which it has not answered: two such
-   * replicas would wait for each other's batches until both had drained most of their backlog.
-   */
-  Coverage getAnswerTarget() {
-    Coverage initial = state == null ? null : state.initialCoverage();
-    return initial == null ? getCatchUpTarget() : getCatchUpTarget().intersection(initial);
+  /** Returns what a reachable peer found on its disk, unless it has answered queries since. */
+  @Nullable Coverage getInitialCoverage() {
+    return state == null ? null : state.initialCoverage();
   }
 
   /** Discards what is known about the peer, as a restart of this replica would. */

@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.caravel.adrollup.log.LogSettings;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.simulation.SimulatedDisk;
 import com.caravel.adrollup.simulation.SimulatedMachine;
 import com.caravel.adrollup.simulation.Simulation;
+import com.caravel.adrollup.store.ShardStore;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,6 +113,33 @@ class RepairTest {
     simulation.runUntil(() -> fixture.getReplica(advancedNode).getStatus().answering(), 500);
     assertThat(fixture.getReplica(advancedNode).getStatus().ready()).isFalse();
     assertThat(fixture.getReplica(staleNode).getStatus().answering()).isFalse();
+  }
+
+  @Test
+  void answersFromTheLargestDiskWhenNoRestartedReplicaContainsTheOthers() {
+    fixture.setLinkCut(true);
+    List<String> names = fixture.centralNodes;
+    for (int index = 0; index < names.size(); index++) {
+      StreamId stream = fixture.getLog(fixture.siteNodes.get(index)).getStream();
+      ShardStore store = fixture.getReplica(names.get(index)).getStore();
+      simulation.await(
+          store
+              .fold(List.of(), Coverage.of(stream, 0, 10L + index), Map.of())
+              .thenCompose(_ -> store.flush()));
+      simulation.getMachine(names.get(index)).cutPower();
+    }
+    names.forEach(fixture::startNode);
+    simulation.runFor(1_000);
+
+    assertThat(names.stream().map(name -> fixture.getReplica(name).getStatus()))
+        .noneMatch(ReplicaStatus::ready)
+        .map(ReplicaStatus::answering)
+        .containsExactly(false, false, true);
+    simulation.runUntil(
+        () -> names.stream().allMatch(name -> fixture.getReplica(name).getStatus().ready()),
+        20_000);
+    assertThat(fixture.getReplica(names.getLast()).getStore().getDurableCoverage().getBatchCount())
+        .isEqualTo(33);
   }
 
   @Test
