@@ -64,7 +64,9 @@ public final class ConvergenceChecker {
             lastSaveMs,
             cluster.getSimulation().getTimeMs()
                 - topology.settings().getMillis(CommonSettings.MAX_LAG) / 2);
+    // The node's readiness is as of its last poll, so the store can have become corrupt since.
     return store != null
+        && store.getCorruption() == null
         && store
             .getDurableCoverage()
             .union(topology.getLostCoverage())
