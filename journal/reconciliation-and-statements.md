@@ -92,5 +92,25 @@ coverage that claims a batch that was never folded. Each is found by the expecte
 Report p99 rose by 20% although the threads have nice value 10 and cores were free. The cause is not
 established, and the phase before the measured ones had a p99 of 55 ms without any run. One candidate is
 garbage collection on the coordinator, which allocates 460 bytes an event. Hashing at the sites would remove that
-and shrink the audit's traffic; it was not built. Nor was calling the shards in parallel, which the audit needs
-before its rate can grow with the cluster.
+and shrink the audit's traffic; it was not built.
+
+## Sharing the log audit
+
+One node audited about 570,000 events/s, little more than the production mean.
+
+| Option | Outcome |
+|---|---|
+| One site group per node | Not built. A group has about every sixth row, so the merge join would read and hash each row up to six times, on three replicas. The largest site would still limit the rate. |
+| One part of every stream's range per node | Chosen. A part is about one period of all sites, so the lookups stay dense, and any number of nodes can share the work. |
+
+The coordinator keeps the one cursor, and takes over the part of a node that fails. An auditing node now calls a shard's three
+replicas concurrently. The default is one node per four shards, not every node, because the audit's reads are not paced: 48 nodes
+would open 48 connections to each site node beside the mirror's.
+
+## Home replicas
+
+A digest is a sum, so a home replica's hour must equal the sum, over all shards, of its advertisers' rows. The shards hash those
+rows on request, so each row is read once for all homes. The bracket of the replica comparison applies unchanged.
+
+Skipping the hours whose local digest is unchanged would never find a late event that the home replica missed. An hour is therefore
+compared again when its digest or that of any whole shard changes. The repair is always a new copy, which a home replica can afford.

@@ -78,7 +78,47 @@ they were slowest once the new replica answered, with cold code. A started repli
 runs cheap local reports for up to 15 s, and meanwhile reports a high load, so that coordinators prefer its peers. It
 still answers if they do not.
 
-Both targets are still missed on 32 cores with 24 nodes at 400,000 events/s: 962 MB took 4.9 s, a sixth of that disk's
-1.2 GB/s, and report p99 rose from 125 to 921 ms until the node was ready. The copy took about as long on a disk five
-times slower, and 29 MB took 4.5 s on 2 cores, so a fixed cost probably dominates at these sizes. It was not profiled.
-The watermark lag also passed 3 s meanwhile, perhaps because the cold node resumed its work as a mirror at once.
+Both targets were still missed on 32 cores with 24 nodes at 400,000 events/s: 962 MB took 4.9 s, a sixth of that disk's
+1.2 GB/s, and report p99 rose from 125 to 921 ms until the node was ready.
+
+### Profile of the copy
+
+These are single runs on a 32-core virtual machine, with async-profiler. The JVM's start, 3 s, is not part of the copy.
+
+| Version | Size | Until the peer lists its files | Transfer | Then | Total |
+|---|---|---|---|---|---|
+| The peer flushes; the files are copied; the dictionary is loaded | 721 MB | 0.6 s | 1.45 s | 1.9 s | 3.9 s |
+| Rounds, the first during the flush; the load overlaps the copy; 8 files at a time | 727 MB | 0.15 s | 1.3 s | 1.1 s | 2.5 s |
+| And one load task per column; four connections | 729 MB | 0.4 s | 1.9 s | 0.3 s | 2.6 s |
+
+The guess that verification, fsync or the supplier's event loop cost much was wrong: each had under 0.1 CPU seconds on the
+receiver, or did not rise on the supplier. Hashing a dictionary of 23 MB on one cold thread took longer than the transfer.
+The one connection's thread was 90% busy, hence four. Their gain is not shown: in the third row's series, `write` took 3.5 CPU seconds
+per GB, and in the second's 0.4, probably because the host had yet to map the pages of the file cache.
+
+Two changes matter only at production size, and are unmeasured. The supplier read through a mapping without read-ahead, so
+an uncached file cost one fault per page; it now reads a descriptor. And further rounds replace the hour of batches
+that would cross the site links again after an hour's copy.
+
+Alternating runs on another 32-core machine, without the profiler, both with `-Xms4g -Xmx4g` and `--warmup-seconds 30`. Its disk wrote
+1.6 to 1.7 GB/s, except 0.3 before the first run.
+
+| Commit | Copy | Ready after | Report p99 before | Until ready | In the next 12 s |
+|---|---|---|---|---|---|
+| 2be1631, the first version above | | 6.0, 5.3, 5.5 s | 86, 56, 71 ms | 90, 105, 99 ms | 92, 119, 108 ms |
+| 2a2d9b4, the third | 620 MB in 1.57, 1.51, 1.51 s | 4.3, 4.0, 4.1 s | 91, 81, 140 ms | 116, 97, 139 ms | 159, 165, 125 ms |
+
+That is a quarter of the disk's speed, so the target is missed. In its first second the new JVM mostly loads classes and interprets
+Jackson and Netty. Not tried: direct I/O, which would leave the file cache cold for queries, and keeping mirror work off the new node.
+
+### Report latency
+
+The 921 ms did not recur in 11 rebuilds, four of them with the old code. The likely cause is a collector pause in which the heap
+grew (`garbage-collector.md`), not the copy. The seconds after the node is ready are worse: 162, 410 and 332 ms in three
+successive rebuilds, against 76 ms before the first. The profile showed two bugs.
+
+- The warm-up looked for advertisers in the last 30 s or more. Under load that always exceeded its cost limit, so it
+  planned that query for 15 s, executed nothing, and logged the plans as queries. It now searches for a period that is cheap enough, and
+  also runs the merge.
+- It raised the reported load only at its next poll after the catch-up. Scans reached the cold engine then, used 11 cores for half a second, and two reports took 1.5 s.
+
