@@ -55,7 +55,7 @@ Subset and home serve small advertisers about equally. They differ when an adver
 of an event on one shard, so widening a subset needs every mirror to agree, for event times that no site has accepted
 yet. That is over an hour ahead, and the subset stays hot until then. A home node drops an advertiser alone and at once,
 because the shards have everything. The price is a sixth more folding and disk, a second split in the mirror,
-twice the idle traffic, and a copy that reconciliation does not check. Below 16 shards a small report costs a few
+twice the idle traffic, and one more copy to reconcile. Below 16 shards a small report costs a few
 milliseconds anyway, so the default has no homes there.
 
 ## What did not work

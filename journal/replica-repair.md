@@ -91,8 +91,8 @@ These are single runs on a 32-core virtual machine, with async-profiler. The JVM
 | Rounds, the first during the flush; the load overlaps the copy; 8 files at a time | 727 MB | 0.15 s | 1.3 s | 1.1 s | 2.5 s |
 | And one load task per column; four connections | 729 MB | 0.4 s | 1.9 s | 0.3 s | 2.6 s |
 
-The guess that verification, fsync or the supplier's event loop cost much was wrong: each had under 0.1 CPU seconds on the
-receiver, or did not rise on the supplier. Hashing a dictionary of 23 MB on one cold thread took longer than the transfer.
+The guess that verification or the supplier's event loop cost much was wrong: the one took 0.1 CPU seconds,
+and the other was at most 30% busy. Hashing a dictionary of 23 MB on one cold thread took longer than the transfer.
 The one connection's thread was 90% busy, hence four. Their gain is not shown: in the third row's series, `write` took 3.5 CPU seconds
 per GB, and in the second's 0.4, probably because the host had yet to map the pages of the file cache.
 

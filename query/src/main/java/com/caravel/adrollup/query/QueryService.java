@@ -73,7 +73,7 @@ public final class QueryService {
     return runQuery(query, kind, attempt -> composer.composeReport(query, attempt));
   }
 
-  /** Like {@link #execute}, but never from a home replica, which reconciliation does not check. */
+  /** Like {@link #execute}, but never from a home replica, whose check no statement waits for. */
   public CompletableFuture<Report> executeOnShards(ReportQuery query) {
     return runQuery(
         query, QueryKind.MULTIPLE_CALLS, attempt -> composer.composeReport(query, attempt));
