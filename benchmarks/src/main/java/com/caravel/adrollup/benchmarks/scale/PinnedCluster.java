@@ -25,8 +25,9 @@ import java.util.stream.Stream;
  * other CPUs.
  */
 final class PinnedCluster implements AutoCloseable {
+  // With the lower thresholds, a minute of warm-up compiles what four minutes normally would.
   private static final String CENTRAL_OPTIONS =
-      "-XX:ActiveProcessorCount=1 -Xms1g -Xmx1g -XX:+AlwaysPreTouch";
+      "-XX:ActiveProcessorCount=1 -Xms1g -Xmx1g -XX:+AlwaysPreTouch -XX:CompileThresholdScaling=0.25";
   private static final String SITE_OPTIONS = "-XX:ActiveProcessorCount=2 -XX:-AlwaysPreTouch";
   private static final Duration CONTROL_DURATION = Duration.ofSeconds(2);
   private static final int USER_TIME_FIELD_INDEX = 12;
@@ -90,13 +91,15 @@ final class PinnedCluster implements AutoCloseable {
       return;
     }
     List<Integer> sharedCpus = cpus.subList(pinned ? getCentralCount() : 0, cpus.size());
+    // Many compilers on all shared CPUs would starve the sites, which supply the replay.
+    List<Integer> compilerCpus = sharedCpus.subList(sharedCpus.size() * 3 / 8, sharedCpus.size());
     Iterator<Integer> centralCpus = cpus.iterator();
     for (ClusterFile.Node node : cluster.readClusterFile().nodes()) {
       long pid = Objects.requireNonNull(node.pid());
       if (pinned && node.role() == NodeRole.CENTRAL) {
         CpuAffinity.pinProcess(pid, List.of(centralCpus.next()));
         for (Path thread : listCompilerThreads(pid)) {
-          CpuAffinity.pinThread(thread.getFileName().toString(), sharedCpus);
+          CpuAffinity.pinThread(thread.getFileName().toString(), compilerCpus);
         }
       } else {
         CpuAffinity.pinProcess(pid, sharedCpus);

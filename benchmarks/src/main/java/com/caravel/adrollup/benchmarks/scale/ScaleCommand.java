@@ -45,7 +45,7 @@ public final class ScaleCommand implements Callable<Integer> {
   @Option(
       names = "--seconds",
       description =
-          "Duration of the timed queries; their warm-up takes four times as long (default: ${DEFAULT-VALUE}).")
+          "Duration of the timed queries; their warm-up takes three times as long (default: ${DEFAULT-VALUE}).")
   private int durationSeconds = 8;
 
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A cluster setting. Repeatable.")

@@ -82,11 +82,12 @@ final class ScaleRun {
     totals.remove(List.of("advertiser", "source")).putArray("group_by").add("advertiser");
     answers.addAnswer(totals, client.executeQuery(totals));
 
+    Duration warmupDuration = duration.multipliedBy(3).dividedBy(2);
     long startMs = history.getArrivalTimeMs(0);
-    createScanLoop(startMs + WARMUP_RANGE.toMillis()).runFor(duration.multipliedBy(2));
+    createScanLoop(startMs + WARMUP_RANGE.toMillis()).runFor(warmupDuration);
     column.printProgress("Warming up with full scans");
     TimedLoop loop = createScanLoop(history.getArrivalTimeMs(history.getEventCount()));
-    loop.runFor(duration.multipliedBy(2));
+    loop.runFor(warmupDuration);
     cluster.setPinned(true);
     column.printProgress("Timing the scans");
     double[] before = cluster.readCentralCpuSeconds();
