@@ -41,6 +41,10 @@ a proxy that drops nothing, this had never shown.
 They were measured only together, and with striped mirrors, which had been added meanwhile. The backlog then
 drained in 47 s, and mirrors other than the assigned ones fetched 0.4 MB.
 
+The first change left a site unmirrored if only its three candidates were cut off from it. So after 15 s the nodes of one
+shard at a time poll too. Such a node must be the best for ten probe rounds instead of two, so that it does not win a race
+when a cut ends. This was tested in simulation only.
+
 The first 11 s still miss the 5 s target. By estimate, reconnecting takes 3 to 4 s on that link: a SYN retry, and two
 TLS handshakes in a row, for inventories and then for batches. The events of those seconds need 6 s of the spare
 bandwidth. Opening all lanes' connections together would save about 1 s; it was not tried.
