@@ -59,3 +59,36 @@ without. At 2,400/s it was 132 ms with 0.3% refused, against 87 ms and none.
 
 Of the 30 slowest queries during ingest, about half were trivial ones, some of which coincided with young collections of
 130 to 170 ms. Five were billing queries over rows that had no rollup yet.
+
+A later trace at 1.5M events/s, 60 queries/s and 50M events, with 3 cores stolen by the host, had a dashboard p99 of 153 ms.
+Of the 32 slowest dashboards, 25 started within two single seconds, in which all queries were slow and the nodes collected
+garbage, and many read under 10,000 rows. A cache of closed partitions would not have helped them, so there is still none.
+Three more were the large advertiser's latest days by publisher, with too few rows for an array on every thread. The
+following changes came from that profile and one of allocations. Their effect on this p99 has not been measured.
+
+- Such a query now uses arrays on fewer threads instead of hash tables on all.
+- Hashes of dimension values are cached across queries. Computing group hashes was 11% of the query threads' time with two shards.
+- The array pool evicts sizes that are no longer used. Once full, it had refused every other size.
+- Threads wake each other in a tree, instead of the submitter waking up to 32.
+
+## Data that is not cached
+
+With read-ahead disabled, a query waited for one page after another: only long sequential reads were prefetched, a
+window's copy ran past the prefetched range, and each batch probed the time column. A task now prefetches a column in all
+of its row ranges when it first reads it, and planning runs four days per task.
+
+One shard of 60M events on 32 cores, without HTTP. The files were evicted before each of 150 queries of the mix. Means of
+two alternating runs of each version:
+
+| | Before | After |
+|---|---|---|
+| Major page faults in planning; in scans | 102; 822 and 812 | 102; 40 |
+| MB read | 5.2 | 5.5 |
+| Planning, ms | 10.7, 11.0 | 5.7, 5.4 |
+| Scanning, ms | 32.8, 33.9 | 12.2, 12.1 |
+| p95 of the whole query, ms | 104, 111 | 41, 38 |
+| The large advertiser's slowest ad hoc query, ms | 673, 719 | 237, 219 |
+
+That query now reads about 0.7 GB/s of the disk's 1.2. The host may have cached the virtual disk, so slower disks should
+gain more. The first version advised every scan separately, and a billing query's many scans of shared blocks made that
+slow; neighbouring ranges are now joined. The comparison with ClickHouse under a 4 GiB cache has not been repeated.

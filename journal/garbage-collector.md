@@ -27,3 +27,10 @@ Wrong guesses:
 In every configuration the replicas fell more than 10 s behind after the cold start, probably because the query path
 and 18 site nodes were being compiled at once. With 20 s at the mean rate first, freshness p99 is 366 ms, so
 `bin/benchmark run` now warms up that way. The cold start itself is not fixed. Delaying C2 on large machines was not tried.
+
+## A fixed heap size
+
+Local nodes started with half of their maximum heap and with `-XX:+AlwaysPreTouch`. G1 shrank the heap at a remark, expanded it
+again in a young pause, and touched the new pages there. In one scenario run at 800,000 events/s, the six central nodes
+had more than 20 pauses of 250 to 970 ms in 70 s, and they were most of the reports' tail, also without any fault.
+With `-Xms` equal to `-Xmx`, the longest pause after the warm-up was 104 ms.

@@ -66,6 +66,41 @@ paper: a fixed limit refuses a fast, cheap stream on an idle cluster, and a sum 
 twelve panels because of one long report. B's two changes were not measured separately. B also took the
 flood's freshness p99 from 4.3–5.7 s to 0.6–0.7 s, and the flood's own answers did not fall (61 to 77/s against 63 to 72/s).
 
-**Still missed.** The others' p99 rises 4 to 6 times in a first flood and 1.3 to 3 times in a second, and the refusal
+After B, the others' p99 rises 4 to 6 times in a first flood and 1.3 to 3 times in a second, and the refusal
 p99 is 5 to 8 times its target. Likely causes are compilation, collector pauses, the queries admitted before a
 backlog is recognized, and 25 JVMs on the same cores. None of this has been measured on separate machines.
+
+## Where the rest of the time went
+
+A later run took the others' p99 from 112 to 2,067 ms. A commit of documentation had also changed the backlog size from 8
+to 8,000, which disabled the low priority. No test covered it, because simulated threads have no priorities. One does now.
+
+To find the other causes, a temporary response header carried the server's monotonic times, which split each request into
+the driver's delay, the way to the server's parser, the server, and the way back. Safepoint logs and scheduler statistics
+per thread ran beside it. All runs below have it, on 32 cores at 800,000 events/s, with 25 s of warm-up. Each row is one
+run, and the second figures are a repetition in the same processes. The first two ran under a profiler.
+
+| Version | Others' p99, before and in the flood | Flood's refusal p99 | Overload: offered per second; refusal p99 |
+|---|---|---|---|
+| C: backlog size 8; running scans are demoted too; low priority lasts 1 s | 408 to 464; 108 to 375 | 279; 195 | 3,160; 646 |
+| D: a fixed heap; low priority for all from 8 active advertisers; idle cores need a 90% CPU share, not 80% | 132 to 290 | 301 | 1,872; 126 |
+| E: 80% again; low priority for all only while the coordinator is limited; wake-ups in a tree; less garbage; a 3 GB heap instead of 4, with 8 collector threads, 8 MB regions and a third for the young generation; virtual threads in the driver | 50 to 268 with `SCHED_IDLE`; 46 to 155 without | 73; 52 | 1,201; 90 and 1,370; 113 |
+| F (current): E with 90%, and 16 processors per node | 38 to 139 | 33 | 2,371; 429 |
+
+The offered rates differ because of the [capacity measurement](fault-scenarios.md#changes-to-the-load-driver), so the last
+column does not rank the versions. Changes within a row were not measured separately.
+
+- **The collector** caused most of the tail, with or without a fault: see [a fixed heap size](garbage-collector.md#a-fixed-heap-size).
+  After that fix, slow clients took report p99 from 96 to 165 ms in D, and from 102 to 68 ms in F.
+- **The run queue.** In C's overload, scans of normal priority had 9 to 15 cores while 35 to 46 more threads waited. With 64
+  slots, no advertiser ever waited in the admission queue, so nothing had a low priority.
+- **Not the refusal itself.** From a request's first byte to its refusal, the server's p99 was 5 to 30 ms in E and F. The rest
+  passes before the server reads the request, as in a collector pause, or in the driver.
+- **The onset.** In F, the six slowest of the others' queries all started in the flood's first 300 ms, when about 300 of its
+  queries were admitted. In each later second their maximum was 59 to 128 ms. The overload's refusal p99 was 580 and 383 ms in
+  its first two seconds, while the driver opened connections and compilers took up to 6 cores, and then 52 to 85 ms.
+
+Wrong guesses: `SCHED_IDLE`, which lets a woken thread preempt a scan at once, left the other threads' waits unchanged and
+delayed safepoints by up to 63 ms, so nice values stay. Token verification did not show in the profile.
+
+Not tried: recognizing a flood by its rate or estimated cost before it has a backlog, and separate machines.

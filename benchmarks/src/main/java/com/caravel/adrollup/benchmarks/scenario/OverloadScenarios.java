@@ -15,8 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -28,21 +26,13 @@ final class OverloadScenarios {
   private static final int SATURATING_THREAD_COUNT = 2 * Runtime.getRuntime().availableProcessors();
   private static final int STALLED_CONNECTIONS_PER_NODE = 100;
 
-  /** The successes per second of a closed loop, and the timings of its refusals. */
-  private record Throughput(double successRate, List<Timing> refusals) {}
-
   private OverloadScenarios() {}
 
   /** Measures the query capacity in a closed loop, then offers five times that in an open loop. */
   static Supplier<String> overloadQueries(ScenarioLoad load)
       throws IOException, InterruptedException, TimeoutException {
     load.setLoad(1, 0);
-    double capacity =
-        runClosedLoop(
-                load,
-                SATURATING_THREAD_COUNT,
-                index -> load.executeQuery(load.queries.getQuery(index).request()))
-            .successRate();
+    double capacity = measureCapacity(load);
     try (QueryDriver overload =
         new QueryDriver(load.getClient(), load.queries::getQuery, (_, _) -> {})) {
       overload.setRate(OVERLOAD_FACTOR * capacity);
@@ -107,29 +97,30 @@ final class OverloadScenarios {
     }
   }
 
-  /** Runs operation on threadCount threads for half a phase. */
-  private static Throughput runClosedLoop(
-      ScenarioLoad load, int threadCount, ClosedLoop.Operation operation)
+  /**
+   * Returns the answers per second of a closed loop that runs for half a phase. The wait for its
+   * last queries, during which the cluster is nearly idle, does not count.
+   */
+  private static double measureCapacity(ScenarioLoad load)
       throws IOException, InterruptedException {
-    long startMs = System.currentTimeMillis();
+    long durationMs = load.workload.durationSeconds * 500L;
+    long endMs = System.currentTimeMillis() + durationMs;
     AtomicLong nextIndex = new AtomicLong();
-    Queue<Timing> refusals = new ConcurrentLinkedQueue<>();
+    AtomicLong answerCount = new AtomicLong();
     ClosedLoop.executeAll(
-        threadCount,
-        threadCount,
+        SATURATING_THREAD_COUNT,
+        SATURATING_THREAD_COUNT,
         _ -> {
-          while (System.currentTimeMillis() - startMs < load.workload.durationSeconds * 500L) {
-            long startNanos = System.nanoTime();
+          while (System.currentTimeMillis() < endMs) {
             try {
-              operation.execute(nextIndex.getAndIncrement());
-            } catch (IOException e) {
-              refusals.add(Timing.measureSince(startNanos));
+              load.executeQuery(load.queries.getQuery(nextIndex.getAndIncrement()).request());
+              answerCount.incrementAndGet();
+            } catch (IOException _) {
+              // A refused query adds no capacity.
             }
           }
         });
-    return new Throughput(
-        (nextIndex.get() - refusals.size()) * 1e3 / (System.currentTimeMillis() - startMs),
-        List.copyOf(refusals));
+    return answerCount.get() * 1e3 / durationMs;
   }
 
   static String describeRefusals(List<Timing> refusals) {

@@ -64,6 +64,9 @@ final class JvmOptions {
       options.addAll(
           List.of("-Xms" + heapMib + "m", "-XX:+UseTransparentHugePages", VECTOR_MODULE_OPTION));
       options.addAll(central ? List.of() : prepareSiteOptions(nodeCount, runDirectory));
+      if (central && topology.shards().size() > 1 && !overrides.contains("-Xmx")) {
+        options.addAll(getMultiShardOptions(topology.shards().size(), heapMib));
+      }
     }
     if (Runtime.getRuntime().availableProcessors() >= SERVER_CORE_COUNT) {
       // Otherwise the first use of heap pages happens within collector pauses.
@@ -82,6 +85,21 @@ final class JvmOptions {
   /** Returns the options that bin/adrollup gives every JVM. */
   static List<String> readCommonOptions() throws IOException {
     return readResource("jvm.options").lines().toList();
+  }
+
+  /**
+   * Returns the options of a central node that shares the machine with other shards: threads for
+   * its shard's part of the cores, and room in its small heap for large arrays
+   * (journal/query-admission.md).
+   */
+  private static List<String> getMultiShardOptions(int shardCount, long heapMib) {
+    int coreCount =
+        Math.max(SMALL_MACHINE_CORE_COUNT, Runtime.getRuntime().availableProcessors() / shardCount);
+    return List.of(
+        "-XX:ActiveProcessorCount=" + coreCount,
+        "-XX:ParallelGCThreads=" + coreCount / 2,
+        "-XX:MaxNewSize=" + heapMib / 3 + "m",
+        "-XX:G1HeapRegionSize=8m");
   }
 
   /**

@@ -11,8 +11,8 @@ import java.util.concurrent.Executor;
  * slice. Thread-safe.
  */
 final class IdleCoreExecutor implements Executor {
-  private static final double MIN_CPU_SHARE = 0.8;
-  private static final double LIMIT_INCREMENT = 0.25;
+  private static final double MIN_CPU_SHARE = 0.9;
+  private static final double LIMIT_INCREMENT = 0.1;
   private static final int MIN_LIMIT_DIVISOR = 16;
 
   private final Executor executor;
