@@ -33,4 +33,4 @@ and 18 site nodes were being compiled at once. With 20 s at the mean rate first,
 Local nodes started with half of their maximum heap and with `-XX:+AlwaysPreTouch`. G1 shrank the heap at a remark, expanded it
 again in a young pause, and touched the new pages there. In one scenario run at 800,000 events/s, the six central nodes
 had more than 20 pauses of 250 to 970 ms in 70 s, and they were most of the reports' tail, also without any fault.
-With `-Xms` equal to `-Xmx`, the longest pause after the warm-up was 104 ms.
+With `-Xms` equal to `-Xmx`, the next run's longest pause after the warm-up was 104 ms. With a heap of 3 GB instead of 4, one took 219 ms.
