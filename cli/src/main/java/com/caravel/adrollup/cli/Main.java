@@ -31,7 +31,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
+import java.time.DateTimeException;
 import java.time.Duration;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine;
@@ -110,6 +112,8 @@ public final class Main {
         .setExpandAtFiles(false)
         .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
         .registerConverter(Duration.class, Main::parseDuration)
+        .registerConverter(ZoneId.class, Main::parseZone)
+        .setParameterExceptionHandler((failure, _) -> reportUsageError(failure))
         .setExecutionExceptionHandler(
             (failure, commandLine, _) -> reportFailure(failure, commandLine.getErr()));
   }
@@ -120,6 +124,25 @@ public final class Main {
     } catch (IllegalArgumentException e) {
       throw new CommandLine.TypeConversionException(e.getMessage());
     }
+  }
+
+  private static ZoneId parseZone(String text) {
+    try {
+      return ZoneId.of(text);
+    } catch (DateTimeException e) {
+      throw new CommandLine.TypeConversionException(
+          "expected an IANA name such as America/New_York, but found '%s'".formatted(text));
+    }
+  }
+
+  /** Omits the list of options, which would scroll the error off the screen. */
+  private static int reportUsageError(CommandLine.ParameterException failure) {
+    CommandLine command = failure.getCommandLine();
+    PrintWriter errorOutput = command.getErr();
+    errorOutput.println("adrollup: " + failure.getMessage());
+    CommandLine.UnmatchedArgumentException.printSuggestions(failure, errorOutput);
+    errorOutput.printf("See '%s --help'.%n", command.getCommandSpec().qualifiedName());
+    return CommandLine.ExitCode.USAGE;
   }
 
   private static int reportFailure(Throwable failure, PrintWriter errorOutput) {

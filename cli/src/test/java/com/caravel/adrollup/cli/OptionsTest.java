@@ -16,6 +16,8 @@ import java.nio.file.Path;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -44,6 +46,28 @@ class OptionsTest {
   void refusesAFilterThatMatchesEveryEvent() {
     Options options = parseOptions("--from", "2027-01-01", "--filter", "publisher~=");
     assertThatThrownBy(options.report::createRequest).hasMessageContaining("matches every event");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          DE, US         | ["DE","US"]
+          "a, b", " c",  | ["a, b"," c",""]
+          7" tablet      | ["7\\" tablet"]
+          ''             | [""]
+          """)
+  void splitsFilterValuesAsCsv(String values, String expectedJson) throws IOException {
+    Options options = parseOptions("--from", "2027-01-01", "--filter", "region=" + values);
+    assertThat(options.report.createRequest().at("/filters/0/values")).hasToString(expectedJson);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"--filter, region=\"a", "--having, clicks"})
+  void refusesMalformedOptionValues(String option, String value) {
+    Options options = parseOptions("--from", "2027-01-01", option, value);
+    assertThatThrownBy(options.report::createRequest).hasMessageContaining("Invalid " + option);
   }
 
   @Test

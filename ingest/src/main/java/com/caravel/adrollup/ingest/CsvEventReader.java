@@ -21,6 +21,7 @@ final class CsvEventReader {
   private final EventSink sink;
   private final CsvRow row = new CsvRow();
   private final Supplier<String> rowText;
+  private boolean hasRecord;
 
   private CsvEventReader(CsvHeader header, EventRecord event, EventSink sink) {
     this.header = header;
@@ -62,6 +63,22 @@ final class CsvEventReader {
           "The end of the record on line %d cannot be determined; check its quotes: %s"
               .formatted(row.getLine(), cause.getMessage()));
     }
+    if (!hasRecord) {
+      checkHeaderHasNoData();
+    }
+  }
+
+  /** A text that has lost its line breaks is one long header, and must not count as saved. */
+  private void checkHeaderHasNoData() {
+    for (InputColumn column : columns) {
+      if (column.field() == null && !column.isIgnored() && !column.name().isBlank()) {
+        throw ServiceException.invalidRequest(
+            "malformed_csv",
+            "The text has no records, and its header has the unknown column "
+                + ErrorText.quote(column.name())
+                + ". Check its line breaks: curl keeps them with --data-binary, but not with -d");
+      }
+    }
   }
 
   private void processRow() {
@@ -91,6 +108,7 @@ final class CsvEventReader {
         return;
       }
     }
+    hasRecord = true;
     event.finishRecord(row.getLine(), sink, rowText);
   }
 

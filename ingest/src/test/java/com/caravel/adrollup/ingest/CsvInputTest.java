@@ -176,6 +176,12 @@ class CsvInputTest {
   }
 
   @Test
+  void distinguishesLostLineBreaksFromAnEmptyTable() throws IOException {
+    assertRefused("malformed_csv", () -> parseBody("text/csv", (HEADER + ROW).replace("\n", "")));
+    assertThat(parseBody("text/csv", HEADER).errors()).isEmpty();
+  }
+
+  @Test
   void refusesTextWithoutRecordBoundaries() {
     assertRefused(
         "malformed_csv",

@@ -44,6 +44,17 @@ class BillingIT {
           .contains("-700", "would change: 3");
       assertThat(
               commands.runSuccessfully(
+                  "correct",
+                  "void",
+                  "--from",
+                  "2026-03-01",
+                  "--advertiser",
+                  "7",
+                  "--type",
+                  "conversion"))
+          .contains("changed: 0");
+      assertThat(
+              commands.runSuccessfully(
                   "correct", "void", "--from", "2026-03-01", "--filter", "publisher=fraud.example"))
           .contains("-100", "changed: 1");
       assertThat(commands.runSuccessfully("correct", "reprice", prices))
@@ -70,8 +81,10 @@ class BillingIT {
                       "--format",
                       "csv")
                   .lines()
-                  .skip(1))
-          .containsExactly(
+                  .map(line -> line.replaceFirst("\\p{XDigit}{64}", "ID")))
+          .containsExactlyInAnyOrder(
+              "id: ID",
+              "kind,advertiser,campaign,impressions,clicks,conversions,cost_micros,revenue_micros",
               "adjustment,7,1,0,-1,0,-100,0",
               "adjustment,7,2,0,0,0,-50,0",
               "adjustment,7,3,0,-1,0,-400,0");

@@ -1,6 +1,6 @@
 package com.caravel.adrollup.cli.billing;
 
-import com.caravel.adrollup.cli.query.ReportRequestOptions;
+import com.caravel.adrollup.cli.query.SelectionOptions;
 import com.caravel.adrollup.model.Json;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -43,13 +43,23 @@ public final class CorrectCommand {
       name = "void",
       description = "Voids the events that a range, advertiser and filters select.",
       sortOptions = false)
-  void voidSelection(@Mixin CorrectionOptions options, @Mixin ReportRequestOptions selection)
+  void voidSelection(
+      @Mixin CorrectionOptions options,
+      @Mixin SelectionOptions selection,
+      @Option(
+              names = "--type",
+              paramLabel = "TYPE",
+              description = "impression, click or conversion. Default: all.")
+          @Nullable String type)
       throws IOException, InterruptedException {
     ObjectNode request = selection.createRequest();
     if (request.has("limit")
         || (request.path("filters").isEmpty() && !request.hasNonNull("advertiser"))) {
       throw new ParameterException(
-          command.commandLine(), "void needs --filter or --advertiser, and takes no --limit");
+          command.commandLine(), "void needs --filter or --advertiser, and takes no limit");
+    }
+    if (type != null) {
+      request.put("type", type);
     }
     ObjectNode changes = Json.MAPPER.createObjectNode().put("void", true);
     try (Corrector corrector = options.createCorrector()) {

@@ -131,6 +131,12 @@ public final class StatementCommand {
         case CSV -> {
           ApiResponse response = client.sendRequest(request.withHeader("Accept", "text/csv"));
           output.print(response.getText());
+          // The next statement names this id as --previous, and the CSV body lacks it.
+          response
+              .getHeaders()
+              .firstValue("Content-Location")
+              .ifPresent(
+                  path -> System.err.println("id: " + path.substring(path.lastIndexOf('/') + 1)));
           ReportPrinter.printCompletenessHeaders(response.getHeaders());
         }
       }

@@ -2,7 +2,7 @@ package com.caravel.adrollup.cli.export;
 
 import com.caravel.adrollup.cli.ConnectionOptions;
 import com.caravel.adrollup.cli.query.ReportPrinter;
-import com.caravel.adrollup.cli.query.ReportRequestOptions;
+import com.caravel.adrollup.cli.query.SelectionOptions;
 import com.caravel.adrollup.client.ApiClient;
 import com.caravel.adrollup.model.Json;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -26,8 +26,7 @@ import picocli.CommandLine.Spec;
     name = "raw",
     sortOptions = false,
     description =
-        "Prints raw events, conflicts or repeated ids as NDJSON, and their completeness to standard error.",
-    footer = "%nThe options for grouping, metrics and order do not apply.")
+        "Prints raw events, conflicts or repeated ids as NDJSON, and their completeness to standard error.")
 public final class RawCommand implements Callable<Integer> {
   private static final List<String> KINDS = List.of("events", "conflicts", "repeated-ids");
 
@@ -45,7 +44,10 @@ public final class RawCommand implements Callable<Integer> {
   @Option(names = "--include-void", description = "Also list voided events.")
   private boolean includeVoid;
 
-  @Mixin private ReportRequestOptions selection;
+  @Option(names = "--limit", paramLabel = "N", description = "Maximum number of items.")
+  private @Nullable Integer limit;
+
+  @Mixin private SelectionOptions selection;
   @Mixin private ConnectionOptions connection;
 
   @Override
@@ -60,6 +62,9 @@ public final class RawCommand implements Callable<Integer> {
     }
     if (type != null) {
       request.put("type", type);
+    }
+    if (limit != null) {
+      request.put("limit", limit);
     }
     if (includeVoid) {
       request.put("include_void", true);

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.cli.status;
 
 import com.caravel.adrollup.cli.ConnectionOptions;
+import com.caravel.adrollup.client.ApiException;
 import com.caravel.adrollup.model.Json;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -53,10 +54,10 @@ public final class StatusCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     ClusterReader reader = ClusterReader.createForMonitoring(connection);
     Instant deadline = Instant.now().plus(timeout);
-    ClusterView view = reader.fetchView();
+    ClusterView view = fetchView(reader, deadline);
     while (!findProblems(view).isEmpty() && Instant.now().isBefore(deadline)) {
       Thread.sleep(POLL_INTERVAL);
-      view = reader.fetchView();
+      view = fetchView(reader, deadline);
     }
     List<String> problems = findProblems(view);
     PrintWriter output = new PrintWriter(System.out, true, System.out.charset());
@@ -73,6 +74,24 @@ public final class StatusCommand implements Callable<Integer> {
                   : " is not safe to stop:\n- " + String.join("\n- ", problems)));
     }
     return problems.isEmpty() || (!check && nodeToStop == null) ? 0 : 1;
+  }
+
+  /** Retries until deadline while no node answers, as when the cluster is starting. */
+  private static ClusterView fetchView(ClusterReader reader, Instant deadline)
+      throws IOException, InterruptedException {
+    while (true) {
+      try {
+        return reader.fetchView();
+      } catch (IOException e) {
+        if (e instanceof ApiException refusal && refusal.getStatus() < 500) {
+          throw e;
+        }
+        if (!Instant.now().isBefore(deadline)) {
+          throw new IOException("No node reports its status. " + e.getMessage(), e);
+        }
+        Thread.sleep(POLL_INTERVAL);
+      }
+    }
   }
 
   private List<String> findProblems(ClusterView view) {
