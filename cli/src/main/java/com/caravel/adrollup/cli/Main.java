@@ -89,6 +89,15 @@ public final class Main {
 
   /** Runs {@code adrollup} with arguments in this process, and returns the exit code. */
   public static int runCommand(String... arguments) {
+    for (String argument : arguments) {
+      // The JVM replaces what the locale cannot decode, so a filter would silently match nothing.
+      if (argument.contains("\uFFFD")) {
+        System.err.printf(
+            "adrollup: The argument '%s' is not text in the locale's encoding; set LC_ALL=C.UTF-8%n",
+            argument);
+        return CommandLine.ExitCode.USAGE;
+      }
+    }
     CommandLine root = new CommandLine(new Main());
     // Reading the options of every subcommand would double the start-up time of a short command.
     for (Class<?> subcommand : SUBCOMMANDS) {

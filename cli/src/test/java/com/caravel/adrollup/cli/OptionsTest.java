@@ -71,6 +71,20 @@ class OptionsTest {
   }
 
   @Test
+  void refusesAnArgumentThatTheLocaleCouldNotDecode(@TempDir Path root) {
+    assertThat(
+            Main.runCommand(
+                "query",
+                "--data-dir",
+                root.toString(),
+                "--from",
+                "now-1d",
+                "--filter",
+                "region=m\uFFFDnchen"))
+        .isEqualTo(CommandLine.ExitCode.USAGE);
+  }
+
+  @Test
   void signsATokenOfTheRequiredScopeWithTheOperatorsKey(@TempDir Path root) throws IOException {
     Path hosts =
         Files.write(
