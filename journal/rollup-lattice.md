@@ -85,3 +85,21 @@ The cost is real but stays out of small installations and of short runs, since w
 the large advertiser in four hours, all rollups took 1.28 µs per event, which is 0.38 µs per event of the whole traffic and replica. The
 merge heap took 0.25 µs, sorting 0.2 and cache misses in the table 0.23; a prefetch in the sort was added afterwards, unmeasured. Day cells add
 to that. At a shard's mean of 29,000 events/s it is a few percent of one core, but per event it returns more than half of the store's other gains.
+
+## Build cost at peak density
+
+For 12M events in 8 s, the lattice aggregates about 7 source rows and writes about 0.6 groups per event, in 217 ns. A row takes 6 ns in a table
+of 4,000 groups and 25 ns in one of 150,000. Six sets with large tables take half of the time, and abandoned attempts a tenth.
+
+| Change | Effect by itself |
+|---|---|
+| Each input file keeps its own blocks, and a cell visits only the sources that have rows in it | Finding cells: 24 → 6 ns per event in one pair of runs, and 11 → 7 in another. Kept. |
+| Key, cost and impressions in 32-byte hash slots, for one cache miss per row | **Slower:** 45 against 35 ms for 1.2M rows in 151,000 groups. |
+| 4-byte slots, with those three words apart from the rest of a group | 31 against 35 ms there, but 182 against 168 ns per event in a whole store. Dropped. |
+
+The wrong guess was that misses per row decide. Groups are stored in the order of their first rows, so frequent keys already share
+cache lines and pages, and wide slots scatter them.
+
+At 1.5M events/s in one shard, the merge of eight partitions is the first with 10M of the large advertiser's events in a cell, and builds
+the sorted sets from raw rows. A 15 s profile with that merge showed 424 ns per event, against 139 in the 22 s before it.
+Leaving the large tables out of new partitions would save more, but the large advertiser's dashboards would scan those partitions raw. It was not tried.

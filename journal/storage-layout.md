@@ -103,9 +103,76 @@ lasts 12 s from a cold start, beside 16 generator threads; why it gains nothing 
 
 The trade-off of not rewriting: a backfilled day has 3 or 4 segments instead of one, so a raw query plans as many more scans.
 
-**Repeated events remain slow.** The wrong guess was that searching dominated. It is the copying and verifying of blocks: 10,000
+**Repeated events remained slow.** The wrong guess was that searching dominated. It is the copying and verifying of blocks: 10,000
 rows touch an estimated 1,000 blocks in each of 12 columns. Two options were not built. Comparing values in place without the checksum
 gives up verification at every read. Dividing a whole step's lookups by advertiser would load each block once.
+
+## Third pass: 2 µs for three replicas
+
+Twice ClickHouse's events per CPU second leaves the three central nodes about 2.0 µs per event. **This pass did not reach it.**
+
+Separate runs could not resolve the changes. `compare` with 40M events of history and 20 s at 1.5M events/s gave the central nodes
+3.62 µs before them, 3.94 halfway (with a profiler) and 3.48 at the end (on 24 of the 32 cores, beside another load).
+So old and new code ran as replicas of one shard, which fold the same events at the same time. The table has two clusters of 21 nodes on
+24 cores, with opposite assignments: three nodes of each kind, over 36 s at 1.2M events/s with freshness probes and a profiler.
+Rooflines are estimates, at 11 ns per random cache line and 1 ns per value and pass.
+
+| ns per event and node | Roofline | Before | After |
+|---|---|---|---|
+| Decode | 45 | 78, 82, 84 | 80, 83, 75 |
+| Dictionary | 30 | 147, 147, 140 | 85, 80, 85 |
+| Encode and hash rows | 25 | 49, 49, 52 | 55, 62, 68 |
+| Filters and lookups | 10 | 39, 34, 36 | 37, 39, 36 |
+| Insert | 20 | 66, 60, 64 | 61, 61, 63 |
+| Flush | 90 | 261, 263, 268 | 194, 205, 190 |
+| **Fold pool,** by thread CPU time | 220 | 706, 699, 720 | 614, 636, 617 |
+| Rollups and merges | 80 | 263, 272, 260 | 265, 265, 257 |
+| Network | 40 | 115, 130, 118 | 114, 113, 127 |
+| Event loop | | 117, 117, 135 | 127, 116, 119 |
+| Compilers | | 149, 128, 150 | 163, 131, 134 |
+| Collector | | 33, 37, 41 | 32, 37, 31 |
+| **Whole process,** with the probes' queries | | 1,471, 1,458, 1,522 | 1,411, 1,381, 1,393 |
+
+The fold pool gained 12% and the process 6%. The rollup change of [rollup-lattice.md](rollup-lattice.md) does not show.
+
+### Each change by itself
+
+These are profiles of one store on a busy 2-core machine, which decodes and folds 12M events at peak density after 5M of history. Runs at
+different times differed by up to 25%, so the old and new code ran at the same time. Each change affects its own stages.
+
+| Change | Stage | ns per event |
+|---|---|---|
+| Bodies are hashed in the fold, from the batch's own tuple hashes. The flush sums digests and collects sort keys in sequential passes. | Flush; row encoding | 294 → 224; 54 → 75 |
+| Huge pages for the dictionary | Dictionary lookups | 115 → 103, which is within the noise |
+| A write-once cache with each short tuple in the cache line that its hash selects | Dictionary lookups | 103 → 70, for up to 32 MiB per group |
+| Decompression into a pooled buffer | Decoding | 80 → 77, and 80 bytes less garbage |
+| A step's lookups are divided by advertiser and sorted into the segment's order | Whole fold of a repeated event, dense; sparse | 3,021 → 1,432; 1,930 → 1,296 |
+
+With less load on the machine, the last change gave 1,741 → 1,273 and 1,087 → 1,127, in separate runs. A repeated event now spends
+more on decoding single values than on loading blocks. It still costs about 1.5 times a new one.
+
+### What failed
+
+| Attempt | Result |
+|---|---|
+| Tasks of 28,000 rows instead of 8,192, with chunks of 16,384 or 32,768 | Fold pool 664 → 645 and 647 ns, on three nodes of one cluster. Cold cores were a wrong guess. |
+| `MaxTenuringThreshold=1` with 8 collector threads; 0 with 4 | Collector 32 → 27; 55 ns, in the same run. The expensive pauses came from resizing the heap, which now has a fixed size. |
+| Compiler thresholds divided by five | Compilation 87 → 178 ns, and no stage was faster. |
+| Encoding and hashing 64 rows at a time, within the L1 cache | 61 → 72 ns |
+| Hashing the next tuples while a dictionary load waits | 102 → 218 ns |
+| Loading index slots 24 rows ahead inside the insertion loop | 72 → 153 ns |
+| Gathering rows for the flush without a prefetch loop | 48 → 66 ns |
+| Aligning memtable rows to cache lines | No change: one 17-byte id widens all rows of its chunk to 72 bytes. |
+| Dropping the rows after the newest segment before the search by day | 27 → 28 ns |
+
+Java has no prefetch instruction, and a plain load blocks retirement. So cache misses overlap only in a loop that does nothing else.
+Such a loop takes 11 to 12 ns per random line of a 64 MB array, with 128 or 512 loads at a time.
+
+### What is left
+
+The profile is flat, and the largest remaining step is to share work among replicas. If one replica flushed and
+rolled up for all, two would save those stages and pay for a transfer. But each replica has its own dictionary codes and flush boundaries, so
+files can be adopted only as a whole snapshot. Sharing them needs one writer per shard, and with it a failover. That was not built.
 
 ## Two faults
 
