@@ -61,6 +61,10 @@ inputs, `events` 2.2, `log-record` 15.7, `manifest` 18.3, `message` 23.2, `parti
 `deploy/install-cluster` ran against OpenSSH and sudo on loopback, in a private mount namespace. With
 sudo's umask at 077, as on hardened hosts, the release was unreadable for the user `adrollup`, and the
 script still reported success. It now sets the umask, and runs the program as that user before it starts a
-node. Six nodes then became ready over TLS, and the script could be repeated. `systemd-analyze verify`
-accepts the unit, but a stand-in started its command, so the unit's sandbox options have never been in
-effect.
+node. Six nodes then became ready over TLS, and the script could be repeated.
+
+The script then ran in a Debian 12 guest under QEMU's software emulation, with systemd 252 as process 1. Six units became
+ready, saved 2,000 events and wrote a backup to a directory. A node had the unit's user, umask and file limit, no new
+privileges, a private `/tmp`, and read-only `/etc` and `/usr`. `systemctl stop` ended in `Result=success`. Emulation was too
+slow to reach the checks of a restart after SIGKILL and of a restore. The `systemd-run` options in the restore procedure were
+checked with a shell in place of `adrollup`.
