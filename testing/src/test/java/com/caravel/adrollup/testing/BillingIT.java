@@ -33,6 +33,12 @@ class BillingIT {
     try (CommandRunner commands = new CommandRunner(root.resolve("cluster"))) {
       commands.runSuccessfully("local", "up", "--sites", "us-east", "--shards", "2", "--detach");
       commands.runSuccessfully("load", events);
+      Path catalog =
+          Files.writeString(
+              root.resolve("catalog.json"),
+              "{\"advertisers\": [{\"id\": \"7\", \"campaigns\": {\"1\": \"Spring\"}}]}");
+      commands.runSuccessfully("catalog", "upload", catalog.toString());
+      assertThat(commands.runSuccessfully("catalog", "show")).contains("advertisers", "Spring");
       String id =
           commands
               .runSuccessfully("statement", "create", "--from", "2026-03-01", "--to", "2026-04-01")

@@ -3,6 +3,9 @@ package com.caravel.adrollup.cli.admin;
 import com.caravel.adrollup.cli.ConnectionOptions;
 import com.caravel.adrollup.client.ApiClient;
 import com.caravel.adrollup.client.ApiRequest;
+import com.caravel.adrollup.model.Json;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,19 +39,27 @@ public final class CatalogCommand {
 
   @Command(
       name = "show",
-      description = "Prints one advertiser's entry, or the list of advertisers.")
+      description = "Prints one advertiser's entry, or all entries in the form that upload reads.")
   void printEntries(
       @Mixin ConnectionOptions connection,
       @Parameters(paramLabel = "ADVERTISER", arity = "0..1") @Nullable Long advertiser)
       throws IOException, InterruptedException {
     try (ApiClient client = connection.createCentralClient()) {
-      command
-          .commandLine()
-          .getOut()
-          .println(
-              client
-                  .getJson(advertiser == null ? "/v1/catalog" : "/v1/catalog/" + advertiser)
-                  .toPrettyString());
+      JsonNode document =
+          advertiser == null
+              ? fetchAllEntries(client)
+              : client.getJson("/v1/catalog/" + advertiser);
+      command.commandLine().getOut().println(document.toPrettyString());
     }
+  }
+
+  /** The list route omits the names of ads, so an upload of its response would erase them. */
+  private static JsonNode fetchAllEntries(ApiClient client)
+      throws IOException, InterruptedException {
+    ArrayNode entries = Json.MAPPER.createArrayNode();
+    for (JsonNode summary : client.getJson("/v1/catalog").path("advertisers")) {
+      entries.add(client.getJson("/v1/catalog/" + summary.path("id").asText()));
+    }
+    return Json.MAPPER.createObjectNode().set("advertisers", entries);
   }
 }

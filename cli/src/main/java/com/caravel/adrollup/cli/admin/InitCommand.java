@@ -80,6 +80,10 @@ public final class InitCommand implements Callable<Integer> {
     System.out.printf(
         "%nCopy each directory to its host, and run there: adrollup node --config DIRECTORY/node.json%nBack up %s, and keep it off the nodes.%n",
         directory.root().resolve("keys"));
+    if (originalDirectory != null) {
+      System.out.println(
+          "Before you start a node, run 'adrollup backup restore' on one replica of each shard.");
+    }
     return 0;
   }
 

@@ -32,6 +32,7 @@ final class ReclaimCommand implements Callable<Integer> {
     System.out.println("Obsolete backups: " + backups.ids());
     RetentionCommand.checkConfirmed(confirmed);
     if (!storage.isReclaimed()) {
+      System.out.println("Checking that no node of an earlier lineage runs; this can take minutes");
       new SupersededHeartbeat(storage).checkStopped();
       executor.executeChange(
           new UpdateSettings(

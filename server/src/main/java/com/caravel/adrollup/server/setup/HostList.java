@@ -106,6 +106,10 @@ public final class HostList {
   }
 
   private NodeSpec createNode(String name, NodeRole role, String[] fields) {
+    if (fields[0].matches("[^:]+:\\d+")) {
+      throw new IllegalArgumentException(
+          "'%s' has a port after a colon, expected HOST HTTP_PORT RPC_PORT".formatted(fields[0]));
+    }
     String httpAddress =
         reserveAddress(fields[0], fields.length == 3 ? fields[1] : DEFAULT_HTTP_PORT);
     String rpcAddress =
