@@ -150,7 +150,11 @@ public final class Main {
     PrintWriter errorOutput = command.getErr();
     errorOutput.println("adrollup: " + failure.getMessage());
     CommandLine.UnmatchedArgumentException.printSuggestions(failure, errorOutput);
-    errorOutput.printf("See '%s --help'.%n", command.getCommandSpec().qualifiedName());
+    if (command.getSubcommands().isEmpty()) {
+      errorOutput.printf("See '%s --help'.%n", command.getCommandSpec().qualifiedName());
+    } else {
+      errorOutput.printf("Commands:%n%s", command.getHelp().commandList());
+    }
     return CommandLine.ExitCode.USAGE;
   }
 

@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.caravel.adrollup.cli.admin.InitCommand;
 import com.caravel.adrollup.cli.query.ReportRequestOptions;
+import com.caravel.adrollup.cli.topology.TopologyCommand;
 import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.server.auth.AuthSettings;
 import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.auth.TokenVerifier;
 import com.caravel.adrollup.server.setup.ClusterDirectory;
 import com.caravel.adrollup.transport.Clock;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
@@ -85,6 +89,19 @@ class OptionsTest {
   }
 
   @Test
+  void refusesToOverwriteTheTokenKeys(@TempDir Path root) {
+    assertThat(
+            runTopologyCommand(
+                "set", "--data-dir", root.toString(), AuthSettings.TOKEN_KEYS.key() + "="))
+        .contains("token rotate-key");
+  }
+
+  @Test
+  void listsTheSubcommandsIfNoneIsGiven() {
+    assertThat(runTopologyCommand()).contains("split-shard");
+  }
+
+  @Test
   void signsATokenOfTheRequiredScopeWithTheOperatorsKey(@TempDir Path root) throws IOException {
     Path hosts =
         Files.write(
@@ -106,6 +123,15 @@ class OptionsTest {
     TokenVerifier verifier =
         new TokenVerifier(new ClusterDirectory(root)::readTopology, Clock.SYSTEM);
     assertThat(verifier.authenticate("Bearer " + token).scopes()).containsExactly(Scope.BACKFILL);
+  }
+
+  /** Returns the command's standard error. */
+  private static String runTopologyCommand(String... arguments) {
+    StringWriter errors = new StringWriter();
+    Main.createCommandLine(new TopologyCommand())
+        .setErr(new PrintWriter(errors, true))
+        .execute(arguments);
+    return errors.toString();
   }
 
   private static Options parseOptions(String... arguments) {

@@ -14,14 +14,18 @@ public final class ManagedSettings {
     checkAbsent(keys, List.of(LineageSettings.LINEAGE), "backup take-over");
     checkAbsent(keys, List.of(LineageSettings.RECLAIMED), "backup reclaim");
     checkAbsent(keys, List.of(LineageSettings.DRILL_SOURCE), "init --drill-of");
+    // A value without the operator's key refuses every token, including the one that could undo it.
+    checkKeyAbsent(keys, "token_keys", "token rotate-key");
   }
 
   private static void checkAbsent(Set<String> keys, List<Setting<?>> settings, String command) {
-    for (Setting<?> setting : settings) {
-      if (keys.contains(setting.key())) {
-        throw ServiceException.invalidRequest(
-            "invalid_setting", "Change %s with 'adrollup %s'".formatted(setting.key(), command));
-      }
+    settings.forEach(setting -> checkKeyAbsent(keys, setting.key(), command));
+  }
+
+  private static void checkKeyAbsent(Set<String> keys, String key, String command) {
+    if (keys.contains(key)) {
+      throw ServiceException.invalidRequest(
+          "invalid_setting", "Change %s with 'adrollup %s'".formatted(key, command));
     }
   }
 }
