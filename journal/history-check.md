@@ -112,6 +112,42 @@ Requesting only the needed batches first was also in that run, did not prevent t
 `/readyz` are unchanged, and an old or empty disk still waits for any peer that has more. The check's report now counts the
 refusals that no whole-shard fault explains.
 
+## Reaching the peak rate
+
+The runs above offered at most a third of the peak. These limits were in the check itself. They were changed together,
+so their separate gains are unknown.
+
+| Limit | Change |
+|---|---|
+| One block of 2,000 events per request. With 144 requests in flight, the peak needs a mean latency under 0.2 s. | At most 250 requests a second, so three blocks each at the peak |
+| A request carried two retried parts, and each failure halves the parts, so the retry queue could overflow. | As many retried events as new ones |
+| A growing `StringBuilder` allocated 1,738 bytes for an event of 358. | One slice is encoded at a time. The clients now take 2 to 3 cores at the peak, with TLS. |
+| A query covered 384 blocks, which is only 0.5 s at the peak, and so could miss the watermark. | At least two seconds of writes |
+| The load lasts until the split ends, and an event takes about 170 bytes in all copies, on a disk with 23 GB free. | `--max-final-event-rate` |
+
+Compression was not tried, since it nearly doubles the Java client's CPU time. Two trials then offered 1.5M events/s for
+60 s to six sites and two shards, with TLS, a split, backup, reconciliation and faults. Both were stopped before their final
+reads. Their 1,801 and 373 answers had no violation.
+
+| Trial | Events/s accepted | What took the CPU |
+|---|---|---|
+| 20 queries/s, 8 s between a group's faults, `log_retention=20s` | About 0.94M | JIT compilation 8 to 9 cores, queries up to 8, and collector threads 3 to 5 while starting nodes touched their heaps |
+| 6 queries/s, 15 s, the default retention, no `AlwaysPreTouch` | 1.46M | JIT compilation 5 to 9 cores, folding 3 to 6, queries 2 to 5 |
+
+The machine was saturated in both. The sites kept up in the second, but the twelve central nodes fell a minute behind, so most
+answers were `partial`. Overload also causes work of its own:
+
+- Lagging replicas each lack different batches. With a short `log_retention` the sites delete those, and the replicas then copy
+  whole hours from each other: 24M to 28M rows, for a backlog of about a thousand batches.
+- With the default retention, two nodes of one site were killed, and within 5 s five lagging replicas began such a copy. The 2 s
+  before a row repair do not take a replica's own backlog into account. This has not been changed.
+
+## A failed seed
+
+Seed 3300280 with `--tiers` failed at commit e4ba903, among the first 300 tried. A replica found an injected flipped bit and
+refused queries at once, but its readiness is as of its last poll. The convergence check therefore pinned a snapshot of the corrupt store,
+which threw. A corrupt store now counts as not converged, within the same 120 s. A second person confirmed that this is as strict.
+
 ## Assumptions about fsync and memory mapping
 
 - Data files and their directories are synced before a manifest names them. No failed fsync is retried on the same data.
