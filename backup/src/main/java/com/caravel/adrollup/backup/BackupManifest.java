@@ -1,6 +1,7 @@
 package com.caravel.adrollup.backup;
 
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.store.archive.ArchiveId;
 import java.io.IOException;
@@ -10,6 +11,7 @@ import java.util.regex.Pattern;
 /**
  * A complete description of one backup of one shard and of all documents.
  *
+ * @param range identifies the shard, because a cancelled split frees the ids of its children
  * @param coverage the batches whose events the backup holds
  * @param files in the order of restoration, which ends with the store's manifest
  * @param archiveIds the archived segments that the files refer to, and the backup does not copy
@@ -17,6 +19,7 @@ import java.util.regex.Pattern;
 public record BackupManifest(
     BackupId id,
     String clusterId,
+    HashRange range,
     long createdAtMs,
     Coverage coverage,
     List<StoredFile> files,

@@ -2,6 +2,8 @@ package com.caravel.adrollup.backup;
 
 import com.caravel.adrollup.backup.storage.ObjectStorages;
 import com.caravel.adrollup.metadata.DocumentId;
+import com.caravel.adrollup.model.topology.HashRange;
+import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.transport.ObjectStorage;
 import com.caravel.adrollup.transport.StateFile;
@@ -57,11 +59,17 @@ public record BackupRepository(ObjectStorage storage) {
     }
   }
 
-  /** Returns the last intact manifest of ids, or null if there is none. */
-  public @Nullable BackupManifest findNewestManifest(List<BackupId> ids) throws IOException {
+  /** Returns the newest intact manifest of shard, or null if there is none. */
+  public @Nullable BackupManifest findNewestManifest(Shard shard) throws IOException {
+    return findNewestManifest(listBackups(shard.id()), shard.range());
+  }
+
+  /** Returns the last intact manifest of ids that has range, or null if there is none. */
+  @Nullable BackupManifest findNewestManifest(List<BackupId> ids, HashRange range)
+      throws IOException {
     for (BackupId id : ids.reversed()) {
       BackupManifest manifest = findIntactManifest(id);
-      if (manifest != null) {
+      if (manifest != null && range.equals(manifest.range())) {
         return manifest;
       }
     }

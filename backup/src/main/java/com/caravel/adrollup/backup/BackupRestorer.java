@@ -1,6 +1,7 @@
 package com.caravel.adrollup.backup;
 
 import com.caravel.adrollup.model.settings.LineageSettings;
+import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.store.version.Manifest;
 import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.DiskFile;
@@ -59,14 +60,22 @@ public record BackupRestorer(ClusterStorage storage, BackupRepository repository
           "node=%s belongs to shard=%d, whose backups are %s"
               .formatted(nodeName, getShardId(), ids));
     }
+    HashRange range = storage.topology().getShardOfNode(nodeName).range();
     BackupManifest manifest =
         selectedId == null
-            ? repository.findNewestManifest(ids)
+            ? repository.findNewestManifest(ids, range)
             : repository.readManifest(selectedId);
     if (manifest == null) {
-      throw new IOException("The manifests of the backups %s are all corrupt".formatted(ids));
+      throw new IOException(
+          "None of the backups %s has an intact manifest with the hash range of shard=%d"
+              .formatted(ids, getShardId()));
     }
     manifest.checkCluster(storage.topology());
+    if (!range.equals(manifest.range())) {
+      throw new IOException(
+          "backup=%s has the hash range %s, expected %s"
+              .formatted(manifest.id(), manifest.range(), range));
+    }
     return manifest;
   }
 

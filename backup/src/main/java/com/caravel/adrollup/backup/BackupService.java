@@ -72,6 +72,9 @@ public final class BackupService implements AutoCloseable {
 
   private @Nullable BackupId lastCleanupBackup;
 
+  /** The creation time of the first backup after lastCleanupBackup, if there is one. */
+  private long cleanupWatermarkMs = Long.MAX_VALUE;
+
   public BackupService(NodeEnvironment environment, Replica replica, DocumentStore documents) {
     this.environment = environment;
     this.replica = replica;
@@ -175,9 +178,14 @@ public final class BackupService implements AutoCloseable {
     storage.checkOwnership();
     reportCoverage(manifest.coverage());
     if (!manifest.id().equals(lastCleanupBackup)) {
+      cleanupWatermarkMs = Math.min(cleanupWatermarkMs, manifest.createdAtMs());
+    }
+    // A replaced machine that still runs has the same author, but its watermarks do not advance.
+    if (hasWatermarkAfter(cleanupWatermarkMs)) {
       repository.deleteExpiredBackups(
           shard.id(), author, environment.settings().get(BackupSettings.RETAINED_COUNT));
       lastCleanupBackup = manifest.id();
+      cleanupWatermarkMs = Long.MAX_VALUE;
     }
   }
 
@@ -187,9 +195,12 @@ public final class BackupService implements AutoCloseable {
    */
   private boolean hasReachedSite() {
     Clock clock = environment.clock();
-    long startTimeMs = clock.getWallTimeMs() - (clock.getMonotonicMs() - startMonotonicMs);
+    return hasWatermarkAfter(clock.getWallTimeMs() - (clock.getMonotonicMs() - startMonotonicMs));
+  }
+
+  private boolean hasWatermarkAfter(long timeMs) {
     return replica.getStatus().groups().stream()
-        .anyMatch(group -> Objects.requireNonNullElse(group.watermarkMs(), 0L) > startTimeMs);
+        .anyMatch(group -> Objects.requireNonNullElse(group.watermarkMs(), 0L) > timeMs);
   }
 
   /** Opens the configured repository, and reads the shard's newest intact manifest. */
@@ -206,7 +217,7 @@ public final class BackupService implements AutoCloseable {
     List<BackupId> ids = repository.listBackups(shard.id());
     lastSequence = ids.isEmpty() ? 0 : ids.getLast().sequence();
     // Sites delete what the newest backup covers, so each round checks that it is still intact.
-    BackupManifest manifest = repository.findNewestManifest(ids);
+    BackupManifest manifest = repository.findNewestManifest(ids, shard.range());
     BackupManifest known = newest;
     if (manifest == null) {
       newest = null;
@@ -277,6 +288,7 @@ public final class BackupService implements AutoCloseable {
           new BackupManifest(
               id,
               environment.topology().clusterId(),
+              shard.range(),
               createdAtMs,
               snapshot.getDescriptor().coverage(),
               writer.getFiles(),

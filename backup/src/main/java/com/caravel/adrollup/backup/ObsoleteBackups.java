@@ -32,8 +32,7 @@ public record ObsoleteBackups(ClusterStorage storage, List<BackupId> ids) {
       }
     }
     for (Shard shard : storage.topology().getActiveShards()) {
-      checkSuccessor(
-          storage, shard.id(), required.difference(storage.topology().getLostCoverage()));
+      checkSuccessor(storage, shard, required.difference(storage.topology().getLostCoverage()));
     }
     return new ObsoleteBackups(storage, ids);
   }
@@ -67,16 +66,16 @@ public record ObsoleteBackups(ClusterStorage storage, List<BackupId> ids) {
             && id.shard() < topology.shards().getLast().id());
   }
 
-  private static void checkSuccessor(ClusterStorage storage, int shardId, Coverage required)
+  private static void checkSuccessor(ClusterStorage storage, Shard shard, Coverage required)
       throws IOException {
     BackupRepository repository = storage.openBackups();
-    BackupManifest newest = repository.findNewestManifest(repository.listBackups(shardId));
+    BackupManifest newest = repository.findNewestManifest(shard);
     if (newest == null
         || newest.id().lineage() != storage.getLineage()
         || !newest.coverage().containsAll(required)) {
       throw new IOException(
           "shard=%d has no backup in lineage=%d with every batch of the earlier backups; run 'adrollup backup create'"
-              .formatted(shardId, storage.getLineage()));
+              .formatted(shard.id(), storage.getLineage()));
     }
     List<String> problems =
         new BackupVerifier(repository, null).verifyBackups(List.of(newest.id()));

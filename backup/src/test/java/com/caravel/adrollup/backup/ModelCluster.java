@@ -5,6 +5,7 @@ import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.model.settings.LineageSettings;
+import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.store.archive.ArchiveId;
 import com.caravel.adrollup.store.version.Manifest;
@@ -67,6 +68,7 @@ final class ModelCluster {
           new BackupManifest(
               id,
               storage.topology().clusterId(),
+              HashRange.FULL,
               0,
               Coverage.of(new StreamId("east", "east-1", 1), 0, batchCount),
               List.of(

@@ -3,8 +3,10 @@ package com.caravel.adrollup.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.simulation.MemoryStorage;
 import com.caravel.adrollup.simulation.SimulatedDisk;
+import com.caravel.adrollup.simulation.Simulation;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -64,6 +66,25 @@ class OwnershipTest {
                 new BackupRestorer(drill, backups, "central-1")
                     .restoreBackup(null, new SimulatedDisk(0), 1))
         .hasMessageContaining("has expired");
+  }
+
+  @Test
+  void restoreRefusesBackupOfAnotherRangeWithTheSameShardId() throws Exception {
+    ClusterStorage storage = OwnershipRun.createStorage(new MemoryStorage());
+    BackupRepository backups = storage.openBackups();
+    new ModelCluster(storage, List.of()).writeBackup(1);
+    Topology halves = Simulation.createTopology(List.of("east"), 2, storage.topology().settings());
+    var restorer =
+        new BackupRestorer(
+            new ClusterStorage(
+                OwnershipRun.createDrillTopology(halves, "drill"), storage.factory()),
+            backups,
+            "central-1");
+    assertThatThrownBy(() -> restorer.restoreBackup(null, new SimulatedDisk(0), 1))
+        .hasMessageContaining("hash range");
+    BackupId id = backups.listBackups().getFirst();
+    assertThatThrownBy(() -> restorer.restoreBackup(id, new SimulatedDisk(0), 1))
+        .hasMessageContaining("hash range");
   }
 
   @Test

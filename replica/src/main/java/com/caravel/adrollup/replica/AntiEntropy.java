@@ -90,7 +90,7 @@ final class AntiEntropy implements Subscriber {
     } else if (filesRequired) {
       selectPeer(PeerMonitor::isSameShard)
           .ifPresent(peer -> startRepair(new FileRepair(context, peer, false), true));
-    } else if (catchUp.isCaughtUp() || !startBulkRepair()) {
+    } else if (catchUp.isReady() || !startBulkRepair()) {
       Coverage stalled = findStalledBatches(subscriptionsByGroup);
       selectPeer(peer -> !stalled.intersection(peer.getCoverage()).isEmpty())
           .ifPresent(peer -> startRepair(new RowRepair(context, peer), false));

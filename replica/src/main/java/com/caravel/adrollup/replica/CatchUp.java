@@ -13,8 +13,6 @@ final class CatchUp {
     BEHIND,
     /** Contains the answer targets of the reachable peers. */
     ANSWERING,
-    /** Contains their catch-up targets too. */
-    CAUGHT_UP,
     FLUSHING,
     READY
   }
@@ -36,10 +34,6 @@ final class CatchUp {
   /** Returns the coverage at the start, or null once the replica has answered. */
   @Nullable Coverage getInitialCoverage() {
     return initialCoverage;
-  }
-
-  boolean isCaughtUp() {
-    return phase != Phase.ANSWERING && isAnswering();
   }
 
   /** Thread-safe. */
@@ -71,12 +65,9 @@ final class CatchUp {
       return;
     }
     initialCoverage = null;
-    if (!listPeersAhead(PeerMonitor::getCatchUpTarget).isEmpty()) {
-      phase = phase == Phase.BEHIND ? Phase.ANSWERING : phase;
-      return;
-    }
-    phase = Phase.CAUGHT_UP;
-    if (reachableCount == peers.size() || freshWatermarks) {
+    phase = Phase.ANSWERING;
+    if (listPeersAhead(PeerMonitor::getCatchUpTarget).isEmpty()
+        && (reachableCount == peers.size() || freshWatermarks)) {
       phase = Phase.FLUSHING;
       context
           .getLoop()
@@ -87,7 +78,7 @@ final class CatchUp {
                   .handle(
                       (_, failure) -> {
                         if (phase == Phase.FLUSHING) {
-                          phase = failure == null ? Phase.READY : Phase.CAUGHT_UP;
+                          phase = failure == null ? Phase.READY : Phase.ANSWERING;
                           readyListener.run();
                         }
                         return true;

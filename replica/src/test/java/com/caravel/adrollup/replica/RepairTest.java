@@ -48,6 +48,23 @@ class RepairTest {
   }
 
   @Test
+  void copiesFilesAlthoughBothEmptyReplicasStartBeforeTheIntactOne() {
+    fixture.writeFor(5_000);
+    simulation.runFor(30_000);
+    machine.kill();
+    List<String> emptyNodes = List.of(fixture.getCandidate(0), fixture.getCandidate(1));
+    emptyNodes.forEach(name -> simulation.getMachine(name).replaceDisk(new SimulatedDisk(1)));
+    emptyNodes.forEach(fixture::startNode);
+    simulation.runFor(3_000);
+    fixture.startNode(nodeName);
+    fixture.awaitConvergence(60_000);
+    for (String name : emptyNodes) {
+      assertThat(fixture.getReplica(name).getStore().getStatus().foldTotals().addedCount())
+          .isZero();
+    }
+  }
+
+  @Test
   void answersAfterRestartOnOldDiskWhileTheSiteIsCutOff() {
     fixture.writeFor(15_000);
     simulation.runFor(15_000);

@@ -12,7 +12,7 @@ import java.util.List;
 
 /** Stores each object as a file. */
 final class DirectoryStorage implements ObjectStorage {
-  private final Disk disk;
+  private final LocalDisk disk;
 
   DirectoryStorage(Path root) throws IOException {
     // Creating root would put objects on the local disk whenever a network share is not mounted.
@@ -35,7 +35,7 @@ final class DirectoryStorage implements ObjectStorage {
 
   @Override
   public byte[] getRange(String key, long offset, int length) throws IOException {
-    try (DiskFile file = disk.open(key)) {
+    try (DiskFile file = disk.openReadOnly(key)) {
       byte[] contents = new byte[length];
       file.read(offset, ByteBuffer.wrap(contents));
       return contents;

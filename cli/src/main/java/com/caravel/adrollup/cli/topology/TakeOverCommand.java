@@ -159,7 +159,7 @@ public final class TakeOverCommand implements Callable<Integer> {
         continue;
       }
       if (shard.state() == ShardState.ACTIVE
-          && storage.openBackups().listBackups(shard.id()).isEmpty()) {
+          && storage.openBackups().findNewestManifest(shard) == null) {
         throw new IOException("backup_url has no backup of shard=" + shard.id());
       }
       lostNodes.addAll(shard.replicas());

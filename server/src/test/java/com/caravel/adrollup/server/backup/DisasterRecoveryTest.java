@@ -160,6 +160,22 @@ class DisasterRecoveryTest {
   }
 
   @Test
+  void nodeWithoutCurrentWatermarkDeletesNoBackup(@TempDir Path root, @TempDir Path storage)
+      throws Exception {
+    try (BillingCluster cluster =
+        new BillingCluster(
+            root, Map.of("backup_url", storage.toString(), "backup_retained_count", "2"))) {
+      BackupRepository repository = BackupRepository.open(storage.toString());
+      SITE_NODES.forEach(cluster.nodes::stopNode);
+      List<BackupId> ids = new ArrayList<>();
+      for (int index = 0; index < 4; index++) {
+        ids.add(createBackup(cluster, "central-1").newestBackup());
+      }
+      assertThat(repository.listBackups()).containsSubsequence(ids);
+    }
+  }
+
+  @Test
   void newStatementIsBackedUpBeforeTheIntervalEnds(@TempDir Path root, @TempDir Path storage)
       throws Exception {
     try (BillingCluster cluster =

@@ -84,10 +84,14 @@ public final class LocalDisk implements Disk {
     }
   }
 
-  /** Needs no write access, so that a backup can be restored from a read-only file system. */
+  /** Needs no write access, so that backups and the archive can be on a read-only file system. */
+  public DiskFile openReadOnly(String path) throws IOException {
+    return new LocalFile(path, FileChannel.open(resolvePath(path)));
+  }
+
   @Override
   public byte[] readAll(String path) throws IOException {
-    try (DiskFile file = new LocalFile(path, FileChannel.open(resolvePath(path)))) {
+    try (DiskFile file = openReadOnly(path)) {
       return file.readAll();
     }
   }
