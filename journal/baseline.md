@@ -17,3 +17,25 @@ At 1.5M events/s on one shard, the sites kept up (acknowledgement p99 114 ms) bu
 was 1,148 ms and freshness p99 22 s, with the machine 93% busy.
 
 The first 21-node start took 248 CPU seconds and then idled at 0.86 core, against targets of 60 s on 2 cores and 0.25.
+
+## Commit 2cbc6cf against 7a904cc
+
+These commits enclose most of the later work on admission, the collector and ingest cost. They ran alternately on one 32-core
+machine, with equal seeds, and with the later commit's query driver and capacity measurement in both. All totals were exact.
+The host stole 0.35 cores in the second run of 7a904cc, and at most 0.13 in the others.
+
+| | 2cbc6cf | 7a904cc |
+|---|---|---|
+| `query-flood`: others' p99 before it, ms | 61, 68, 72 | 57, 75, 65 |
+| During it | 3,228, 2,573, 2,263 | 121, 203, 72 |
+| Freshness p99 during it | 5,771, 3,612, 4,010 | 667, 722, 754 |
+| The flood's refusal p99 | 270, 273, 195 | 20, 21, 14 |
+| `query-overload`: answers/s | 410, 509, 454 | 885, 767, 784 |
+| Refusal p99, ms | 117, 257, 129 | 87, 83, 52 |
+| Answered queries' p99 | 1,520, 1,540, 1,177 | **6,551, 6,519, 6,647** |
+| `compare` at 30M events: live events per CPU second | 98,000, 106,000 | 141,000, 131,000 |
+| Backfill | 88,000, 89,000 | 127,000, 124,000 |
+
+The row in bold is a regression. Phase `throughput` gave no comparison: directly after `load`, its first step ran on
+uncompiled code and missed 300 ms in three of four runs, which ends the search at 168 queries/s. The other run, of 7a904cc,
+reached 2,691. Run phase `queries` first.
