@@ -69,7 +69,7 @@ E times 9 s, until the slowest replica is done, and compaction runs within them.
 
 | Finding | Change | Gain by itself |
 |---|---|---|
-| For a top 100, a shard returns 700 groups. A sample of a sixteenth of 2M rows cannot find those: it missed cells with 2 to 5 times the N-th sum even for 100. So a second pass always followed, and both spilled. This was a fifth of D's query CPU. | Below 32,768 rows per result row, one pass computes exact bounds of four times as many cells, and a second aggregates the highest. | `EngineBenchmark`, creative and placement: 29 to 13 ns per row on 3 shards, and 13.5 to 10 on one. Without the extra cells, 16.5. |
+| For a top 100, a shard returns 700 groups. A sample of a sixteenth of 2M rows cannot find those: even for 100, over a hundred other cells reached the threshold. So a second pass always followed, and both spilled. This was a fifth of D's query CPU. | Below 32,768 rows per result row, one pass computes exact bounds of four times as many cells, and a second aggregates the highest. | `EngineBenchmark`, creative and placement: 29 to 13 ns per row on 3 shards, and 13.5 to 10 on one. Without the extra cells, 16.5. |
 | After each fold task and response, a replica tested up to 32 checkpoints of every group: 128 ns per copy. | It tests one group, and keeps only the newest of equal checkpoints. | Under 25 ns in E's profile |
 | A mirror answered with each chunk, of which a reader gets an eighth, and copied responses of several chunks. | A response waits for 1 MiB or the next poll, and is sent without a copy. | Not separated: loop and network together fell by about 230 ns more, partly through warmer code. |
 | Replicas read all stripes at one rate. Small sites finished first, so segments overlapped in time, and at the end three mirrors did all the work. | Requests are proportional to each stripe's backlog. | The search of segments fell from 182 to 71 ns. |
@@ -83,15 +83,26 @@ E times 9 s, until the slowest replica is done, and compaction runs within them.
   eight parts have 2.19. The additional ones are the frequent, cached ones, and the mirror would have to hash all of them. Not built.
 - A faster split. Alone and warm it takes 121 ns per event: 38 to decode, 61 to select and 22 to encode. Halving that would gain about 2%.
 
+## Last run
+
+[Scaling](../docs/scaling.md#throughput) has run F: all four sizes, without a profiler, with the lower thresholds and a faster dictionary.
+Eight shards rose from 3.12M to 3.31M events/s, but one shard from 0.56M to 0.96M, so the ratio fell from 70% to 43%. That is
+no better than the first runs' ratio. Large queries reached 76%.
+
+The compilers used 91 to 96% as much CPU as the nodes up to four shards, and 46% at eight, where they had 5 CPUs. So eight shards
+probably still ran colder code. F has no profile that would confirm it.
+
 ## Wrong guesses
 
 - The JIT compiler still took 38% of a one-core node's samples during A's queries. Moving it to the shared CPUs and dropping
   the warm-up, in B, made eight shards slower: the replay ran on cold code, and one replica started a needless row repair.
 - The machine was suspected, but independent threads reached 93% of linear in B. In C the control was 27% slower than in B.
 - In D, identical scan kernels took 1.4 times as long on eight shards, which suggested a hardware limit of 72%. E did not confirm it.
+- Lower thresholds were to finish compilation within the warm-up. On one shard, the compilers' share during the replay doubled instead.
 
 ## Open
 
+- Ingest on eight shards with fully compiled code. It needs minutes of warm-up, or sites and compilers on other machines.
 - A replica exchanges about 250 messages a second with 18 mirrors, however few events they carry. Messages take over a quarter of a one-core node in a replay.
 - The largest site's three mirrors each split a tenth of all events, which makes the busiest node 13% busier than the mean.
 - Eight shards use 88% of their CPU for large queries, because coordinators choose replicas independently.
