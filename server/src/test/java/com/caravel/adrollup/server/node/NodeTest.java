@@ -120,7 +120,7 @@ class NodeTest {
   @Test
   void usesTheOperatorsOwnCertificates(@TempDir Path certificates, @TempDir Path root)
       throws Exception {
-    Topology layout = cluster.getDirectory().readTopology();
+    Topology layout = cluster.getDirectory().readTopology().withSettings(Settings.DEFAULTS);
     Files.copy(cluster.getDirectory().getCaFile(), certificates.resolve("ca.crt"));
     for (NodeSpec node : layout.nodes()) {
       NodeConfig.TlsFiles files = cluster.readConfig(node.name()).nodeTls();
