@@ -120,7 +120,14 @@ class NodeTest {
   @Test
   void usesTheOperatorsOwnCertificates(@TempDir Path certificates, @TempDir Path root)
       throws Exception {
-    Topology layout = cluster.getDirectory().readTopology().withSettings(Settings.DEFAULTS);
+    Topology original = cluster.getDirectory().readTopology();
+    Topology layout =
+        Topology.create(
+            original.clusterId(),
+            List.of("east"),
+            1,
+            Settings.DEFAULTS,
+            (name, _) -> original.getNode(name));
     Files.copy(cluster.getDirectory().getCaFile(), certificates.resolve("ca.crt"));
     for (NodeSpec node : layout.nodes()) {
       NodeConfig.TlsFiles files = cluster.readConfig(node.name()).nodeTls();
