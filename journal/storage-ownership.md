@@ -75,3 +75,10 @@ One site, two shards and SeaweedFS on loopback. Each total was compared with the
 
 After the takeover, second replicas wrote the new lineage's backups: the old backup's age made them due at once, each
 with a full upload. A lineage's schedule now starts when a node first sees it.
+
+## A reference to a missing object
+
+A review found that a replica restarted from an old image of its disk can refer to segments that have since been deleted.
+Its reads of them fail, which is safe. But a peer that is rebuilt from it copies the references, and the sweep would then delete
+that peer's intact copy. A sweep now deletes nothing while a referenced segment is absent. An upload in progress also counts as
+absent, which postpones deletion to a later sweep. An object that exists but is corrupt is found only by the scrub.

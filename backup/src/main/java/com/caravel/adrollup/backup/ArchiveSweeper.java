@@ -6,6 +6,7 @@ import com.caravel.adrollup.store.archive.ArchiveSettings;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -67,9 +68,29 @@ final class ArchiveSweeper {
     pinnedCount = unusedCount - ids.size();
     storage.checkOwnership();
     long delayMs = storage.topology().settings().getMillis(ArchiveSettings.DELETION_DELAY);
-    for (ArchiveId id : updateMarks(ids, references, nowMs, delayMs)) {
+    List<ArchiveId> expiredIds = updateMarks(ids, references, nowMs, delayMs);
+    if (!expiredIds.isEmpty()) {
+      checkSegmentsExist(archive, references.ids());
+    }
+    for (ArchiveId id : expiredIds) {
       archive.deleteSegment(id);
       deletionListener.accept(id);
+    }
+  }
+
+  /**
+   * A replica that is rebuilt from one with a missing segment leaves its own intact copy
+   * unreferenced.
+   */
+  private static void checkSegmentsExist(ArchiveRepository archive, Set<ArchiveId> ids)
+      throws IOException {
+    Set<ArchiveId> storedIds = new HashSet<>(archive.listSegments());
+    for (ArchiveId id : ids) {
+      if (!storedIds.contains(id)) {
+        throw new IOException(
+            "archive_id=%s is referenced but is missing or still uploading; an unreferenced segment may hold its rows"
+                .formatted(id));
+      }
     }
   }
 

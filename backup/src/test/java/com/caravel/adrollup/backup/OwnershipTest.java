@@ -46,6 +46,28 @@ class OwnershipTest {
   }
 
   @Test
+  void sweepKeepsOtherCopiesWhileAReferencedSegmentIsMissing() throws Exception {
+    ClusterStorage storage = OwnershipRun.createStorage(new MemoryStorage());
+    ModelCluster cluster = new ModelCluster(storage, List.of());
+    cluster.writeBackup(1);
+    cluster.replaceSegment(1);
+    var missingId = cluster.segments.getFirst();
+    storage.openArchive().deleteSegment(missingId);
+    // A peer that is then rebuilt from the first replica leaves its own copy unreferenced.
+    ModelCluster peer = new ModelCluster(storage, List.of());
+    peer.replaceSegment(2);
+
+    assertThatThrownBy(
+            () -> {
+              for (int sweep = 1; sweep <= 3; sweep++) {
+                cluster.sweepArchive(1_000L * sweep);
+              }
+            })
+        .hasMessageContaining("archive_id=" + missingId);
+    assertThat(storage.openArchive().listSegments()).isEqualTo(peer.segments);
+  }
+
+  @Test
   void drillRefusesABackupThatExpiresBeforeItIsPinned() throws Exception {
     MemoryStorage contents = new MemoryStorage();
     ClusterStorage storage = OwnershipRun.createStorage(contents);
