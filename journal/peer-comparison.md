@@ -12,7 +12,7 @@ are in docs/performance.md.
 | Deduplication in the peers | None, and their history has no retries | `FINAL` made scans up to 4 times slower in the first trial, and views would still count retries twice. |
 | Grain of the views | 15 minutes by campaign, else hours | With all six at 15 minutes they took 26 bytes per event at 100M events; now 19, fully merged. Time keys in half-hour zones read raw rows, but the six largest advertisers' dashboards are in whole-hour zones. |
 | Small page cache | A process that occupies memory, and shrinks when others grow | Evicting files does not affect mapped pages, which would favor adrollup. A cgroup needs privileges. |
-| Size | 500M events, with `log_retention=10s` | Three replicas and the live events left 13 of 80 GB free, so the site logs cannot be kept too. |
+| Size | 200M events | With default settings, six copies of them and of the live events leave 8 GB of the disk free. 500M events need `log_retention=10s`. |
 
 ## Tuning ClickHouse's inserts
 
@@ -114,5 +114,72 @@ Running large scans at nice 10 or 19, six or three at a time, was tried at 200M 
 Four scans at nice 7 is a guess near the setting that had worked at 100M events. A server's workload scheduler, and
 views in each advertiser's own days, were not tried.
 
-The current figures come from the next run. A first machine for it was given up before any measurement, because its
+A first machine for the next run was given up before any measurement, because its
 host stole 2.9 cores from busy loops.
+
+## Commit 0dc8fd4 at 500M and 50M events
+
+One run each. The 500M run had `log_retention=10s`, and the host stole 0.5 cores while adrollup loaded it. The current figures
+use 200M events instead, about the most that the disk holds with default settings.
+
+| Target | 500M events | 50M events |
+|---|---|---|
+| Mix p99 at peak ingest at most 0.5 of ClickHouse's | 0.07 | 0.24 |
+| Dashboard p99 at peak ingest at most 0.2 of ClickHouse's | 0.12 | **Missed:** 0.35 |
+| Under 1% refused or over 3 s | 0% | 0% |
+| 5 times ClickHouse's queries/s | 9.5 times | 5.7 times |
+| Scans twice the faster peer's on every shape | 2.3 to 34 times | 2.7 to 16 times |
+| Scans 4 times in geometric mean | 7.0 times | 5.4 times |
+| Ingest per CPU second twice ClickHouse's | **Missed:** 1.25 times | **Missed:** 1.19 times |
+| Raw bytes at most 80% of the smaller peer's | 79% | 80%, within rounding of the limit |
+
+500M events over 35 days, seed 1739156410. adrollup's answers equalled all 3,034 of ClickHouse's and all 1,306 of
+DuckDB's that were compared. Latencies are in milliseconds. The live phases add 165M events.
+
+| | adrollup | ClickHouse 26.7 | DuckDB 2.0 |
+|---|---|---|---|
+| **1.5M events/s and 5 queries/s,** 60 s: events/s accepted | 1,500,000 | 1,529,000 | |
+| Mix p50 / p99 | 17 / 210 | 53 / 2,969 | |
+| p99 of dashboards / large advertiser / others | 82 / 492 / 82 | 704 / 9,171 / 858 | |
+| Refused or over 3 s | 0% | 1.0% | |
+| **1.5M events/s and 100 queries/s,** 20 s: events/s accepted | 1,501,000 | 750,000 | |
+| Mix p50 / p99 | 28 / 536 | 694 / refused | |
+| p99 of dashboards / large advertiser / others | 449 / 947 / 429 | 3,693 / refused / refused | |
+| Refused or over 3 s | 0% | 6.9% | |
+| **No ingest:** first-time p50 / p99 | 14 / 165 | 29 / 1,498 | 30 / 615 |
+| Its p99 of the large advertiser / others | 387 / 102 | 2,461 / 621 | 1,343 / 481 |
+| Repeated p50 / p99 | 11 / 180 | 28 / 1,630 | 29 / 675 |
+| Its p99 of the large advertiser / others | 445 / 74 | 2,405 / 645 | 1,370 / 431 |
+| Dashboard queries/s within a 300 ms p99 | 1,131 | 119 | |
+| **4 GiB page cache:** first-time p50 / p99 | 33 / 1,451 | 40 / 1,349 | |
+| Its p99 of the large advertiser / others | 2,240 / 653 | 5,012 / 437 | |
+| MB read per query | 14 | 39 | |
+| **Raw scans** of 150M rows, million rows per CPU second: by country and device | 134 | 25 | 57 |
+| By publisher | 121 | 9.4 | 13 |
+| Selective filter | 203 | 28 | 88 |
+| Unselective filter | 132 | 20 | 44 |
+| All eleven dimensions | 34 | 0.6 | 1.0 |
+| By creative and placement | 74 | 1.8 | 3.4 |
+| **Events per CPU second:** live / backfill | 151,000 / 132,000 | 121,000 / 91,000 | not run / 137,000 |
+| **Bytes per event:** raw with dictionaries | 27.0 | 34.0 | 38.7 |
+| Rollups / deduplication filters | 4.7 / 2.0 | 11.2 / none | none |
+
+- The latency ratios use 5 queries/s, since 100 overload ClickHouse. That is 300 queries, so a p99 is among the four slowest.
+- With a small page cache, adrollup has no advantage at p99, and is slower for small advertisers.
+- adrollup's ingest cost covers 21 nodes, six copies and deduplication, at 5,000 events a request. ClickHouse's covers
+  one copy at 250,000. Equal sizes (`--batch-size`) were not measured.
+- Repeated queries use no result cache in any system.
+
+A tenth of the data, seed 1654032481, with 1,772 and 1,306 equal answers:
+
+| | adrollup | ClickHouse 26.7 | DuckDB 2.0 |
+|---|---|---|---|
+| **1.5M events/s and 30 queries/s,** 30 s: events/s accepted | 1,493,000 | 1,508,000 | |
+| Mix p50 / p99 | 14 / 96 | 42 / 397 | |
+| p99 of dashboards / large advertiser / others | 80 / 158 / 54 | 225 / 1,009 / 182 | |
+| **No ingest:** first-time p50 / p99 | 12 / 126 | 22 / 174 | 11 / 93 |
+| Repeated p50 / p99 | 9 / 50 | 20 / 192 | 11 / 120 |
+| Dashboard queries/s within a 300 ms p99 | 2,691 | 476 | |
+| **Raw scans** of 15M rows, in the order above | 131, 80, 173, 99, 12, 44 | 21, 7.1, 24, 16, 0.8, 2.1 | 46, 11, 65, 31, 1.2, 2.8 |
+| **Events per CPU second:** live / backfill | 124,000 / 104,000 | 104,000 / 84,000 | not run / 136,000 |
+| **Bytes per event:** raw / rollups | 28.2 / 3.8 | 35.3 / 23.1 | 40.0 / none |
