@@ -8,11 +8,12 @@ import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Lane;
 import com.caravel.adrollup.transport.Message;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 
 /** One copy from a snapshot that a peer has pinned. Event loop only. */
 abstract sealed class Repair permits FileRepair, RowRepair {
   private static final long INITIAL_TIMEOUT_MS = 3_000;
-  private static final long MAX_TIMEOUT_MS = 600_000;
+  private static final int MAX_RETRY_COUNT = 8;
 
   final ReplicaContext context;
   final long sessionId;
@@ -74,11 +75,11 @@ abstract sealed class Repair permits FileRepair, RowRepair {
 
   /** Calls an idempotent endpoint, with longer and longer timeouts while the peer is reachable. */
   final <Q, R> CompletableFuture<Message<R>> callSource(Endpoint<Q, R> endpoint, Q request) {
-    return callSource(endpoint, request, INITIAL_TIMEOUT_MS);
+    return callSource(endpoint, request, INITIAL_TIMEOUT_MS, 0);
   }
 
   private <Q, R> CompletableFuture<Message<R>> callSource(
-      Endpoint<Q, R> endpoint, Q request, long timeoutMs) {
+      Endpoint<Q, R> endpoint, Q request, long timeoutMs, int retryCount) {
     Lane lane = endpoint.equals(ReplicaProtocol.READ_FILE) ? Lane.FILES : Lane.BACKLOG;
     return context
         .environment()
@@ -86,11 +87,15 @@ abstract sealed class Repair permits FileRepair, RowRepair {
         .call(source.getNodeName(), lane, endpoint, Message.of(request), timeoutMs)
         .exceptionallyCompose(
             failure -> {
-              boolean alive = timeoutMs == INITIAL_TIMEOUT_MS || source.isReachable();
+              Throwable cause = Futures.unwrap(failure);
+              // A refused connection fails at once. If it doubled the timeout, a message that was
+              // lost after a few of those would stall the copy for minutes.
+              long nextTimeoutMs = cause instanceof TimeoutException ? 2 * timeoutMs : timeoutMs;
+              boolean alive = retryCount == 0 || source.isReachable();
               return alive
-                      && timeoutMs < MAX_TIMEOUT_MS
-                      && !(Futures.unwrap(failure) instanceof ServiceException)
-                  ? callSource(endpoint, request, 2 * timeoutMs)
+                      && retryCount < MAX_RETRY_COUNT
+                      && !(cause instanceof ServiceException)
+                  ? callSource(endpoint, request, nextTimeoutMs, retryCount + 1)
                   : CompletableFuture.failedFuture(failure);
             });
   }

@@ -14,6 +14,7 @@ import com.caravel.adrollup.store.ShardStore;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -62,6 +63,31 @@ class RepairTest {
       assertThat(fixture.getReplica(name).getStore().getStatus().foldTotals().addedCount())
           .isZero();
     }
+  }
+
+  @Test
+  void resumesCopyWhenARequestIsLostAfterRefusedConnections() {
+    fixture.writeFor(10_000);
+    simulation.runFor(15_000);
+    long rawBytes = fixture.getReplica(nodeName).getStore().getStatus().rawBytes();
+    List<String> peers = List.of(fixture.getCandidate(0), fixture.getCandidate(1));
+    LongSupplier sentBytes = () -> peers.stream().mapToLong(simulation.getNetwork()::getSentBytes).sum();
+    long initialBytes = sentBytes.getAsLong();
+    machine.replaceDisk(new SimulatedDisk(1));
+    fixture.startNode(nodeName);
+    simulation.runUntil(() -> sentBytes.getAsLong() > initialBytes + rawBytes, 5_000);
+
+    peers.forEach(name -> simulation.getMachine(name).kill());
+    // Each refusal takes about 3 ms, and the call gives up after nine.
+    simulation.runFor(17);
+    simulation.getNetwork().setPartitioned(List.of(nodeName), peers, true);
+    simulation.runFor(100);
+    simulation.getNetwork().unblockAll();
+    peers.forEach(fixture::startNode);
+    simulation.runFor(20_000);
+
+    assertThat(fixture.getReplica(nodeName).getStatus().ready()).isTrue();
+    fixture.awaitConvergence(2_000);
   }
 
   @Test
