@@ -92,9 +92,7 @@ abstract sealed class Repair permits FileRepair, RowRepair {
               // lost after a few of those would stall the copy for minutes.
               long nextTimeoutMs = cause instanceof TimeoutException ? 2 * timeoutMs : timeoutMs;
               boolean alive = retryCount == 0 || source.isReachable();
-              return alive
-                      && retryCount < MAX_RETRY_COUNT
-                      && !(cause instanceof ServiceException)
+              return alive && retryCount < MAX_RETRY_COUNT && !(cause instanceof ServiceException)
                   ? callSource(endpoint, request, nextTimeoutMs, retryCount + 1)
                   : CompletableFuture.failedFuture(failure);
             });

@@ -71,7 +71,8 @@ class RepairTest {
     simulation.runFor(15_000);
     long rawBytes = fixture.getReplica(nodeName).getStore().getStatus().rawBytes();
     List<String> peers = List.of(fixture.getCandidate(0), fixture.getCandidate(1));
-    LongSupplier sentBytes = () -> peers.stream().mapToLong(simulation.getNetwork()::getSentBytes).sum();
+    LongSupplier sentBytes =
+        () -> peers.stream().mapToLong(simulation.getNetwork()::getSentBytes).sum();
     long initialBytes = sentBytes.getAsLong();
     machine.replaceDisk(new SimulatedDisk(1));
     fixture.startNode(nodeName);
