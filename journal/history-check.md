@@ -148,6 +148,23 @@ Seed 3300280 with `--tiers` failed at commit e4ba903, among the first 300 tried.
 refused queries at once, but its readiness is as of its last poll. The convergence check therefore pinned a snapshot of the corrupt store,
 which threw. A corrupt store now counts as not converged, within the same 120 s. A second person confirmed that this is as strict.
 
+## Runs at commit 699e6c6
+
+| Run | Seed | Observations |
+|---|---|---|
+| As the second trial above | 5891861353758420588 | Passed. Its six intervals of 10 s accepted 0.72, 0.73, 0.57, 1.30, 1.25 and 1.14M events/s. Two central faults came in the first 9 s, while all code was cold, which may explain the difference from the trial. The split took 99 s. No query got `shard_unavailable`, the 8 retained backups verified, and no node logged a difference. The backups were on a memory file system. |
+| Two power losses, after 22 s and 16 s of load, with home replicas and striped mirrors | -3445628927600608957 at first | Passed. The nodes' own unsynced log files lost all earlier lines. |
+
+## A repair's timeout after refused connections
+
+Of about 48,000 new seeds at that commit, 7080027 and 7201557 (`--tiers`) failed `CONVERGENCE`: an empty replica's file copy
+stayed at 0 bytes for 120 s after all faults had ended. No answer was wrong.
+
+A repair doubled its timeout after every failure. When the source had just been killed, refused connections raised it from 3 s to
+768 s within 25 ms, before the peer's poll noticed. If a message was then lost, the copy waited for the whole timeout, and the replica
+folded nothing meanwhile. Now only a timeout doubles it, with the same number of retries. Both seeds pass, and a case in
+`RepairTest` fails without the change. The mirror's fetches already had this rule.
+
 ## Assumptions about fsync and memory mapping
 
 - Data files and their directories are synced before a manifest names them. No failed fsync is retried on the same data.
