@@ -165,6 +165,16 @@ A repair doubled its timeout after every failure. When the source had just been 
 folded nothing meanwhile. Now only a timeout doubles it, with the same number of retries. Both seeds pass, and a case in
 `RepairTest` fails without the change. The mirror's fetches already had this rule.
 
+## A crash while a log file is salvaged
+
+Of 100,000 further seeds after that fix, 8049701 failed `DURABILITY`. An injected bit flip had destroyed the last record of a sealed
+log file. The node truncated the file, and crashed before it renamed it. Recovery trusts the range in a sealed file's name, so the
+node listed the batch until it read the file again. No flipped bit remained, so the simulator counted the disk as intact.
+
+The exposure is that of any corruption that has not been detected yet: the group has one copy fewer than it reports. The check
+stays as it is. The remedy is to rename the file to `.open` before the truncation, since recovery reads open files. With it, that seed,
+250 new ones and the `log` module's tests pass.
+
 ## Assumptions about fsync and memory mapping
 
 - Data files and their directories are synced before a manifest names them. No failed fsync is retried on the same data.
