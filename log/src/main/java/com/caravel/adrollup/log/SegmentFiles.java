@@ -158,12 +158,19 @@ final class SegmentFiles {
   }
 
   private void truncateFile(Segment original, Segment truncated) throws IOException {
-    try (DiskFile file = disk.open(original.getPath())) {
+    String path = original.getPath();
+    if (original.sealed() && truncated.end() < original.end()) {
+      // Recovery trusts the range in a sealed file's name, but reads an open file.
+      path = new Segment(original.stream(), original.start(), original.start(), 0, false).getPath();
+      disk.rename(original.getPath(), path);
+      disk.syncDirectory(Segment.DIRECTORY);
+    }
+    try (DiskFile file = disk.open(path)) {
       file.truncate(truncated.sizeBytes());
       file.sync();
     }
-    if (!original.getPath().equals(truncated.getPath())) {
-      disk.rename(original.getPath(), truncated.getPath());
+    if (!path.equals(truncated.getPath())) {
+      disk.rename(path, truncated.getPath());
     }
   }
 
