@@ -122,3 +122,6 @@ successive rebuilds, against 76 ms before the first. The profile showed two bugs
   also runs the merge.
 - It raised the reported load only at its next poll after the catch-up. Scans reached the cold engine then, used 11 cores for half a second, and two reports took 1.5 s.
 
+
+With both fixed, report p99 in the 12 s after readiness was 69, 79 and 98 ms in three runs, against 69, 37 and 111 ms before the
+rebuild. The copy reached 15 to 25% of that machine's disk speed.
