@@ -1,7 +1,7 @@
 # Acknowledgement latency against Kafka
 
 **Problem.** The site log replaces Kafka. Its target is an acknowledgement p99 of at most half of
-Kafka's, at equal load and with fsync before the acknowledgement. **At commit 541e88a the target is
+Kafka's, at equal load and with fsync before the acknowledgement. **At commit 699e6c6 the target is
 missed at both loads.** The last section has the current figures.
 
 ## Method
@@ -30,7 +30,7 @@ The work differs in both directions:
 
 ## Results
 
-A 32-core AMD EPYC virtual machine, all processes on one ext4 disk, on which a synchronous 64 KB
+Commit 541e88a on a 32-core AMD EPYC virtual machine, all processes on one ext4 disk, on which a synchronous 64 KB
 write takes 0.28 to 0.38 ms. Each cell has three runs with different seeds, in milliseconds. A run
 times 3,000 or 4,500 requests, so its p99 rests on 30 or 45 samples. The second load is the largest
 site's peak.
@@ -77,3 +77,18 @@ between runs, for a reason that was not found, so neither verdict is firm.
 
 Timers in a site node during an earlier run split a request of 1,000 events into 0.1 ms to receive, 1.4 ms to parse and
 1.8 ms to append. One fsync took 0.6 ms at the median and 1.4 to 5.3 ms at p99, so the tail is mostly the shared disk's.
+
+## Commit 699e6c6
+
+The same command, three runs with new seeds, on an otherwise idle 32-core machine whose host stole under 0.03 cores:
+
+| Events/s, per request | System | p50 | p99 | p99 ratio |
+|---|---|---|---|---|
+| 30,000, 100 | adrollup | 3.1, 3.9, 3.4 | 7.9, 10.0, 8.5 | 0.97, 1.11, 0.86 |
+| | Kafka, lz4 | 4.3, 3.1, 3.6 | 8.2, 9.1, 9.9 | |
+| 450,000, 1,000 | adrollup | 6.2, 7.2, 6.7 | 19.6, 20.5, 19.9 | 1.30, 1.42, 1.15 |
+| | Kafka, lz4 | 8.9, 7.8, 8.2 | 15.1, 14.4, 17.3 | |
+
+**All six measurements miss the target.** adrollup's p99 is about Kafka's at the lower load, and worse at the higher. Kafka's own
+p99 is about a third lower than in the runs of c18d89e, so the machines differ. The two commits were not run alternately,
+and whether adrollup became slower is unknown.

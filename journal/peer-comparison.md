@@ -183,3 +183,11 @@ A tenth of the data, seed 1654032481, with 1,772 and 1,306 equal answers:
 | **Raw scans** of 15M rows, in the order above | 131, 80, 173, 99, 12, 44 | 21, 7.1, 24, 16, 0.8, 2.1 | 46, 11, 65, 31, 1.2, 2.8 |
 | **Events per CPU second:** live / backfill | 124,000 / 104,000 | 104,000 / 84,000 | not run / 136,000 |
 | **Bytes per event:** raw / rollups | 28.2 / 3.8 | 35.3 / 23.1 | 40.0 / none |
+
+## Open questions at commit 699e6c6
+
+- adrollup's p99 at 100 queries/s was 2,816 ms in one run and 257 ms in a repetition, while the load driver's collector paused
+  for 3.8 and 0.3 s. In the repetition, free memory fell to 1 GB just as that phase began, and the kernel's counters of direct
+  reclaim and compaction stalls rose. Memory pressure may thus have stalled both the driver and the nodes; this was not tested.
+- ClickHouse's live ingest has given 87,000 to 144,000 events per CPU second at one request size. The size of the history and
+  the length of the phase changed together, so their effects on its merges are not separated.
