@@ -80,3 +80,16 @@ did not justify writing every byte twice. That file system had no journal; one w
 
 In the run that compared JVM options, the load reached 1.5M events/s after 2 s. The replicas' lag, sampled every 5 s,
 peaked at 7.6 s and was 0.4 s two samples later. That was before the final JVM options.
+
+## Fast uploads starved other requests
+
+`OperationsIT` once exceeded its 5 s connect timeout beside eight large uploads. A virtual thread that decrypts a fast sender's
+body never blocks, so two of them occupied both carrier threads. Six 40 MB uploads over TLS, to a node on 2 cores with C1 only:
+
+| Option | Another client's handshake | Slowest upload |
+|---|---|---|
+| Before | 2.1 to 3.5 s | Not recorded |
+| `Thread.yield()` every 256 KB | 0.1 to 3.1 s | 4.6 s |
+| Large bodies are read on all but one core (chosen) | 20 to 44 ms | 6.4 and 7.1 s |
+
+The cost on a large machine was not measured.

@@ -5,14 +5,22 @@ import com.caravel.adrollup.model.error.ServiceException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.util.thread.Invocable;
+import org.jspecify.annotations.Nullable;
 
 /** A request body with a size limit and a minimum rate. Not thread-safe. */
 final class RequestBody extends InputStream {
   private static final long MAX_DISCARDED_BYTES = 256L << 20;
+  private static final int LARGE_BODY_BYTES = 256 << 10;
+
+  // Virtual threads are not preempted, and decrypting a fast sender's body never blocks. The limit
+  // leaves one carrier thread to other requests and TLS handshakes (journal/site-cost.md).
+  private static final Semaphore LARGE_READ_PERMITS =
+      new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() - 1), true);
 
   private final Request request;
   private final TransferTimer timer;
@@ -84,13 +92,13 @@ final class RequestBody extends InputStream {
     started = true;
     failed = true;
     releaseChunk();
-    Content.Chunk next = request.read();
+    Content.Chunk next = pollChunk();
     while (next == null) {
       CompletableFuture<Boolean> readable = new CompletableFuture<>();
       request.demand(
           Invocable.from(Invocable.InvocationType.NON_BLOCKING, () -> readable.complete(true)));
       timer.awaitClient(readable);
-      next = request.read();
+      next = pollChunk();
     }
     if (Content.Chunk.isFailure(next)) {
       throw next.getFailure() instanceof TimeoutException
@@ -100,6 +108,19 @@ final class RequestBody extends InputStream {
     chunk = next;
     timer.addBytes(next.remaining());
     failed = false;
+  }
+
+  /** Returns the next chunk, or null if the client has not sent one yet. */
+  private Content.@Nullable Chunk pollChunk() {
+    if (timer.getByteCount() < LARGE_BODY_BYTES) {
+      return request.read();
+    }
+    LARGE_READ_PERMITS.acquireUninterruptibly();
+    try {
+      return request.read();
+    } finally {
+      LARGE_READ_PERMITS.release();
+    }
   }
 
   private void releaseChunk() {
