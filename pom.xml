@@ -4,35 +4,35 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>com.caravel.adrollup</groupId>
   <artifactId>adrollup-parent</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
   <description>Exactly-once transport, rollup and reporting of ad events from several sites</description>
 
   <modules>
-    <module>model</module>
-    <module>transport</module>
-    <module>simulation</module>
-    <module>workload</module>
-    <module>client</module>
-    <module>kafka</module>
-    <module>ingest</module>
-    <module>log</module>
-    <module>mirror</module>
-    <module>store</module>
-    <module>replica</module>
-    <module>control</module>
-    <module>engine</module>
-    <module>query</module>
-    <module>export</module>
-    <module>metadata</module>
-    <module>reconcile</module>
-    <module>backup</module>
-    <module>dashboard</module>
-    <module>server</module>
-    <module>cli</module>
-    <module>testing</module>
-    <module>fuzzing</module>
-    <module>benchmarks</module>
+    <module>common/model</module>
+    <module>common/transport</module>
+    <module>tools/simulation</module>
+    <module>tools/workload</module>
+    <module>clients/client</module>
+    <module>clients/kafka</module>
+    <module>site/ingest</module>
+    <module>site/log</module>
+    <module>central/mirror</module>
+    <module>central/store</module>
+    <module>central/replica</module>
+    <module>services/control</module>
+    <module>central/engine</module>
+    <module>central/query</module>
+    <module>central/export</module>
+    <module>services/metadata</module>
+    <module>services/reconcile</module>
+    <module>services/backup</module>
+    <module>app/dashboard</module>
+    <module>app/server</module>
+    <module>app/cli</module>
+    <module>tools/testing</module>
+    <module>tools/fuzzing</module>
+    <module>tools/benchmarks</module>
   </modules>
 
   <properties>
@@ -118,7 +118,7 @@
                 <goal>copy</goal>
               </goals>
               <configuration>
-                <outputDirectory>${project.basedir}/../target/dist/${distribution.directory}</outputDirectory>
+                <outputDirectory>${project.basedir}/../../target/dist/${distribution.directory}</outputDirectory>
                 <includeScope>runtime</includeScope>
                 <overWriteReleases>true</overWriteReleases>
                 <silent>true</silent>

@@ -46,13 +46,13 @@ build_if_stale() {
   mkdir -p "$distribution_directory"
   (
     if command -v flock >/dev/null; then flock 9; fi
-    if [[ -f $stamp_file && -z $(find "$project_directory"/{pom.xml,*/pom.xml,*/src/main} \
+    if [[ -f $stamp_file && -z $(find "$project_directory"/{pom.xml,*/*/pom.xml,*/*/src/main} \
       -newer "$stamp_file" -print -quit) ]]; then
       exit 0
     fi
     echo "Building adrollup..." >&2
     rm -rf "${distribution_directory:?}/$2"
-    run_maven --quiet --threads 1C --projects "$1" --also-make -Dmaven.test.skip package >&2
+    run_maven --quiet --threads 1C --projects ":adrollup-$1" --also-make -Dmaven.test.skip package >&2
     touch "$stamp_file"
   ) 9>"$distribution_directory/.lock"
 }
@@ -66,7 +66,7 @@ launch_class() {
 
 # Usage: exec_java SUBDIRECTORY [JVM_OPTION]... MAIN_CLASS [ARGUMENT]...
 exec_java() {
-  local options_file=$project_directory/cli/src/main/resources/jvm.options
+  local options_file=$project_directory/app/cli/src/main/resources/jvm.options
   [[ -f $options_file ]] || options_file=$project_directory/lib/jvm.options
   # shellcheck disable=SC2086 # ADROLLUP_JAVA_OPTS holds several options.
   exec "$JAVA_HOME/bin/java" "@$options_file" ${ADROLLUP_JAVA_OPTS:-} \

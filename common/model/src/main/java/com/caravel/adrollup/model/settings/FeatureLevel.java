@@ -1,0 +1,37 @@
+package com.caravel.adrollup.model.settings;
+
+/**
+ * The cluster-wide number that says which disk and wire formats nodes may write.
+ *
+ * <p>A build reads the formats of every level up to {@link #LATEST}, but sends other nodes only
+ * those of the topology's level. The operator raises the level once every node runs a build that
+ * supports it. It never falls.
+ */
+public final class FeatureLevel {
+  /** The formats of release 0.1.0, whose topologies have no level. */
+  public static final int RELEASE_0_1 = 1;
+
+  /** The formats of release 0.2.0. */
+  public static final int RELEASE_0_2 = 2;
+
+  /** The highest level that this build supports, and the level of a new cluster. */
+  public static final int LATEST = RELEASE_0_2;
+
+  /** A setting, not a topology field, because release 0.1.0 rejects unknown fields. */
+  public static final Setting<Integer> SETTING =
+      Setting.ofInt("feature_level", RELEASE_0_1, "The formats that nodes may write.");
+
+  private FeatureLevel() {}
+
+  /** Returns whether every node of a cluster with these settings reads the formats of level. */
+  public static boolean isEnabled(Settings settings, int level) {
+    return settings.get(SETTING) >= level;
+  }
+
+  /** Returns the settings of a new cluster: at {@link #LATEST}, unless settings has a level. */
+  public static Settings applyInitialLevel(Settings settings) {
+    return Settings.DEFAULTS
+        .with(SETTING.key(), Integer.toString(LATEST))
+        .withAll(settings.asMap());
+  }
+}
