@@ -208,6 +208,11 @@ public final class EventRecord {
     return values[field.index];
   }
 
+  /** Returns whether the input or a stated default gave field a value that is not null. */
+  public boolean hasValue(EventField field) {
+    return (presentBits & (1 << field.index)) != 0;
+  }
+
   /** Returns a string field. */
   public String getString(EventField field) {
     return new String(stringSources[field.index], stringStarts[field.index], getInt(field), UTF_8);

@@ -3,49 +3,33 @@ package com.caravel.adrollup.cli.load;
 import com.caravel.adrollup.client.AdEvent;
 import com.caravel.adrollup.client.EventProducer;
 import com.caravel.adrollup.client.SendResult;
-import com.caravel.adrollup.ingest.EventField;
-import com.caravel.adrollup.ingest.EventFiles;
 import com.caravel.adrollup.ingest.EventRecord;
 import com.caravel.adrollup.ingest.EventSink;
 import com.caravel.adrollup.ingest.LineError;
 import com.caravel.adrollup.model.error.ServiceException;
-import com.caravel.adrollup.model.event.EventType;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Passes the events of input files to a producer, and attributes results to their lines. */
 final class FileLoader {
-  private static final List<AdEvent.Type> TYPES_BY_CODE =
-      IntStream.range(0, EventType.COUNT)
-          .mapToObj(code -> AdEvent.Type.valueOf(EventType.fromCode(code).name()))
-          .toList();
-
   private static final int PROGRESS_INTERVAL_ROWS = 1024;
 
   private final LoadInputs inputs;
-  private final EventFiles reader;
   private final EventProducer producer;
   private final RejectionLog rejections;
   private final PrintWriter errorOutput;
   private final AtomicReference<@Nullable SendResult> firstFailure = new AtomicReference<>();
 
   FileLoader(
-      LoadInputs inputs,
-      EventFiles reader,
-      EventProducer producer,
-      RejectionLog rejections,
-      PrintWriter errorOutput) {
+      LoadInputs inputs, EventProducer producer, RejectionLog rejections, PrintWriter errorOutput) {
     this.inputs = inputs;
-    this.reader = reader;
     this.producer = producer;
     this.rejections = rejections;
     this.errorOutput = errorOutput;
@@ -75,41 +59,15 @@ final class FileLoader {
 
   private boolean loadFile(Path file) {
     try {
-      reader.readEvents(
-          inputs.openFile(file),
-          file.equals(LoadInputs.STANDARD_INPUT) ? null : file,
-          new ProducerSink(file));
+      inputs.readFile(file, new ProducerSink(file));
       return true;
     } catch (IOException | ServiceException e) {
       errorOutput.println(
           file
               + ": not read to its end: "
-              + RejectionLog.nameOptions(Objects.requireNonNullElse(e.getMessage(), e.toString())));
+              + InputOptions.nameOptions(Objects.requireNonNullElse(e.getMessage(), e.toString())));
       return false;
     }
-  }
-
-  private static AdEvent convertEvent(EventRecord event) {
-    return new AdEvent(
-            event.getString(EventField.EVENT_ID),
-            event.getLong(EventField.EVENT_TIME),
-            TYPES_BY_CODE.get((int) event.getLong(EventField.TYPE)),
-            event.getLong(EventField.ADVERTISER))
-        .setCampaign(event.getLong(EventField.CAMPAIGN))
-        .setAdGroup(event.getLong(EventField.AD_GROUP))
-        .setCreative(event.getLong(EventField.CREATIVE))
-        .setPublisher(event.getString(EventField.PUBLISHER))
-        .setPlacement(event.getString(EventField.PLACEMENT))
-        .setCountry(event.getString(EventField.COUNTRY))
-        .setRegion(event.getString(EventField.REGION))
-        .setDevice(event.getString(EventField.DEVICE))
-        .setOs(event.getString(EventField.OS))
-        .setBrowser(event.getString(EventField.BROWSER))
-        .setAdFormat(event.getString(EventField.AD_FORMAT))
-        .setCostMicros(event.getLong(EventField.COST_MICROS))
-        .setRevenueMicros(event.getLong(EventField.REVENUE_MICROS))
-        .setRevision((int) event.getLong(EventField.REVISION))
-        .setVoid(event.getLong(EventField.VOID) != 0);
   }
 
   private final class ProducerSink implements EventSink {
@@ -134,7 +92,7 @@ final class FileLoader {
       if (recordCount > 0 && line % PROGRESS_INTERVAL_ROWS == 0) {
         inputs.setFractionRead(file, (double) line / recordCount);
       }
-      AdEvent event = convertEvent(record);
+      AdEvent event = LoadInputs.convertEvent(record);
       var _ = producer.send(event).thenAccept(result -> handleResult(line, event, result));
     }
 

@@ -1,31 +1,18 @@
 package com.caravel.adrollup.cli.load;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.caravel.adrollup.cli.ConnectionOptions;
 import com.caravel.adrollup.client.Compression;
 import com.caravel.adrollup.client.ConnectionConfig;
 import com.caravel.adrollup.client.EventProducer;
 import com.caravel.adrollup.client.ProducerOptions;
-import com.caravel.adrollup.ingest.DateOrder;
-import com.caravel.adrollup.ingest.EventField;
-import com.caravel.adrollup.ingest.EventFiles;
-import com.caravel.adrollup.ingest.InputFormat;
-import com.caravel.adrollup.ingest.ReadOptions;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.server.auth.Scope;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.ZoneId;
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -45,55 +32,12 @@ import picocli.CommandLine.Spec;
 public final class LoadCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private ConnectionOptions connection;
+  @Mixin private InputOptions inputOptions;
 
   @Parameters(
       paramLabel = "PATH",
       description = "Files, directories, or - for standard input (the default).")
   private List<Path> paths = new ArrayList<>();
-
-  @Option(
-      names = "--format",
-      paramLabel = "FORMAT",
-      description =
-          "csv, ndjson or json. Default: by extension or first character. Parquet is always detected.")
-  private @Nullable InputFormat format;
-
-  @Option(
-      names = "--map",
-      paramLabel = "COLUMN=FIELD",
-      description = "Read an input column as an event field, such as ts=event_time.")
-  private Map<String, EventField> fieldsByColumn = new LinkedHashMap<>();
-
-  @Option(
-      names = "--default",
-      paramLabel = "FIELD=VALUE",
-      description = "A value for records that lack the field, such as type=click.")
-  private Map<EventField, String> defaultValues = new LinkedHashMap<>();
-
-  @Option(
-      names = "--ignore-fields",
-      paramLabel = "COLUMN",
-      split = ",",
-      description = "Input columns to drop. Any other unknown column is an error.")
-  private Set<String> ignoredFields = new HashSet<>();
-
-  @Option(
-      names = "--time-zone",
-      paramLabel = "ZONE",
-      description = "The zone of times without an offset, such as Europe/Berlin.")
-  private @Nullable ZoneId timeZone;
-
-  @Option(
-      names = "--date-order",
-      paramLabel = "ORDER",
-      description = "dmy or mdy, for CSV dates such as 01/02/2027.")
-  private DateOrder dateOrder = DateOrder.UNSPECIFIED;
-
-  @Option(
-      names = "--charset",
-      paramLabel = "NAME",
-      description = "The character encoding of text. Default: UTF-8.")
-  private Charset charset = UTF_8;
 
   @Option(
       names = "--rejected-file",
@@ -119,21 +63,16 @@ public final class LoadCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     PrintWriter errorOutput = spec.commandLine().getErr();
-    LoadInputs inputs = LoadInputs.findInputs(paths, rejectedFile, errorOutput);
+    LoadInputs inputs = inputOptions.findInputs(paths, rejectedFile, errorOutput);
     ConnectionConfig config = connection.createConfig(NodeRole.SITE, Scope.BACKFILL);
     ProducerOptions producerOptions =
         ProducerOptions.forBulkTransfer()
             .setCompression(compression)
             .setDeliveryTimeout(timeout)
             .setWarningHandler(errorOutput::println);
-    EventFiles reader =
-        new EventFiles(
-            format,
-            charset,
-            new ReadOptions(ignoredFields, fieldsByColumn, defaultValues, timeZone, dateOrder));
     try (RejectionLog rejections = new RejectionLog(rejectedFile, errorOutput);
         EventProducer producer = new EventProducer(config, producerOptions)) {
-      FileLoader loader = new FileLoader(inputs, reader, producer, rejections, errorOutput);
+      FileLoader loader = new FileLoader(inputs, producer, rejections, errorOutput);
       LoadProgress progress = new LoadProgress(inputs, producer, rejections);
       boolean isComplete;
       try (progress) {

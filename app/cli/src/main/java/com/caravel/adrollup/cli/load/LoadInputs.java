@@ -1,6 +1,11 @@
 package com.caravel.adrollup.cli.load;
 
+import com.caravel.adrollup.client.AdEvent;
+import com.caravel.adrollup.ingest.EventField;
 import com.caravel.adrollup.ingest.EventFiles;
+import com.caravel.adrollup.ingest.EventRecord;
+import com.caravel.adrollup.ingest.EventSink;
+import com.caravel.adrollup.model.event.EventType;
 import java.io.FileInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -16,24 +21,33 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The files of one load, and how much of them has been read. */
-final class LoadInputs {
+public final class LoadInputs {
   static final Path STANDARD_INPUT = Path.of("-");
 
+  private static final List<AdEvent.Type> TYPES_BY_CODE =
+      IntStream.range(0, EventType.COUNT)
+          .mapToObj(code -> AdEvent.Type.valueOf(EventType.fromCode(code).name()))
+          .toList();
+
   private final Map<Path, Long> sizesByFile;
+  private final EventFiles reader;
   private final AtomicLong readByteCount = new AtomicLong();
   private long openedByteCount;
 
-  private LoadInputs(Map<Path, Long> sizesByFile) {
+  private LoadInputs(Map<Path, Long> sizesByFile, EventFiles reader) {
+    this.reader = reader;
     this.sizesByFile = sizesByFile;
   }
 
   /** Expands directories, and fails before anything is sent if a path does not exist. */
   static LoadInputs findInputs(
-      List<Path> paths, @Nullable Path rejectedFile, PrintWriter errorOutput) throws IOException {
+      List<Path> paths, @Nullable Path rejectedFile, EventFiles reader, PrintWriter errorOutput)
+      throws IOException {
     Map<Path, Long> sizesByFile = new LinkedHashMap<>();
     for (Path path : paths.isEmpty() ? List.of(STANDARD_INPUT) : paths) {
       if (path.equals(STANDARD_INPUT)) {
@@ -54,15 +68,44 @@ final class LoadInputs {
               + paths
               + (rejectedFile == null ? "" : ", apart from --rejected-file"));
     }
-    return new LoadInputs(sizesByFile);
+    return new LoadInputs(sizesByFile, reader);
   }
 
-  Set<Path> getFiles() {
+  public Set<Path> getFiles() {
     return sizesByFile.keySet();
   }
 
+  /** Passes each record of file, one of {@link #getFiles}, to sink. */
+  public void readFile(Path file, EventSink sink) throws IOException {
+    reader.readEvents(openFile(file), file.equals(STANDARD_INPUT) ? null : file, sink);
+  }
+
+  /** Returns a copy of event that stays valid after {@link EventSink#acceptEvent}. */
+  public static AdEvent convertEvent(EventRecord event) {
+    return new AdEvent(
+            event.getString(EventField.EVENT_ID),
+            event.getLong(EventField.EVENT_TIME),
+            TYPES_BY_CODE.get((int) event.getLong(EventField.TYPE)),
+            event.getLong(EventField.ADVERTISER))
+        .setCampaign(event.getLong(EventField.CAMPAIGN))
+        .setAdGroup(event.getLong(EventField.AD_GROUP))
+        .setCreative(event.getLong(EventField.CREATIVE))
+        .setPublisher(event.getString(EventField.PUBLISHER))
+        .setPlacement(event.getString(EventField.PLACEMENT))
+        .setCountry(event.getString(EventField.COUNTRY))
+        .setRegion(event.getString(EventField.REGION))
+        .setDevice(event.getString(EventField.DEVICE))
+        .setOs(event.getString(EventField.OS))
+        .setBrowser(event.getString(EventField.BROWSER))
+        .setAdFormat(event.getString(EventField.AD_FORMAT))
+        .setCostMicros(event.getLong(EventField.COST_MICROS))
+        .setRevenueMicros(event.getLong(EventField.REVENUE_MICROS))
+        .setRevision((int) event.getLong(EventField.REVISION))
+        .setVoid(event.getLong(EventField.VOID) != 0);
+  }
+
   /** Opens the next file. All earlier ones then count as completely read. */
-  InputStream openFile(Path file) throws IOException {
+  private InputStream openFile(Path file) throws IOException {
     readByteCount.set(openedByteCount);
     openedByteCount += sizesByFile.getOrDefault(file, 0L);
     return new FilterInputStream(

@@ -38,7 +38,8 @@ final class RejectionLog implements AutoCloseable {
   synchronized void addRejection(Path source, LineError error, Supplier<String> recordText) {
     countsByCode.merge(error.code(), 1L, Long::sum);
     if (++count <= MAX_PRINTED_ERRORS) {
-      errorOutput.println(source + ":" + error.line() + ": " + nameOptions(error.detail()));
+      errorOutput.println(
+          source + ":" + error.line() + ": " + InputOptions.nameOptions(error.detail()));
     }
     if (file != null && writeError == null) {
       ObjectNode entry =
@@ -71,14 +72,6 @@ final class RejectionLog implements AutoCloseable {
                   ? ". --rejected-file lists them all."
                   : ". All are in " + file + "."));
     }
-  }
-
-  /** Replaces the HTTP parameters that an error suggests with this command's options. */
-  static String nameOptions(String detail) {
-    return detail
-        .replace("in ignore_fields", "in --ignore-fields")
-        .replace("state time_zone", "state --time-zone")
-        .replace("state date_order", "state --date-order");
   }
 
   @Override
