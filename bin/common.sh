@@ -39,6 +39,24 @@ run_maven() {
   (cd "$project_directory" && mvn --batch-mode --no-transfer-progress "$@")
 }
 
+# Unpacks this platform's Zstandard and Snappy libraries from the jars in directory $1 to $1/native,
+# so that they need no executable temporary directory.
+unpack_native_libraries() (
+  case $(uname -sm) in
+    'Linux x86_64') zstd_path=linux/amd64 snappy_path=Linux/x86_64 ;;
+    'Linux aarch64') zstd_path=linux/aarch64 snappy_path=Linux/aarch64 ;;
+    *) exit 0 ;;
+  esac
+  snappy_path=org/xerial/snappy/native/$snappy_path
+  mkdir -p "$1/native"
+  cd "$1/native" || exit
+  "$JAVA_HOME/bin/jar" --extract --file ../zstd-jni-*.jar "$zstd_path/"
+  "$JAVA_HOME/bin/jar" --extract --file ../snappy-java-*.jar "$snappy_path/"
+  mv "$zstd_path"/*.so libzstd-jni.so
+  mv "$snappy_path"/*.so .
+  rm -r linux org
+)
+
 # Builds module $1 into the distribution's subdirectory $2, unless that is newer than every source.
 build_if_stale() {
   local stamp_file=$distribution_directory/$2/.built
@@ -53,6 +71,7 @@ build_if_stale() {
     echo "Building adrollup..." >&2
     rm -rf "${distribution_directory:?}/$2"
     run_maven --quiet --threads 1C --projects ":adrollup-$1" --also-make -Dmaven.test.skip package >&2
+    [[ $2 != lib ]] || unpack_native_libraries "$distribution_directory/lib"
     touch "$stamp_file"
   ) 9>"$distribution_directory/.lock"
 }

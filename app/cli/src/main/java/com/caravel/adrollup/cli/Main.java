@@ -22,6 +22,7 @@ import com.caravel.adrollup.cli.query.QueryCommand;
 import com.caravel.adrollup.cli.status.QueriesCommand;
 import com.caravel.adrollup.cli.status.StatusCommand;
 import com.caravel.adrollup.cli.topology.TopologyCommand;
+import com.caravel.adrollup.model.NativeLibraries;
 import com.caravel.adrollup.model.settings.Units;
 import com.caravel.adrollup.transport.Futures;
 import java.io.IOException;
@@ -78,6 +79,7 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    NativeLibraries.selectInstalledCopies();
     int exitCode = runCommand(arguments);
     // PrintStream hides write errors, so a full disk would leave a truncated file and exit code 0.
     if (exitCode == CommandLine.ExitCode.OK && System.out.checkError()) {

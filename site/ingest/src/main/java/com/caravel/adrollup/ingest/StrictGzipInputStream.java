@@ -13,13 +13,28 @@ final class StrictGzipInputStream extends GZIPInputStream {
   private static final int BUFFER_BYTES = 16 << 10;
   private static final int TRAILER_BYTES = 8;
 
+  private boolean isReading;
+
   StrictGzipInputStream(InputStream input) throws IOException {
     super(input, BUFFER_BYTES);
   }
 
   @Override
   public int read(byte[] target, int offset, int length) throws IOException {
-    int readCount = super.read(target, offset, length);
+    // The JDK calls this method recursively at each new member, so consecutive empty members would
+    // overflow the stack. The nested call returns at once, and the loop reads the member.
+    if (isReading || length == 0) {
+      return 0;
+    }
+    int readCount;
+    isReading = true;
+    try {
+      do {
+        readCount = super.read(target, offset, length);
+      } while (readCount == 0);
+    } finally {
+      isReading = false;
+    }
     if (readCount < 0 && (inf.getRemaining() > TRAILER_BYTES || in.read() >= 0)) {
       throw new ZipException("Bytes that are not gzip follow the last member");
     }

@@ -14,6 +14,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.settings.Settings;
 import com.github.luben.zstd.ZstdOutputStream;
@@ -90,6 +91,39 @@ class IngestParserTest {
     assertThat(parseCompressed(NDJSON, encoding, body).acceptedCount()).isEqualTo(2);
     body[secondMemberOffset] = 0;
     assertRefused("invalid_compression", () -> parseCompressed(NDJSON, encoding, body));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gzip", "zstd"})
+  void readsAnyNumberOfEmptyMembers(String encoding) throws IOException {
+    ByteArrayOutputStream members = new ByteArrayOutputStream();
+    byte[] emptyMember = compressText(encoding, "");
+    for (String id : List.of("a", "b")) {
+      members.write(compressText(encoding, createLine(id) + "\n"));
+      for (int index = 0; index < 50_000; index++) {
+        members.write(emptyMember);
+      }
+    }
+    assertThat(parseCompressed(NDJSON, encoding, members.toByteArray()).acceptedCount())
+        .isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gzip", "zstd"})
+  void corruptionFailsOnlyWithInvalidCompression(String encoding) throws IOException {
+    byte[] validBody = compressText(encoding, (createLine("a") + "\n").repeat(3));
+    int refusalCount = 0;
+    for (int bitIndex = 0; bitIndex < Byte.SIZE * validBody.length; bitIndex++) {
+      byte[] body = validBody.clone();
+      body[bitIndex / Byte.SIZE] ^= (byte) (1 << (bitIndex % Byte.SIZE));
+      try {
+        parseCompressed(NDJSON, encoding, body);
+      } catch (ServiceException e) {
+        assertThat(e.getCode()).as("bitIndex=%d", bitIndex).isEqualTo("invalid_compression");
+        refusalCount++;
+      }
+    }
+    assertThat(refusalCount).isPositive();
   }
 
   @ParameterizedTest

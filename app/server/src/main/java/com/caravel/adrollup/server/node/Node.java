@@ -1,5 +1,6 @@
 package com.caravel.adrollup.server.node;
 
+import com.caravel.adrollup.model.NativeLibraries;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.server.auth.TokenVerifier;
@@ -54,6 +55,7 @@ public final class Node implements AutoCloseable {
   public static Node start(
       NodeConfig config, List<Feature> features, Consumer<Throwable> haltAction)
       throws IOException, InterruptedException {
+    NativeLibraries.loadZstd();
     Resources resources = new Resources();
     try {
       InetSocketAddress httpAddress = config.resolveHttpAddress();
