@@ -9,29 +9,62 @@ import java.io.PushbackReader;
 import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.nio.CharBuffer;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
-/** Reads the records of one CSV text. Titles, blank rows and repeated headers are skipped. */
+/**
+ * Reads the records of one CSV text. Titles, blank rows and total rows are skipped. A further
+ * header, as in concatenated files, applies to the rows below it.
+ */
 final class CsvEventReader {
+  private static final Pattern TOTAL_LABEL =
+      Pattern.compile("(?i)\\s*(?:(?:grand |sub)?totals?|sum):?\\s*");
+  private static final String QUOTING_ADVICE =
+      "state quoting as none (quotes are text), backslash (\\\" as Spark writes it),"
+          + " dump (\\t and \\\\ as databases write them) or standard";
+
   private final CsvHeader header;
-  private final InputColumn[] columns;
+  private final ReadOptions options;
+  private final char delimiter;
+  private final boolean mayHaveEscapes;
   private final EventRecord event;
   private final EventSink sink;
+  private final Consumer<String> warningHandler;
   private final CsvRow row = new CsvRow();
   private final Supplier<String> rowText;
+  private InputColumn[] columns;
   private boolean hasRecord;
 
-  private CsvEventReader(CsvHeader header, EventRecord event, EventSink sink) {
+  private CsvEventReader(
+      CsvHeader header,
+      ReadOptions options,
+      EventRecord event,
+      EventSink sink,
+      Consumer<String> warningHandler) {
     this.header = header;
+    this.options = options;
+    this.delimiter = header.separator().charAt(0);
+    this.mayHaveEscapes =
+        options.quoting() == Quoting.DUMP
+            || (options.quoting() == Quoting.UNSPECIFIED && delimiter == '\t');
     this.columns = header.columns().toArray(InputColumn[]::new);
     this.event = event;
     this.sink = sink;
-    this.rowText = () -> row.formatRecord(header.separator().charAt(0));
+    this.warningHandler = warningHandler;
+    this.rowText = () -> row.formatRecord(delimiter);
   }
 
-  static void readRecords(Reader text, ReadOptions options, EventRecord event, EventSink sink)
+  static void readRecords(
+      Reader text,
+      ReadOptions options,
+      EventRecord event,
+      EventSink sink,
+      Consumer<String> warningHandler)
       throws IOException {
     CharBuffer prefix = CharBuffer.allocate(CsvHeader.MAX_PREFIX_CHARS);
     int readCount = 0;
@@ -44,12 +77,19 @@ final class CsvEventReader {
     }
     PushbackReader wholeText = new PushbackReader(text, prefix.length());
     wholeText.unread(prefix.array(), 0, prefix.length());
-    new CsvEventReader(CsvHeader.findHeader(prefixText, options), event, sink).readRows(wholeText);
+    new CsvEventReader(
+            CsvHeader.findHeader(prefixText, options), options, event, sink, warningHandler)
+        .readRows(
+            options.quoting() == Quoting.BACKSLASH
+                ? new BackslashQuoteReader(wholeText)
+                : wholeText);
   }
 
   private void readRows(Reader text) throws IOException {
     try {
-      CsvHeader.createReaderBuilder(header.separator()).build(row, text).forEach(_ -> processRow());
+      CsvHeader.createReaderBuilder(header.separator(), options.quoting())
+          .build(row, text)
+          .forEach(_ -> processRow());
     } catch (UncheckedIOException e) {
       throw requireNonNull(e.getCause());
     } catch (CsvParseException e) {
@@ -60,8 +100,8 @@ final class CsvEventReader {
       }
       throw ServiceException.invalidRequest(
           "malformed_csv",
-          "The end of the record on line %d cannot be determined; check its quotes: %s"
-              .formatted(row.getLine(), cause.getMessage()));
+          "The end of the record on line %d cannot be determined: %s. Check its quotes, or %s"
+              .formatted(row.getLine(), cause.getMessage(), QUOTING_ADVICE));
     }
     if (!hasRecord) {
       checkHeaderHasNoData();
@@ -101,12 +141,16 @@ final class CsvEventReader {
                   + row.getCellCount()
                   + " cells, but the header has "
                   + columns.length));
+    } else if (options.quoting() == Quoting.UNSPECIFIED && row.hasQuotedRows(delimiter)) {
+      rejectQuoting("A quote opens a value that seems to hold the following rows");
     } else {
       copyCells();
-      if (event.isRejected() && isRepeatedHeader()) {
-        event.clear();
-        return;
-      }
+    }
+    if ((event.isRejected() || !event.hasValue(EventField.EVENT_TIME))
+        && row.getLine() > header.line()
+        && (tryReadHeader() || trySkipTotalRow())) {
+      event.clear();
+      return;
     }
     hasRecord = true;
     event.finishRecord(row.getLine(), sink, rowText);
@@ -117,12 +161,28 @@ final class CsvEventReader {
       InputColumn column = columns[index];
       EventField field = column.field();
       if (field != null) {
-        row.copyCell(index, field, event);
+        copyCell(index, field);
       } else if (!column.isIgnored()
           && !(column.name().isBlank() && row.isBlank(index, index + 1))) {
         event.rejectUnknownField(column.name());
       }
     }
+  }
+
+  private void copyCell(int index, EventField field) {
+    if (!mayHaveEscapes || !row.hasEscape(index)) {
+      row.copyCell(index, field, event);
+    } else if (options.quoting() == Quoting.DUMP) {
+      event.setText(field, row.unescapeCell(index));
+    } else {
+      rejectQuoting(
+          "%s is %s, whose backslash could be an escape"
+              .formatted(field.getFieldName(), ErrorText.quote(row.getCell(index))));
+    }
+  }
+
+  private void rejectQuoting(String cause) {
+    event.reject(new Rejection("ambiguous_quoting", cause + "; " + QUOTING_ADVICE));
   }
 
   /** A row with too few values for an event is a title. Any other could be data, so is reported. */
@@ -133,11 +193,40 @@ final class CsvEventReader {
         < EventField.REQUIRED.size();
   }
 
-  private boolean isRepeatedHeader() {
-    return IntStream.range(0, columns.length)
-        .allMatch(
-            index ->
-                InputColumn.normalizeName(row.getCell(index))
-                    .equals(InputColumn.normalizeName(columns[index].name())));
+  /** Makes the row the current header if it names fields and, unlike an event, has no number. */
+  private boolean tryReadHeader() {
+    List<String> cells = row.getCells();
+    if (cells.size() == columns.length
+        && cells.equals(Arrays.stream(columns).map(InputColumn::name).toList())) {
+      return true;
+    }
+    if (cells.stream()
+        .anyMatch(cell -> !cell.isEmpty() && cell.chars().allMatch(Character::isDigit))) {
+      return false;
+    }
+    List<InputColumn> newColumns = InputColumn.fromNames(cells, options);
+    if (!CsvHeader.isHeader(newColumns)) {
+      return false;
+    }
+    columns = newColumns.toArray(InputColumn[]::new);
+    return true;
+  }
+
+  /** A total row starts with its label, and has neither a time nor a type. */
+  private boolean trySkipTotalRow() {
+    int labelIndex = 0;
+    while (row.isBlank(labelIndex, labelIndex + 1)) {
+      labelIndex++;
+    }
+    boolean isTotal =
+        TOTAL_LABEL.matcher(row.getCell(labelIndex)).matches()
+            && IntStream.range(labelIndex + 1, Math.min(columns.length, row.getCellCount()))
+                .filter(index -> !row.isBlank(index, index + 1))
+                .mapToObj(index -> columns[index].field())
+                .noneMatch(field -> field == EventField.EVENT_TIME || field == EventField.TYPE);
+    if (isTotal) {
+      warningHandler.accept("line " + row.getLine() + " is a total row, and is skipped");
+    }
+    return isTotal;
   }
 }

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  * The header row of a CSV text, which also determines the delimiter.
  *
  * @param separator the delimiter, and a space if one follows every delimiter
- * @param line the header's line number, from 1
+ * @param line the header's line number, from 1, or 0 if the options name the columns
  */
 record CsvHeader(String separator, int line, List<InputColumn> columns) {
   /** The header must be within this many characters and lines of the start. */
@@ -23,23 +23,28 @@ record CsvHeader(String separator, int line, List<InputColumn> columns) {
   private static final String DELIMITERS = ",;\t|";
   private static final int MIN_KNOWN_COLUMNS = 2;
 
+  /** FastCSV needs a quote character. Unicode reserves this one as a noncharacter. */
+  private static final char NO_QUOTE = Character.MAX_VALUE;
+
   /** Returns the first line of prefix that names event fields, or throws if there is none. */
   static CsvHeader findHeader(String prefix, ReadOptions options) {
     Iterator<String> lines = prefix.lines().iterator();
+    if (!options.columnNames().isEmpty()) {
+      return new CsvHeader(
+          findDelimiter(prefix, options), 0, InputColumn.fromNames(options.columnNames(), options));
+    }
     for (int line = 1; line <= MAX_PREFIX_LINES && lines.hasNext(); line++) {
       String text = lines.next();
       for (int index = 0; index < DELIMITERS.length(); index++) {
         char delimiter = DELIMITERS.charAt(index);
         List<InputColumn> columns =
-            splitLine(text, String.valueOf(delimiter)).stream()
-                .map(name -> InputColumn.fromName(name, options))
-                .toList();
-        if (columns.stream().filter(column -> column.field() != null).count()
-            >= MIN_KNOWN_COLUMNS) {
+            InputColumn.fromNames(splitLine(text, String.valueOf(delimiter), options), options);
+        if (isHeader(columns)) {
           String spacedSeparator = delimiter + " ";
           boolean isSpaced =
               Stream.of(text, findNonBlankLine(lines))
-                  .allMatch(row -> splitLine(row, spacedSeparator).size() == columns.size());
+                  .allMatch(
+                      row -> splitLine(row, spacedSeparator, options).size() == columns.size());
           return new CsvHeader(
               isSpaced ? spacedSeparator : String.valueOf(delimiter), line, columns);
         }
@@ -50,14 +55,34 @@ record CsvHeader(String separator, int line, List<InputColumn> columns) {
         "The first "
             + MAX_PREFIX_LINES
             + " lines have no header with event_id, event_time, type and advertiser."
+            + " For a text without a header, state columns."
             + " The text must be UTF-8 unless a charset is stated. It starts with "
             + ErrorText.quote(prefix));
   }
 
+  static boolean isHeader(List<InputColumn> columns) {
+    return columns.stream().filter(column -> column.field() != null).count() >= MIN_KNOWN_COLUMNS;
+  }
+
+  /** Returns the first delimiter that splits a line of prefix into the stated columns. */
+  private static String findDelimiter(String prefix, ReadOptions options) {
+    for (String line : prefix.lines().limit(MAX_PREFIX_LINES).toList()) {
+      for (int index = 0; index < DELIMITERS.length(); index++) {
+        String delimiter = DELIMITERS.substring(index, index + 1);
+        if (splitLine(line, delimiter, options).size() == options.columnNames().size()) {
+          return delimiter;
+        }
+      }
+    }
+    // Each row is then rejected with its cell count.
+    return prefix.contains("\t") ? "\t" : ",";
+  }
+
   /** Returns the reader settings of the header and of the records. */
-  static CsvReader.CsvReaderBuilder createReaderBuilder(String separator) {
+  static CsvReader.CsvReaderBuilder createReaderBuilder(String separator, Quoting quoting) {
     return CsvReader.builder()
         .fieldSeparator(separator)
+        .quoteCharacter(quoting == Quoting.NONE || quoting == Quoting.DUMP ? NO_QUOTE : '"')
         .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
         .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
         .allowUnclosedQuote(false)
@@ -72,12 +97,12 @@ record CsvHeader(String separator, int line, List<InputColumn> columns) {
     return text;
   }
 
-  private static List<String> splitLine(String text, String separator) {
+  private static List<String> splitLine(String text, String separator, ReadOptions options) {
     if (!text.contains(separator)) {
       return List.of();
     }
     try {
-      CsvRecord record = createReaderBuilder(separator).ofSingleCsvRecord(text);
+      CsvRecord record = createReaderBuilder(separator, options.quoting()).ofSingleCsvRecord(text);
       return record.getFields();
     } catch (CsvParseException e) {
       // A line that is malformed under this delimiter is not the header.

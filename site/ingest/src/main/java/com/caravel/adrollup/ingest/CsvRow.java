@@ -8,12 +8,18 @@ import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** Collects the cells of the current CSV record in one reused buffer, without a String per cell. */
 final class CsvRow extends AbstractBaseCsvCallbackHandler<CsvRow> {
   private static final int MAX_CELL_COUNT = 16_384;
 
+  private static final String ESCAPE_LETTERS = "\\'tnrbfv0";
+  private static final String ESCAPED_CHARS = "\\'\t\n\r\b\f\013\0";
+
+  private final BitSet quotedCells = new BitSet();
   private char[] chars = new char[1024];
   private int[] offsets = new int[64];
   private int cellCount;
@@ -21,6 +27,7 @@ final class CsvRow extends AbstractBaseCsvCallbackHandler<CsvRow> {
   @Override
   protected void handleBegin(long startingLineNumber) {
     cellCount = 0;
+    quotedCells.clear();
   }
 
   @Override
@@ -39,6 +46,9 @@ final class CsvRow extends AbstractBaseCsvCallbackHandler<CsvRow> {
       offsets = Arrays.copyOf(offsets, 2 * offsets.length);
     }
     System.arraycopy(buffer, offset, chars, start, length);
+    if (isQuoted) {
+      quotedCells.set(cellCount);
+    }
     offsets[++cellCount] = start + length;
   }
 
@@ -69,15 +79,52 @@ final class CsvRow extends AbstractBaseCsvCallbackHandler<CsvRow> {
     return true;
   }
 
-  /** Sets field from a cell. An empty cell is null, and so is a blank one that is not a string. */
+  List<String> getCells() {
+    return IntStream.range(0, cellCount).mapToObj(this::getCell).toList();
+  }
+
   void copyCell(int index, EventField field, EventRecord event) {
-    if (field.kind == EventField.Kind.STRING
-        ? offsets[index] == offsets[index + 1]
-        : isBlank(index, index + 1)) {
-      event.setNull(field);
-    } else {
-      event.setText(field, chars, offsets[index], offsets[index + 1]);
+    ValueForm form = quotedCells.get(index) ? ValueForm.QUOTED_CELL : ValueForm.UNQUOTED;
+    event.setValue(field, chars, offsets[index], offsets[index + 1], form);
+  }
+
+  /** Returns whether a cell has no quotes, and has an escape of {@link Quoting#DUMP}. */
+  boolean hasEscape(int index) {
+    for (int position = offsets[index]; position < offsets[index + 1]; position++) {
+      if (findEscapeIndex(position, offsets[index + 1]) >= 0) {
+        return !quotedCells.get(index);
+      }
     }
+    return false;
+  }
+
+  String unescapeCell(int index) {
+    StringBuilder text = new StringBuilder();
+    int position = offsets[index];
+    while (position < offsets[index + 1]) {
+      int escapeIndex = findEscapeIndex(position, offsets[index + 1]);
+      text.append(escapeIndex < 0 ? chars[position] : ESCAPED_CHARS.charAt(escapeIndex));
+      position += escapeIndex < 0 ? 1 : 2;
+    }
+    return text.toString();
+  }
+
+  /** Returns whether a quoted cell has a line break and the delimiters of a whole row. */
+  boolean hasQuotedRows(char delimiter) {
+    for (int index = quotedCells.nextSetBit(0);
+        index >= 0;
+        index = quotedCells.nextSetBit(index + 1)) {
+      int delimiterCount = 0;
+      boolean hasLineBreak = false;
+      for (int position = offsets[index]; position < offsets[index + 1]; position++) {
+        delimiterCount += chars[position] == delimiter ? 1 : 0;
+        hasLineBreak |= chars[position] == '\n' || chars[position] == '\r';
+      }
+      if (hasLineBreak && delimiterCount >= cellCount - 1) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the record as CSV, without a line terminator. */
@@ -85,10 +132,16 @@ final class CsvRow extends AbstractBaseCsvCallbackHandler<CsvRow> {
     StringWriter text = new StringWriter();
     try (CsvWriter writer =
         CsvWriter.builder().fieldSeparator(delimiter).lineDelimiter(LineDelimiter.LF).build(text)) {
-      writer.writeRecord(IntStream.range(0, cellCount).mapToObj(this::getCell).toList());
+      writer.writeRecord(getCells());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     return text.getBuffer().substring(0, text.getBuffer().length() - 1);
+  }
+
+  private int findEscapeIndex(int position, int cellEnd) {
+    return chars[position] == '\\' && position + 1 < cellEnd
+        ? ESCAPE_LETTERS.indexOf(chars[position + 1])
+        : -1;
   }
 }

@@ -11,6 +11,8 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
+import java.util.Map;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -25,10 +27,22 @@ public final class EventFiles {
   private static final Pattern ZSTD_MAGIC =
       Pattern.compile("\\x28\\xb5\\x2f\\xfd|[\\x50-\\x5f]\\x2a\\x4d\\x18");
   private static final Pattern JSON_START =
-      Pattern.compile("(?:\\xef\\xbb\\xbf)?\\s*(\\{|\\[\\s*[{\\]])");
+      Pattern.compile("(?:\\xef\\xbb\\xbf|\\xff\\xfe|\\xfe\\xff)?\\s*(\\{|\\[\\s*[{\\]])");
   private static final String PARQUET_MAGIC = "PAR1";
+  private static final Map<String, Pattern> UNSUPPORTED_MAGICS =
+      Map.of(
+          "a ZIP archive or an Excel workbook", Pattern.compile("PK\\x03\\x04"),
+          "an Excel workbook", Pattern.compile("\\xd0\\xcf\\x11\\xe0"),
+          "a tar archive", Pattern.compile("(?s).{256}\\x00ustar"),
+          "compressed with bzip2", Pattern.compile("BZh\\d1AY"),
+          "compressed with xz", Pattern.compile("\\xfd7zXZ"),
+          "compressed with LZ4", Pattern.compile("\\x04\\x22\\x4d\\x18"),
+          "in Arrow format", Pattern.compile("ARROW1\\x00"),
+          "in Avro format", Pattern.compile("Obj\\x01"),
+          "a SQLite database", Pattern.compile("SQLite format 3\\x00"),
+          "a SQL dump", Pattern.compile("PGDMP|[-\\s]+(?:MySQL|MariaDB|PostgreSQL database) dump"));
 
-  private static final int PREFIX_BYTES = 256;
+  private static final int PREFIX_BYTES = 512;
   private static final int BUFFER_BYTES = 64 << 10;
 
   private final @Nullable InputFormat textFormat;
@@ -51,35 +65,51 @@ public final class EventFiles {
    * Passes each record of content to sink, and closes content. Checks that depend on the token or
    * the current time are left to the site that receives the events.
    *
-   * @param file the origin of content, or null if it has none
+   * @param file the origin of content, whose directories can name partition columns, or null
+   * @param warningHandler receives remarks about the input that reject no record
    */
-  public void readEvents(InputStream content, @Nullable Path file, EventSink sink)
+  public void readEvents(
+      InputStream content, @Nullable Path file, EventSink sink, Consumer<String> warningHandler)
       throws IOException {
     try (BufferedInputStream rawInput = new BufferedInputStream(content, BUFFER_BYTES)) {
+      ReadOptions fileOptions =
+          file == null ? options : PartitionColumns.addToOptions(file, options);
       ContentEncoding encoding = detectEncoding(peekPrefix(rawInput));
       try (BufferedInputStream input = new BufferedInputStream(encoding.decompress(rawInput))) {
         String prefix = peekPrefix(input);
+        checkSupported(prefix);
         if (!prefix.startsWith(PARQUET_MAGIC)) {
+          InputFormat format = textFormat != null ? textFormat : detectTextFormat(file, prefix);
+          // JSON and the compression formats detect truncation themselves.
+          boolean isPlainCsv = format == InputFormat.CSV && encoding == ContentEncoding.IDENTITY;
           EventReader.readEvents(
-              input,
-              textFormat != null ? textFormat : detectTextFormat(file, prefix),
+              isPlainCsv ? new UnterminatedLineCheck(input, file, warningHandler) : input,
+              format,
               charset,
-              options,
+              fileOptions,
               EventRules.UNRESTRICTED,
-              sink);
+              sink,
+              warningHandler);
         } else if (encoding == ContentEncoding.IDENTITY
             && file != null
             && Files.isRegularFile(file)) {
-          ParquetEventReader.readFile(file, options, sink);
+          ParquetEventReader.readFile(file, fileOptions, sink);
         } else {
-          readParquetStream(input, sink);
+          readParquetStream(input, fileOptions, sink);
         }
       }
     }
   }
 
+  /** Like the other overload, but discards warnings. */
+  public void readEvents(InputStream content, @Nullable Path file, EventSink sink)
+      throws IOException {
+    readEvents(content, file, sink, _ -> {});
+  }
+
   /** Parquet needs random access, because its metadata is at the end. */
-  private void readParquetStream(InputStream input, EventSink sink) throws IOException {
+  private static void readParquetStream(InputStream input, ReadOptions options, EventSink sink)
+      throws IOException {
     Path temporaryFile = Files.createTempFile("adrollup-load-", ".parquet");
     try {
       try (OutputStream output = Files.newOutputStream(temporaryFile)) {
@@ -89,6 +119,18 @@ public final class EventFiles {
     } finally {
       Files.delete(temporaryFile);
     }
+  }
+
+  private static void checkSupported(String prefix) {
+    UNSUPPORTED_MAGICS.forEach(
+        (description, magic) -> {
+          if (magic.matcher(prefix).lookingAt()) {
+            throw ServiceException.invalidRequest(
+                "unsupported_file",
+                "The file is %s; unpack it, or export it as CSV, NDJSON, JSON or Parquet"
+                    .formatted(description));
+          }
+        });
   }
 
   private static String peekPrefix(BufferedInputStream input) throws IOException {
@@ -107,7 +149,7 @@ public final class EventFiles {
 
   private static InputFormat detectTextFormat(@Nullable Path file, String prefix) {
     Matcher name = FILE_NAME.matcher(file == null ? "" : file.toString());
-    Matcher jsonStart = JSON_START.matcher(prefix);
+    Matcher jsonStart = JSON_START.matcher(prefix.replace("\0", ""));
     return switch (name.matches() ? name.group(1).toLowerCase(Locale.ROOT) : "") {
       case "csv", "tsv" -> InputFormat.CSV;
       case "ndjson", "jsonl" -> InputFormat.NDJSON;

@@ -5,11 +5,12 @@ import com.caravel.adrollup.model.error.ServiceException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
-import java.io.PushbackReader;
-import java.io.Reader;
 import java.nio.charset.Charset;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CodingErrorAction;
+import java.util.function.Consumer;
+import org.apache.commons.io.ByteOrderMark;
+import org.apache.commons.io.input.BOMInputStream;
 
 /** Streams the records of a text of any size to a sink, in bounded memory. Thread-safe. */
 public final class EventReader {
@@ -19,7 +20,6 @@ public final class EventReader {
    */
   private static final String MALFORMED_INPUT_MARKER = String.valueOf(Character.MIN_LOW_SURROGATE);
 
-  private static final int BYTE_ORDER_MARK = 0xFEFF;
   private static final ObjectPool<EventReader> POOL = new ObjectPool<>(EventReader::new);
 
   private final EventRecord event = new EventRecord(ReadOptions.DEFAULTS, EventRules.UNRESTRICTED);
@@ -29,20 +29,27 @@ public final class EventReader {
   private EventReader() {}
 
   /**
-   * Reads input to its end, without closing it.
+   * Reads content to its end, without closing it. A byte order mark overrides statedCharset.
    *
    * @throws ServiceException if the boundaries of the remaining records cannot be determined
    */
   public static void readEvents(
-      InputStream input,
+      InputStream content,
       InputFormat format,
-      Charset charset,
+      Charset statedCharset,
       ReadOptions options,
       EventRules rules,
-      EventSink sink)
+      EventSink sink,
+      Consumer<String> warningHandler)
       throws IOException {
+    BOMInputStream input =
+        BOMInputStream.builder()
+            .setInputStream(content)
+            .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
+            .get();
+    Charset charset = input.hasBOM() ? Charset.forName(input.getBOMCharsetName()) : statedCharset;
     EventReader reader = POOL.acquire();
-    reader.event.configure(options, rules, format == InputFormat.CSV);
+    reader.event.configure(options, rules);
     reader.jsonParser.configure(options);
     switch (format) {
       case NDJSON ->
@@ -53,7 +60,12 @@ public final class EventReader {
                   reader.jsonParser, reader.event, reader.jsonText.open(input, charset), sink)
               .readElements();
       case CSV ->
-          CsvEventReader.readRecords(decodeText(input, charset), options, reader.event, sink);
+          CsvEventReader.readRecords(
+              new InputStreamReader(input, createDecoder(charset)),
+              options,
+              reader.event,
+              sink,
+              warningHandler);
     }
     reader.jsonText.releaseInput();
     POOL.release(reader);
@@ -65,14 +77,5 @@ public final class EventReader {
         .onMalformedInput(CodingErrorAction.REPLACE)
         .onUnmappableCharacter(CodingErrorAction.REPLACE)
         .replaceWith(MALFORMED_INPUT_MARKER);
-  }
-
-  private static Reader decodeText(InputStream input, Charset charset) throws IOException {
-    PushbackReader text = new PushbackReader(new InputStreamReader(input, createDecoder(charset)));
-    int firstChar = text.read();
-    if (firstChar >= 0 && firstChar != BYTE_ORDER_MARK) {
-      text.unread(firstChar);
-    }
-    return text;
   }
 }

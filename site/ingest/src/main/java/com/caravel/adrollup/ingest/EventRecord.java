@@ -45,7 +45,6 @@ public final class EventRecord {
 
   private ReadOptions options;
   private EventRules rules;
-  private boolean isCsv;
 
   EventRecord(ReadOptions options, EventRules rules) {
     this.options = options;
@@ -53,11 +52,10 @@ public final class EventRecord {
     Arrays.fill(stringSources, stringBytes);
   }
 
-  /** Prepares for another input. With isCsv, the spellings of {@link CsvValues} are accepted. */
-  void configure(ReadOptions options, EventRules rules, boolean isCsv) {
+  /** Prepares for another input. */
+  void configure(ReadOptions options, EventRules rules) {
     this.options = options;
     this.rules = rules;
-    this.isCsv = isCsv;
     clear();
   }
 
@@ -66,19 +64,36 @@ public final class EventRecord {
     setText(field, text.toCharArray(), 0, text.length());
   }
 
-  /** Sets field from its text form, text[start, end). */
+  /** Sets field from the string text[start, end). */
   void setText(EventField field, char[] text, int start, int end) {
+    setValue(field, text, start, end, ValueForm.STRING);
+  }
+
+  /** Sets field from the decimal text of a JSON or Parquet number. */
+  void setNumber(EventField field, String decimal) {
+    boolean isLiteral =
+        field.kind == Kind.STRING
+            || (field.kind == Kind.TIME && ValueRules.isFractionalEpochSeconds(decimal));
+    setUnquoted(field, isLiteral ? decimal : ValueRules.normalizeDecimal(decimal));
+  }
+
+  /** Sets field from text[start, end). */
+  void setValue(EventField field, char[] text, int start, int end, ValueForm form) {
+    if (ValueRules.isNull(field.kind, text, start, end, form != ValueForm.UNQUOTED, options)) {
+      setNull(field);
+      return;
+    }
     if (!markPresent(field)) {
       return;
     }
     try {
-      if (field.kind == Kind.STRING) {
-        storeString(field, text, start, end);
-      } else {
-        values[field.index] =
-            isCsv
-                ? CsvValues.parseValue(field.kind, text, start, end, options)
-                : FieldValues.parseValue(field.kind, text, start, end, options);
+      if (field.kind != Kind.STRING) {
+        values[field.index] = ValueRules.parseValue(field.kind, text, start, end, options);
+        return;
+      }
+      storeString(field, text, start, end);
+      if (form != ValueForm.STRING) {
+        ValueRules.checkIdentifier(field, text, start, end, form == ValueForm.QUOTED_CELL);
       }
     } catch (InvalidValueException e) {
       reject(e.toRejection(field, ErrorText.quote(CharBuffer.wrap(text, start, end - start))));
@@ -91,7 +106,10 @@ public final class EventRecord {
    */
   void setUtf8(EventField field, byte[] utf8, int start, int end) {
     int length = end - start;
-    if (field.kind == Kind.STRING && isValidLength(field, length)) {
+    if (field.kind == Kind.STRING
+        && length > 0
+        && isValidLength(field, length)
+        && options.nullText() == null) {
       if (markPresent(field)) {
         setString(field, utf8, start, length);
       }
@@ -238,8 +256,12 @@ public final class EventRecord {
     int bit = 1 << field.index;
     if ((presentBits & bit) == 0) {
       namedBits &= ~bit;
-      setText(field, text);
+      setUnquoted(field, text);
     }
+  }
+
+  private void setUnquoted(EventField field, String text) {
+    setValue(field, text.toCharArray(), 0, text.length(), ValueForm.UNQUOTED);
   }
 
   private @Nullable Rejection validateRecord() {
@@ -248,7 +270,7 @@ public final class EventRecord {
       return new Rejection(
           "missing_field",
           EventField.ALL.get(Integer.numberOfTrailingZeros(missingBits)).getFieldName()
-              + " is required, but is absent or null");
+              + " is required, but is absent, empty or null");
     }
     if (getLong(EventField.VOID) != 0 && getLong(EventField.REVISION) == 0) {
       return new Rejection("invalid_value", "void is true, which needs a revision above 0");
@@ -276,9 +298,6 @@ public final class EventRecord {
       checkLength(field, length);
       utf8.get(stringBytes, target, length);
     }
-    if (isCsv) {
-      CsvValues.checkString(field, text, start, end);
-    }
     setString(field, stringBytes, target, length);
     stringByteCount += length;
   }
@@ -304,9 +323,7 @@ public final class EventRecord {
   }
 
   private static boolean isValidLength(EventField field, int length) {
-    return field == EventField.EVENT_ID
-        ? length > 0 && length <= EventIds.MAX_TEXT_BYTES
-        : length <= SLOT_BYTES;
+    return length <= (field == EventField.EVENT_ID ? EventIds.MAX_TEXT_BYTES : SLOT_BYTES);
   }
 
   private static void checkLength(EventField field, int length) throws InvalidValueException {

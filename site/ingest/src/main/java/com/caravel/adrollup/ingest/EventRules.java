@@ -55,6 +55,14 @@ public record EventRules(
           describeTime(eventTimeMs)
               + " is before 2000 and looks like epoch seconds; send epoch milliseconds");
     }
+    if (eventTimeMs >= YEAR_2000_MS * 1000) {
+      return new Rejection(
+          "invalid_event_time",
+          "event_time %d looks like epoch %s; send epoch milliseconds"
+              .formatted(
+                  eventTimeMs,
+                  eventTimeMs < YEAR_2000_MS * 1_000_000 ? "microseconds" : "nanoseconds"));
+    }
     if (eventTimeMs > nowMs + MAX_FUTURE_MS) {
       return new Rejection(
           "event_in_future",

@@ -18,7 +18,7 @@ final class FieldValues {
   private static final char[][] BOOLEAN_NAMES = {"false".toCharArray(), "true".toCharArray()};
 
   /** Any number of this many decimal digits fits in an unsigned long. */
-  private static final int MAX_DIGIT_COUNT = 19;
+  static final int MAX_DIGIT_COUNT = 19;
 
   private FieldValues() {}
 

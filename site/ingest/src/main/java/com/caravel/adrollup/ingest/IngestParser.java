@@ -10,8 +10,10 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.zip.ZipException;
 
@@ -37,7 +39,13 @@ public final class IngestParser {
             new SizeLimitedInputStream(
                 request.encoding().decompress(body), request.maxBodyBytes())) {
       EventReader.readEvents(
-          input, request.format(), request.charset(), request.options(), request.rules(), sink);
+          input,
+          request.format(),
+          request.charset(),
+          request.options(),
+          request.rules(),
+          sink,
+          _ -> {});
     } catch (ZipException | EOFException | ZstdIOException e) {
       throw ServiceException.invalidRequest(
           "invalid_compression",
@@ -55,6 +63,7 @@ public final class IngestParser {
     private final EventBatchBuilder builder;
     private final List<EncodedBatch> batches = new ArrayList<>();
     private final List<LineError> errors = new ArrayList<>();
+    private final Map<String, Integer> rejectedCountsByCode = new HashMap<>();
     private int acceptedCount;
     private int rejectedCount;
 
@@ -74,6 +83,7 @@ public final class IngestParser {
 
     @Override
     public void rejectRecord(LineError error, Supplier<String> recordText) {
+      rejectedCountsByCode.merge(error.code(), 1, Integer::sum);
       if (++rejectedCount <= IngestLimits.MAX_LISTED_ERRORS) {
         errors.add(error);
       } else if (rejectedCount > IngestLimits.MAX_REJECTED_RECORDS) {
@@ -89,7 +99,7 @@ public final class IngestParser {
       if (builder.getRowCount() > 0) {
         closeBatch();
       }
-      return new IngestResult(batches, acceptedCount, rejectedCount, errors);
+      return new IngestResult(batches, acceptedCount, rejectedCount, errors, rejectedCountsByCode);
     }
 
     private void closeBatch() {

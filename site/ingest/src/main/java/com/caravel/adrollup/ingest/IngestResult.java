@@ -1,6 +1,7 @@
 package com.caravel.adrollup.ingest;
 
 import java.util.List;
+import java.util.Map;
 
 /**
  * The outcome of parsing one request. Its events are saved once all batches are.
@@ -8,4 +9,8 @@ import java.util.List;
  * @param errors the first {@link IngestLimits#MAX_LISTED_ERRORS} of the rejectedCount errors
  */
 public record IngestResult(
-    List<EncodedBatch> batches, int acceptedCount, int rejectedCount, List<LineError> errors) {}
+    List<EncodedBatch> batches,
+    int acceptedCount,
+    int rejectedCount,
+    List<LineError> errors,
+    Map<String, Integer> rejectedCountsByCode) {}

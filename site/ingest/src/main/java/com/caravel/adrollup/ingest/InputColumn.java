@@ -1,5 +1,7 @@
 package com.caravel.adrollup.ingest;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -13,6 +15,20 @@ record InputColumn(String name, @Nullable EventField field, boolean isIgnored) {
       EventField.ALL.stream()
           .collect(Collectors.toMap(field -> normalizeName(field.getFieldName()), field -> field));
 
+  /** The names that pandas gives to the row index of a data frame. */
+  private static final Pattern INDEX_NAME = Pattern.compile("__index_level_\\d+__|Unnamed: 0");
+
+  /** Maps a CSV header. A first column without a name is the row index of pandas or R. */
+  static List<InputColumn> fromNames(List<String> names, ReadOptions options) {
+    List<InputColumn> columns = new ArrayList<>();
+    for (String name : names) {
+      InputColumn column = fromName(name, options);
+      boolean isIndex = columns.isEmpty() && name.isBlank() && column.field() == null;
+      columns.add(isIndex ? new InputColumn(name, null, true) : column);
+    }
+    return columns;
+  }
+
   static InputColumn fromName(String name, ReadOptions options) {
     String normalizedName = normalizeName(name);
     if (options.ignoredFields().stream()
@@ -25,7 +41,8 @@ record InputColumn(String name, @Nullable EventField field, boolean isIgnored) {
         return new InputColumn(name, mapping.getValue(), false);
       }
     }
-    return new InputColumn(name, FIELDS_BY_NORMALIZED_NAME.get(normalizedName), false);
+    return new InputColumn(
+        name, FIELDS_BY_NORMALIZED_NAME.get(normalizedName), INDEX_NAME.matcher(name).matches());
   }
 
   /** Maps "Event Id", "event-id" and "eventId" to one key. */

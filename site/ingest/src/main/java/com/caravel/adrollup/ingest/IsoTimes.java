@@ -3,9 +3,7 @@ package com.caravel.adrollup.ingest;
 import com.caravel.adrollup.ingest.EventField.Kind;
 import java.time.DateTimeException;
 import java.time.LocalDateTime;
-import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.util.List;
 
 /**
  * Parses RFC 3339 times by position. DateTimeFormatter would cost as much as the rest of the event.
@@ -59,22 +57,13 @@ final class IsoTimes {
   /** Returns the epoch milliseconds of a time without an offset, in the stated zone. */
   static long resolveLocalTime(LocalDateTime local, ReadOptions options)
       throws InvalidValueException {
-    ZoneId zone = options.timeZone();
+    LocalTimeZone zone = options.timeZone();
     if (zone == null) {
       throw new InvalidValueException(
           "time_zone_required",
           "it has no UTC offset, so add one, or state time_zone, such as Europe/Berlin");
     }
-    List<ZoneOffset> offsets = zone.getRules().getValidOffsets(local);
-    if (offsets.size() != 1) {
-      throw new InvalidValueException(
-          "ambiguous_time",
-          "a clock change in "
-              + zone
-              + (offsets.isEmpty() ? " skips" : " repeats")
-              + " that time, so add a UTC offset");
-    }
-    return local.toInstant(offsets.getFirst()).toEpochMilli();
+    return zone.toEpochMillis(local);
   }
 
   private static int parseOffsetSeconds(char[] text, int start, int end)

@@ -1,23 +1,32 @@
 package com.caravel.adrollup.ingest;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.caravel.adrollup.model.ByteSlices;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
 import org.apache.fory.json.ForyJsonException;
 import org.apache.fory.json.reader.Utf8JsonReader;
 
 /**
  * Reads arrays of events, or bare events, of any total size. A record's line number is its position
  * among them. Not thread-safe.
+ *
+ * <p>Log shippers send one event per line as application/json, and repeat a refused request
+ * forever. So outside an array, a syntax error rejects only the rest of its line.
  */
 final class JsonDocumentReader {
   /** An error this close to the buffer's end is first assumed to be a truncated element. */
   private static final int LOOKAHEAD_BYTES = 4 << 10;
+
+  /** Where the syntax of a JSON value ends: after the value if isValid, or else at its error. */
+  private record SyntaxEnd(int offset, boolean isValid) {}
 
   private enum State {
     OUTSIDE_ARRAY,
@@ -32,6 +41,8 @@ final class JsonDocumentReader {
   private final EventSink sink;
   private State state = State.OUTSIDE_ARRAY;
   private long elementCount;
+  private boolean hasBareElement;
+  private boolean isAtStrayLine;
 
   JsonDocumentReader(JsonEventParser parser, EventRecord event, Utf8Buffer text, EventSink sink) {
     this.parser = parser;
@@ -65,7 +76,10 @@ final class JsonDocumentReader {
 
   /** Reads a bracket, a comma or an element. Returns false if the element may be incomplete. */
   private boolean readToken(Utf8JsonReader reader) {
-    if (state == State.AFTER_ELEMENT) {
+    if (state == State.OUTSIDE_ARRAY && text.bytes[text.start] != '{' && !isArrayStart()) {
+      isAtStrayLine = true;
+      throw new ForyJsonException("Expected an object or an array");
+    } else if (state == State.AFTER_ELEMENT) {
       state = reader.consumeNextCommaOrEndArray() ? State.AFTER_COMMA : State.OUTSIDE_ARRAY;
     } else if (state == State.OUTSIDE_ARRAY && reader.consumeToken('[')) {
       state = State.AFTER_BRACKET;
@@ -81,36 +95,87 @@ final class JsonDocumentReader {
     return true;
   }
 
+  /** Distinguishes an array at text.start from a log line such as "[2027-01-08] INFO". */
+  private boolean isArrayStart() {
+    if (text.bytes[text.start] != '[') {
+      return false;
+    }
+    int next = text.findNonWhitespace(text.start + 1, text.end);
+    if (next < text.end
+        && (text.bytes[next] == ']'
+            || (text.bytes[next] == '{' && !hasBareElement && !isNextLineBareObject()))) {
+      return true;
+    }
+    SyntaxEnd end = findSyntaxEnd();
+    return end.isValid() || mayContinue(end.offset() + LOOKAHEAD_BYTES);
+  }
+
+  /** Returns whether the next line ends an object that no comma or bracket follows. */
+  private boolean isNextLineBareObject() {
+    int limit = Math.min(text.end, text.start + LOOKAHEAD_BYTES);
+    int lineStart = Math.min(limit, ByteSlices.findByte(text.bytes, text.start, limit, '\n') + 1);
+    int lineEnd = ByteSlices.findByte(text.bytes, lineStart, limit, '\n');
+    int next = text.findNonWhitespace(lineEnd, limit);
+    return (next == text.end || text.bytes[next] == '{')
+        && new String(text.bytes, lineStart, lineEnd - lineStart, ISO_8859_1).strip().endsWith("}");
+  }
+
   /** Rejects the current element alone if its end is known, as it is for an invalid value. */
   private void handleError(ForyJsonException error) throws IOException {
-    int elementEnd =
-        state == State.AFTER_ELEMENT || mayContinue(text.start + LOOKAHEAD_BYTES)
-            ? -1
-            : findElementEnd();
-    if (elementEnd < 0 || mayContinue(elementEnd)) {
-      readMoreText(JsonEventParser.describeError(error));
-    } else {
-      parser.rejectEvent(error, elementEnd);
+    if (isAtStrayLine) {
+      isAtStrayLine = false;
+      parser.rejectLine(new String(text.bytes, text.start, findLineEnd() - text.start, UTF_8));
       finishElement();
-      text.start = elementEnd;
+      text.skipLine();
+      return;
+    }
+    if (parser.tryEnableDecimals(error)) {
+      return;
+    }
+    String reason = JsonEventParser.describeError(error);
+    if (state == State.AFTER_ELEMENT || mayContinue(text.start + LOOKAHEAD_BYTES)) {
+      readMoreText(reason);
+      return;
+    }
+    SyntaxEnd end = findSyntaxEnd();
+    if (end.isValid() && !mayContinue(end.offset())) {
+      parser.rejectEvent(error, end.offset());
+      finishElement();
+      text.start = end.offset();
+    } else if (state == State.OUTSIDE_ARRAY
+        && (text.isFull() || !mayContinue(end.offset() + LOOKAHEAD_BYTES))) {
+      parser.rejectEvent(error, findLineEnd());
+      finishElement();
+      text.skipLine();
+    } else {
+      readMoreText(reason);
     }
   }
 
+  private int findLineEnd() {
+    return ByteSlices.findByte(text.bytes, text.start, text.end, '\n');
+  }
+
   /**
-   * Returns the end of the element at text.start, or -1 if its syntax is invalid. Fory cannot
-   * resume after invalid text or an inexact integer; as Latin-1, every byte is one valid character.
+   * Scans the value at text.start. Fory cannot resume after invalid text; as Latin-1, every byte is
+   * one valid character.
    */
-  private int findElementEnd() throws IOException {
+  private SyntaxEnd findSyntaxEnd() {
     try (JsonParser tokens =
         JsonEventParser.JACKSON_FACTORY.createParser(
             new InputStreamReader(
                 new ByteArrayInputStream(text.bytes, text.start, text.end - text.start),
                 ISO_8859_1))) {
-      tokens.nextToken();
-      tokens.skipChildren().finishToken();
-      return text.start + (int) tokens.currentLocation().getCharOffset();
-    } catch (JsonProcessingException e) {
-      return -1;
+      boolean isValid = true;
+      try {
+        tokens.nextToken();
+        tokens.skipChildren().finishToken();
+      } catch (JsonProcessingException e) {
+        isValid = false;
+      }
+      return new SyntaxEnd(text.start + (int) tokens.currentLocation().getCharOffset(), isValid);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
@@ -120,6 +185,7 @@ final class JsonDocumentReader {
 
   private void finishElement() {
     event.finishRecord(++elementCount, sink, () -> "");
+    hasBareElement |= state == State.OUTSIDE_ARRAY;
     state = state == State.OUTSIDE_ARRAY ? state : State.AFTER_ELEMENT;
   }
 

@@ -2,7 +2,6 @@ package com.caravel.adrollup.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.caravel.adrollup.ingest.EventField.Kind;
 import com.caravel.adrollup.model.ByteSlices;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
@@ -63,11 +62,15 @@ final class JsonEventParser {
 
   private int valueStart;
 
+  /** Whether the input has had a number that is not a 64-bit integer. */
+  private boolean hasDecimals;
+
   JsonEventParser(EventRecord event) {
     this.event = event;
   }
 
   void configure(ReadOptions newOptions) {
+    hasDecimals = false;
     if (newOptions.equals(options)) {
       return;
     }
@@ -125,18 +128,35 @@ final class JsonEventParser {
     }
   }
 
+  /**
+   * Returns whether the current event must be read again, because error is the input's first number
+   * that is not a 64-bit integer. Fory cannot resume after one, and inspecting every number in
+   * advance would slow the inputs that have none.
+   */
+  boolean tryEnableDecimals(ForyJsonException error) {
+    if (hasDecimals || !INEXACT_INTEGER_ERROR.matcher(describeError(error)).find()) {
+      return false;
+    }
+    hasDecimals = true;
+    event.clear();
+    return true;
+  }
+
+  /** Rejects a line that does not start a JSON object. */
+  void rejectLine(String line) {
+    event.reject(
+        new Rejection(
+            "malformed_json", "The line is " + ErrorText.quote(line) + "; expected a JSON object"));
+  }
+
   /** Rejects the event that ends at eventEnd, for the error with which reading it failed. */
   void rejectEvent(ForyJsonException error, int eventEnd) {
     String reason = describeError(error);
     event.clear();
-    if (fieldIndex >= 0) {
+    if (fieldIndex >= 0 && valueStart < eventEnd) {
       EventField field = EventField.ALL.get(fieldIndex);
       String rest = new String(bytes, valueStart, eventEnd - valueStart, UTF_8);
-      if (INEXACT_INTEGER_ERROR.matcher(reason).find()) {
-        event.reject(
-            InvalidValueException.expecting(field.kind)
-                .toRejection(field, "the number " + ErrorText.quote(rest.split("[\\s,}]", 2)[0])));
-      } else if (rest.startsWith("\"")
+      if (rest.startsWith("\"")
           && (ENCODING_ERROR.matcher(reason).find() || rest.indexOf(Utf8Buffer.SUBSTITUTE) >= 0)) {
         event.reject(
             InvalidValueException.createInvalidText()
@@ -171,7 +191,7 @@ final class JsonEventParser {
     int start = reader.position();
     fieldIndex = field.index;
     valueStart = start;
-    if (first == '"' && field.kind != Kind.BOOLEAN) {
+    if (first == '"') {
       reader.skipValue();
       int end = reader.position();
       if (hasEscape(start, end)) {
@@ -179,17 +199,41 @@ final class JsonEventParser {
       } else {
         event.setUtf8(field, bytes, start + 1, end - 1);
       }
-    } else if (first >= '-' && first <= '9' && field.kind.minValue <= field.kind.maxValue) {
-      event.setInteger(field, reader.readLongTokenValue());
+    } else if (first >= '-' && first <= '9') {
+      if (field.kind.minValue <= field.kind.maxValue && (!hasDecimals || isShortInteger(start))) {
+        event.setInteger(field, reader.readLongTokenValue());
+      } else {
+        readDecimal(reader, field);
+      }
     } else if (reader.tryReadNullToken()) {
       event.setNull(field);
     } else if ((first == 't' || first == 'f') && field == EventField.VOID) {
       event.setVoid(reader.readBoolean());
     } else {
-      event.reject(
-          InvalidValueException.expecting(field.kind).toRejection(field, skipValue(reader)));
+      rejectValue(reader, field);
     }
     fieldIndex = -1;
+  }
+
+  private boolean isShortInteger(int start) {
+    int end = start + 1;
+    while (end < rangeEnd && bytes[end] >= '0' && bytes[end] <= '9') {
+      end++;
+    }
+    return end - start < FieldValues.MAX_DIGIT_COUNT
+        && end < rangeEnd
+        && ".eE".indexOf(bytes[end]) < 0;
+  }
+
+  private void readDecimal(Utf8JsonReader reader, EventField field) {
+    reader.skipValue();
+    event.setNumber(field, new String(bytes, valueStart, reader.position() - valueStart, UTF_8));
+  }
+
+  private void rejectValue(Utf8JsonReader reader, EventField field) {
+    String advice = reader.peekToken() == '{' ? " (pandas needs orient='records')" : "";
+    event.reject(
+        InvalidValueException.expecting(field.kind).toRejection(field, skipValue(reader) + advice));
   }
 
   /** Consumes the next value, and returns a description of it. */

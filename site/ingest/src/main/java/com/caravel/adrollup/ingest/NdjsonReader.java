@@ -36,15 +36,13 @@ final class NdjsonReader {
               "The line has %d bytes or more; expected one event per line"
                   .formatted(IngestLimits.MAX_RECORD_LENGTH)),
           () -> "");
-      do {
-        text.start = text.end;
-      } while (!findLineEnd());
-    } else {
-      int start = skipBlanks();
-      if (start < lineEnd) {
-        parseObject(start);
-        event.finishRecord(line, sink, lineText);
-      }
+      text.skipLine();
+      return;
+    }
+    int start = text.findNonWhitespace(text.start, lineEnd);
+    if (start < lineEnd) {
+      parseObject(start);
+      event.finishRecord(line, sink, lineText);
     }
     text.start = Math.min(lineEnd + 1, text.end);
   }
@@ -63,30 +61,18 @@ final class NdjsonReader {
 
   private void parseObject(int start) {
     if (text.bytes[start] != '{') {
-      event.reject(
-          new Rejection(
-              "malformed_json",
-              "The line is "
-                  + ErrorText.quote(getLineText().stripLeading())
-                  + "; expected a JSON object"));
+      parser.rejectLine(getLineText().stripLeading());
       return;
     }
     try {
       parser.readRange(text.bytes, start, lineEnd, parser::readEvent);
     } catch (ForyJsonException e) {
-      parser.rejectEvent(e, lineEnd);
+      if (parser.tryEnableDecimals(e)) {
+        parseObject(start);
+      } else {
+        parser.rejectEvent(e, lineEnd);
+      }
     }
-  }
-
-  private int skipBlanks() {
-    int offset = text.start;
-    while (offset < lineEnd
-        && (text.bytes[offset] == ' '
-            || text.bytes[offset] == '\t'
-            || text.bytes[offset] == '\r')) {
-      offset++;
-    }
-    return offset;
   }
 
   private String getLineText() {

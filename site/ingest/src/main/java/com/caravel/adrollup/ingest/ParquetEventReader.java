@@ -4,7 +4,10 @@ import com.caravel.adrollup.model.error.ServiceException;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.hardwood.InputFile;
-import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.metadata.ColumnChunk;
+import dev.hardwood.metadata.CompressionCodec;
+import dev.hardwood.metadata.FileMetaData;
+import dev.hardwood.metadata.RowGroup;
 import dev.hardwood.reader.ParquetFileReader;
 import dev.hardwood.reader.RowReader;
 import dev.hardwood.schema.ColumnProjection;
@@ -35,6 +38,7 @@ final class ParquetEventReader {
     try (ParquetFileReader reader = callLibrary(() -> ParquetFileReader.open(InputFile.of(file)))) {
       List<MappedColumn> columns =
           mapColumns(reader.getFileSchema().getRootNode().children(), options);
+      checkCodecs(reader.getFileMetaData());
       sink.setRecordCount(reader.getFileMetaData().numRows());
       String[] names =
           columns.stream().map(column -> column.schema().name()).toArray(String[]::new);
@@ -64,12 +68,12 @@ final class ParquetEventReader {
                 + ErrorText.quote(node.name())
                 + "; map it to a field, or list it in ignore_fields to drop it");
       }
-      if (!(node instanceof PrimitiveNode primitive) || !isConvertible(primitive, field)) {
+      if (!(node instanceof PrimitiveNode primitive) || primitive.maxRepetitionLevel() > 0) {
         throw ServiceException.invalidRequest(
             "invalid_value",
             "Column "
                 + ErrorText.quote(node.name())
-                + " is nested, repeated or floating point; expected "
+                + " is nested or repeated; expected "
                 + field.kind.description);
       }
       columns.add(new MappedColumn(primitive, field));
@@ -77,11 +81,18 @@ final class ParquetEventReader {
     return columns;
   }
 
-  private static boolean isConvertible(PrimitiveNode column, EventField field) {
-    boolean isFloatingPoint =
-        column.type() == PhysicalType.FLOAT || column.type() == PhysicalType.DOUBLE;
-    return column.maxRepetitionLevel() == 0
-        && !(isFloatingPoint && field.kind == EventField.Kind.STRING);
+  private static void checkCodecs(FileMetaData metadata) {
+    for (RowGroup rowGroup : metadata.rowGroups()) {
+      for (ColumnChunk column : rowGroup.columns()) {
+        CompressionCodec codec = column.metaData().codec();
+        if (codec == CompressionCodec.BROTLI || codec == CompressionCodec.LZO) {
+          throw ServiceException.invalidRequest(
+              "unsupported_file",
+              "The Parquet file is compressed with %s; write it with Snappy, zstd, gzip or LZ4"
+                  .formatted(codec == CompressionCodec.BROTLI ? "Brotli" : codec));
+        }
+      }
+    }
   }
 
   /** Copies the next row to event, or returns false at the end. */
@@ -93,7 +104,7 @@ final class ParquetEventReader {
     for (int index = 0; index < columns.size(); index++) {
       if (!rows.isNull(index)) {
         MappedColumn column = columns.get(index);
-        event.setText(column.field(), ParquetValues.formatValue(rows, index, column.schema()));
+        ParquetValues.copyValue(rows, index, column.schema(), column.field(), event);
       }
     }
     return true;

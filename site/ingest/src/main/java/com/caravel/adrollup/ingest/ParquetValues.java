@@ -7,13 +7,31 @@ import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.reader.RowReader;
 import dev.hardwood.schema.SchemaNode.PrimitiveNode;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.time.format.DateTimeFormatter;
 
 /** Converts Parquet values to the text forms that {@link EventRecord} validates. */
 final class ParquetValues {
+  private static final float FLOAT_EXACT_LIMIT = 0x1p24f;
+
   private ParquetValues() {}
+
+  /** Sets field from the current row's non-null value at index, whose schema is column. */
+  static void copyValue(
+      RowReader row, int index, PrimitiveNode column, EventField field, EventRecord event) {
+    String text = formatValue(row, index, column);
+    if (column.type() == PhysicalType.FLOAT && Math.abs(row.getFloat(index)) >= FLOAT_EXACT_LIMIT) {
+      event.reject(
+          new InvalidValueException("invalid_value", "a 32-bit float of that size has lost digits")
+              .toRejection(field, text));
+    } else if (column.type() == PhysicalType.FLOAT || column.type() == PhysicalType.DOUBLE) {
+      event.setNumber(field, text);
+    } else {
+      event.setText(field, text);
+    }
+  }
 
   /** Returns the text of the current row's non-null value at index, whose schema is column. */
   static String formatValue(RowReader row, int index, PrimitiveNode column) {
@@ -40,20 +58,19 @@ final class ParquetValues {
       case INT32 -> Integer.toString(row.getInt(index));
       case INT64 -> Long.toString(row.getLong(index));
       case INT96 -> Long.toString(row.getTimestamp(index).toEpochMilli());
-      case FLOAT -> formatFloatingPoint(row.getFloat(index), 0x1p24);
-      case DOUBLE -> formatFloatingPoint(row.getDouble(index), 0x1p53);
+      case FLOAT -> Float.toString(row.getFloat(index));
+      case DOUBLE -> formatDouble(row.getDouble(index));
       case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> decodeText(row.getBinary(index));
     };
   }
 
-  /**
-   * Data frames store nullable integers as floating point. A value at or above exactLimit may have
-   * been rounded, so it keeps a form that integer fields reject.
-   */
-  private static String formatFloatingPoint(double value, double exactLimit) {
-    return value == Math.rint(value) && Math.abs(value) < exactLimit
-        ? Long.toString((long) value)
-        : Double.toString(value);
+  /** Returns the form that data frames write to CSV and JSON, such as 1340.0. */
+  private static String formatDouble(double value) {
+    if (!Double.isFinite(value) || Math.abs(value) >= 1e16) {
+      return Double.toString(value);
+    }
+    BigDecimal decimal = BigDecimal.valueOf(value);
+    return decimal.setScale(Math.max(1, decimal.scale())).toPlainString();
   }
 
   private static String decodeText(byte[] bytes) {

@@ -4,12 +4,12 @@ import com.caravel.adrollup.model.error.ServiceException;
 import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,19 +19,47 @@ import org.jspecify.annotations.Nullable;
  * @param fieldsBySourceName input field names that stand for differently named event fields
  * @param defaultValues the text of fields that a record leaves absent or null
  * @param timeZone the zone of times without an offset, which are rejected if it is null
+ * @param nullText a further value that stands for null
+ * @param columnNames the columns of a CSV text without a header, or empty
  */
 public record ReadOptions(
     Set<String> ignoredFields,
     Map<String, EventField> fieldsBySourceName,
     Map<EventField, String> defaultValues,
-    @Nullable ZoneId timeZone,
-    DateOrder dateOrder) {
-  public static final ReadOptions DEFAULTS =
-      new ReadOptions(Set.of(), Map.of(), Map.of(), null, DateOrder.UNSPECIFIED);
+    @Nullable LocalTimeZone timeZone,
+    DateOrder dateOrder,
+    @Nullable String nullText,
+    Quoting quoting,
+    List<String> columnNames) {
+  public static final ReadOptions DEFAULTS = fromParameters(_ -> null);
 
   /** The query parameters that {@link #fromParameters} reads. */
   public static final List<String> PARAMETER_NAMES =
-      List.of("ignore_fields", "time_zone", "date_order");
+      List.of(
+          "ignore_fields",
+          "time_zone",
+          "zone_rules",
+          "date_order",
+          "null_text",
+          "quoting",
+          "columns");
+
+  public ReadOptions(
+      Set<String> ignoredFields,
+      Map<String, EventField> fieldsBySourceName,
+      Map<EventField, String> defaultValues,
+      @Nullable ZoneId zone,
+      DateOrder dateOrder) {
+    this(
+        ignoredFields,
+        fieldsBySourceName,
+        defaultValues,
+        zone == null ? null : LocalTimeZone.create(zone, null),
+        dateOrder,
+        null,
+        Quoting.UNSPECIFIED,
+        List.of());
+  }
 
   /**
    * Reads the options of an HTTP request, or throws {@code invalid_parameter}.
@@ -39,20 +67,30 @@ public record ReadOptions(
    * @param parameters returns a query parameter's decoded value, or null if it is absent
    */
   public static ReadOptions fromParameters(Function<String, @Nullable String> parameters) {
-    String names = parameters.apply("ignore_fields");
     String timeZone = parameters.apply("time_zone");
-    String dateOrder = parameters.apply("date_order");
     return new ReadOptions(
-        names == null
-            ? Set.of()
-            : Arrays.stream(names.split(",", -1))
-                .map(String::strip)
-                .filter(name -> !name.isEmpty())
-                .collect(Collectors.toSet()),
+        Set.copyOf(splitNames(parameters.apply("ignore_fields"))),
         Map.of(),
         Map.of(),
-        timeZone == null ? null : parseTimeZone(timeZone),
-        dateOrder == null ? DateOrder.UNSPECIFIED : parseDateOrder(dateOrder));
+        timeZone == null
+            ? null
+            : LocalTimeZone.create(parseTimeZone(timeZone), parameters.apply("zone_rules")),
+        parseChoice("date_order", parameters, DateOrder.UNSPECIFIED),
+        parameters.apply("null_text"),
+        parseChoice("quoting", parameters, Quoting.UNSPECIFIED),
+        splitNames(parameters.apply("columns")));
+  }
+
+  /** Returns these options with other field names and default values. */
+  ReadOptions withFields(Map<String, EventField> sourceNames, Map<EventField, String> defaults) {
+    return new ReadOptions(
+        ignoredFields, sourceNames, defaults, timeZone, dateOrder, nullText, quoting, columnNames);
+  }
+
+  private static List<String> splitNames(@Nullable String names) {
+    return names == null
+        ? List.of()
+        : Arrays.stream(names.split(",", -1)).map(String::strip).toList();
   }
 
   private static ZoneId parseTimeZone(String text) {
@@ -67,14 +105,21 @@ public record ReadOptions(
     }
   }
 
-  private static DateOrder parseDateOrder(String text) {
-    return switch (text.toLowerCase(Locale.ROOT)) {
-      case "dmy" -> DateOrder.DMY;
-      case "mdy" -> DateOrder.MDY;
-      default ->
-          throw ServiceException.invalidRequest(
-              "invalid_parameter",
-              "date_order is " + ErrorText.quote(text) + "; expected dmy or mdy");
-    };
+  private static <E extends Enum<E>> E parseChoice(
+      String name, Function<String, @Nullable String> parameters, E unspecified) {
+    String text = parameters.apply(name);
+    if (text == null) {
+      return unspecified;
+    }
+    Set<E> choices = EnumSet.complementOf(EnumSet.of(unspecified));
+    for (E choice : choices) {
+      if (choice.name().equalsIgnoreCase(text)) {
+        return choice;
+      }
+    }
+    throw ServiceException.invalidRequest(
+        "invalid_parameter",
+        "%s is %s; expected one of %s"
+            .formatted(name, ErrorText.quote(text), choices.toString().toLowerCase(Locale.ROOT)));
   }
 }

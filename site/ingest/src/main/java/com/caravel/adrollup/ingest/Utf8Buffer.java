@@ -2,13 +2,13 @@ package com.caravel.adrollup.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.caravel.adrollup.model.ByteSlices;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.nio.charset.Charset;
 import java.nio.charset.CodingErrorAction;
 import java.util.Arrays;
-import org.apache.commons.io.input.BOMInputStream;
 import org.apache.commons.io.input.ReaderInputStream;
 
 /** A reusable buffer of a text's UTF-8, which it does not validate. Not thread-safe. */
@@ -26,12 +26,9 @@ final class Utf8Buffer {
   int start;
   int end;
 
-  /** Starts to read text, without its byte order mark. The buffer is empty until it is filled. */
+  /** Starts to read text. The buffer is empty until it is filled. */
   Utf8Buffer open(InputStream text, Charset charset) throws IOException {
-    input =
-        BOMInputStream.builder()
-            .setInputStream(charset.equals(UTF_8) ? text : transcodeText(text, charset))
-            .get();
+    input = charset.equals(UTF_8) ? text : transcodeText(text, charset);
     isInputEnded = false;
     start = 0;
     end = 0;
@@ -64,6 +61,27 @@ final class Utf8Buffer {
     }
     end += input.readNBytes(bytes, end, bytes.length - end);
     isInputEnded = end < bytes.length;
+  }
+
+  /** Consumes the text up to and including the next line feed, however long it is. */
+  void skipLine() throws IOException {
+    while ((start = ByteSlices.findByte(bytes, start, end, '\n')) == end && !isInputEnded) {
+      fillBuffer();
+    }
+    start = Math.min(start + 1, end);
+  }
+
+  /** Returns the offset of the first byte in [offset, limit) that is not whitespace, or limit. */
+  int findNonWhitespace(int offset, int limit) {
+    int position = offset;
+    while (position < limit
+        && (bytes[position] == ' '
+            || bytes[position] == '\t'
+            || bytes[position] == '\r'
+            || bytes[position] == '\n')) {
+      position++;
+    }
+    return position;
   }
 
   private static InputStream transcodeText(InputStream text, Charset charset) throws IOException {

@@ -50,6 +50,8 @@ class CsvInputTest {
         List.of(
             text,
             text.strip(),
+            "," + HEADER + "0," + ROW,
+            text + "Total,,,,,5\n",
             text.replace(",", ", "),
             HEADER.replace(",", ", ") + ROW,
             "\uFEFF" + text,
@@ -190,5 +192,67 @@ class CsvInputTest {
     assertRefused("malformed_csv", () -> parseBody("text/csv", HEADER + "\"a,1\nb,2\n"));
     assertRefused("malformed_csv", () -> parseBody("text/csv", HEADER + "\"a,1\n" + ROW));
     assertRefused("malformed_csv", () -> parseBody("text/csv", HEADER + ",".repeat(1_000_000)));
+  }
+
+  @Test
+  void furtherHeaderAppliesToTheRowsBelowIt() throws IOException {
+    String text =
+        """
+        event_id,event_time,type,advertiser,cost_micros,revenue_micros
+        a,1800000000000,click,7,100,9000
+        event_id,event_time,type,advertiser,revenue_micros,cost_micros
+        b,1800000000000,click,7,9000,100
+        Cost Micros,Event Id,Event Time,Type,Advertiser
+        100,c,1800000000000,click,7
+        price,event_id,event_time,type,advertiser
+        5,d,1800000000000,click,7
+        """;
+    IngestResult result = parseBody("text/csv", text);
+    assertThat(decodeEvents(result))
+        .extracting(Event::costMicros)
+        .containsExactly(100L, 100L, 100L);
+    assertThat(listErrors(result)).containsExactly("8 unknown_field");
+  }
+
+  @Test
+  void strayQuotesNeverMergeRows() throws IOException {
+    List<String> cells = List.of("\"Best of", "sidebar", "TV 55\"");
+    assertThat(listErrors(parsePlacements(cells, Map.of()))).containsExactly("2 ambiguous_quoting");
+    assertThat(decodeEvents(parsePlacements(cells, Map.of("quoting", "none"))))
+        .extracting(Event::placement)
+        .isEqualTo(cells);
+  }
+
+  @Test
+  void readsBackslashEscapesOnlyIfStated() throws IOException {
+    List<String> sparkCells = List.of("\"the \\\"top\\\" \\\\\"", "a\\b", "\"\"");
+    assertRefused("malformed_csv", () -> parsePlacements(sparkCells, Map.of()));
+    assertThat(decodeEvents(parsePlacements(sparkCells, Map.of("quoting", "backslash"))))
+        .extracting(Event::placement)
+        .containsExactly("the \"top\" \\", "a\\b", "");
+
+    List<String> dumpCells = List.of("a\\tb", "\\\\N", "\\N");
+    assertThat(listErrors(parsePlacements(dumpCells, Map.of())))
+        .containsExactly("2 ambiguous_quoting", "3 ambiguous_quoting");
+    assertThat(decodeEvents(parsePlacements(dumpCells, Map.of("quoting", "dump"))))
+        .extracting(Event::placement)
+        .containsExactly("a\tb", "\\N", "");
+  }
+
+  @Test
+  void readsStatedColumnsAndNullText() throws IOException {
+    Map<String, String> parameters =
+        Map.of(
+            "columns", "event_id,event_time,type,advertiser,country,campaign", "null_text", "NA");
+    byte[] body = "a\t1800000000000\tclick\t7\tNA\tNA\n".getBytes(UTF_8);
+    assertThat(decodeEvents(parseBody("text/csv", body, parameters, LIVE)))
+        .containsExactly(createEvent("a").build());
+  }
+
+  private static IngestResult parsePlacements(List<String> cells, Map<String, String> parameters)
+      throws IOException {
+    StringBuilder text = new StringBuilder("event_id\tevent_time\ttype\tadvertiser\tplacement\n");
+    cells.forEach(cell -> text.append("a\t1800000000000\tclick\t7\t").append(cell).append('\n'));
+    return parseBody("text/csv", text.toString().getBytes(UTF_8), parameters, LIVE);
   }
 }

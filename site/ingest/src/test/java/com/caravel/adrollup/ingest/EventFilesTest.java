@@ -6,12 +6,16 @@ import static com.caravel.adrollup.ingest.IngestFixture.createEvent;
 import static com.caravel.adrollup.ingest.IngestFixture.createLine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.caravel.adrollup.model.batch.EventBatchBuilder;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.time.ZoneId;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -21,13 +25,17 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** DuckDB wrote the Parquet fixture from events.sql, which is beside it. */
 class EventFilesTest implements EventSink {
+  private static final String CSV = "event_id,event_time,type,advertiser\na,1800000000000,click,7";
+
   private final EventBatchBuilder builder = new EventBatchBuilder();
   private final List<String> rejections = new ArrayList<>();
+  private final List<String> warnings = new ArrayList<>();
 
   @Override
   public void acceptEvent(long line, EventRecord event) {
@@ -40,7 +48,8 @@ class EventFilesTest implements EventSink {
   }
 
   private void readContent(byte[] content, ReadOptions options) throws IOException {
-    new EventFiles(null, UTF_8, options).readEvents(new ByteArrayInputStream(content), null, this);
+    new EventFiles(null, UTF_8, options)
+        .readEvents(new ByteArrayInputStream(content), null, this, warnings::add);
   }
 
   private static byte[] readFixture() throws IOException {
@@ -59,12 +68,9 @@ class EventFilesTest implements EventSink {
             "[title]\nID;event_time;type\na;" + NOW_MS + ";click\n\"b;\";1")) {
       readContent(
           text.getBytes(UTF_8),
-          new ReadOptions(
-              Set.of(),
+          ReadOptions.DEFAULTS.withFields(
               Map.of("id", EventField.EVENT_ID),
-              Map.of(EventField.ADVERTISER, "7", EventField.TYPE, "impression"),
-              null,
-              DateOrder.UNSPECIFIED));
+              Map.of(EventField.ADVERTISER, "7", EventField.TYPE, "impression")));
     }
     assertThat(builder.build().toEvents())
         .isEqualTo(Collections.nCopies(3, createEvent("a").build()));
@@ -79,12 +85,14 @@ class EventFilesTest implements EventSink {
     ignoredFields.remove(timeColumn);
     readContent(
         readFixture(),
-        new ReadOptions(
-            ignoredFields,
-            Map.of(timeColumn, EventField.EVENT_TIME),
-            Map.of(),
-            ZoneId.of("Europe/Berlin"),
-            DateOrder.UNSPECIFIED));
+        ReadOptions.fromParameters(
+                Map.of(
+                        "ignore_fields",
+                        String.join(",", ignoredFields),
+                        "time_zone",
+                        "Europe/Berlin")
+                    ::get)
+            .withFields(Map.of(timeColumn, EventField.EVENT_TIME), Map.of()));
     assertThat(builder.build().toEvents())
         .as("%s", rejections)
         .containsExactly(
@@ -115,5 +123,51 @@ class EventFilesTest implements EventSink {
           readContent(Arrays.copyOf(readFixture(), 500), ReadOptions.DEFAULTS);
           return null;
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-8", "UTF-16LE", "UTF-16BE"})
+  void byteOrderMarkSelectsTheCharset(Charset charset) throws IOException {
+    readContent(("\uFEFF" + CSV + "\n").getBytes(charset), ReadOptions.DEFAULTS);
+    readContent(("\uFEFF" + createLine("a")).getBytes(charset), ReadOptions.DEFAULTS);
+    assertThat(builder.build().toEvents())
+        .isEqualTo(Collections.nCopies(2, createEvent("a").build()));
+    assertThat(warnings).isEmpty();
+  }
+
+  @Test
+  void readsPartitionColumnsFromDirectoryNames() throws IOException {
+    readText(
+        CSV, "x/dt=2027-01-15/campaign=12/placement=a%2Fb+5%/os=__HIVE_DEFAULT_PARTITION__/0.csv");
+    assertThat(builder.build().toEvents())
+        .containsExactly(createEvent("a").setCampaign(12).setPlacement("a/b+5%").build());
+    assertThatThrownBy(() -> readText(CSV, "x/campaign_id=12/0.csv"))
+        .hasMessageContaining("unknown partition column 'campaign_id'");
+  }
+
+  @Test
+  void namesAnUnsupportedContainer() {
+    assertThatThrownBy(() -> readText("PK\3\4" + CSV, "events.csv.zip"))
+        .hasMessageContaining("ZIP");
+  }
+
+  @Test
+  void refusesTheLastRowOfAGrowingFile(@TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("events.csv"), CSV);
+    Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+    readText(CSV, file.toString());
+    assertThat(warnings).singleElement().asString().contains("unterminated");
+
+    Files.writeString(file, CSV + "7\n");
+    Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+    assertThatThrownBy(() -> readText(CSV, file.toString()))
+        .hasMessageContaining("still being written");
+    assertThat(builder.getRowCount()).isEqualTo(1);
+  }
+
+  private void readText(String text, String path) throws IOException {
+    new EventFiles(null, UTF_8, ReadOptions.DEFAULTS)
+        .readEvents(
+            new ByteArrayInputStream(text.getBytes(UTF_8)), Path.of(path), this, warnings::add);
   }
 }

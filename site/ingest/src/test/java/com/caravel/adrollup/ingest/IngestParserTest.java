@@ -168,7 +168,8 @@ class IngestParserTest {
   @ParameterizedTest
   @ValueSource(strings = {NDJSON, "application/json", "Text/CSV; charset=\"utf-8\""})
   void acceptsAnEmptyBody(String contentType) throws IOException {
-    assertThat(parseBody(contentType, "")).isEqualTo(new IngestResult(List.of(), 0, 0, List.of()));
+    assertThat(parseBody(contentType, ""))
+        .isEqualTo(new IngestResult(List.of(), 0, 0, List.of(), Map.of()));
   }
 
   @Test

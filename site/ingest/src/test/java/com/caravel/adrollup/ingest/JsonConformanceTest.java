@@ -16,6 +16,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
@@ -184,16 +185,26 @@ final class JsonConformanceTest {
 
   private static void assertEqualValues(Event event, JsonNode expected) {
     assertThat(event.eventId()).isEqualTo(expected.get("event_id").asText());
-    assertThat(List.of(event.eventTimeMs(), event.costMicros(), event.revenueMicros()))
-        .extracting(Object::toString)
-        .containsExactly(
-            expected.get("event_time").asText(),
-            expected.get("cost_micros").asText(),
-            expected.get("revenue_micros").asText());
+    BigDecimal time = toDecimal(expected.get("event_time"));
+    boolean isInSeconds = time.longValue() < 10_000_000_000L;
+    assertThat(event.eventTimeMs())
+        .isEqualTo(time.movePointRight(isInSeconds ? 3 : 0).longValueExact());
+    assertThat(toDecimal(expected.get("cost_micros")).longValueExact())
+        .isEqualTo(event.costMicros());
+    assertThat(toDecimal(expected.get("revenue_micros")).longValueExact())
+        .isEqualTo(event.revenueMicros());
     for (Dimension dimension : Dimension.values()) {
-      assertThat(event.getValue(dimension))
-          .hasToString(expected.get(dimension.getFieldName()).asText());
+      JsonNode value = expected.get(dimension.getFieldName());
+      if (event.getValue(dimension) instanceof Long actual) {
+        assertThat(actual).isEqualTo(toDecimal(value).longValueExact());
+      } else {
+        assertThat(event.getValue(dimension)).isEqualTo(value.asText());
+      }
     }
+  }
+
+  private static BigDecimal toDecimal(JsonNode number) {
+    return new BigDecimal(number.asText());
   }
 
   private static IngestResult parseBody(byte[] body, InputFormat format, Charset charset)

@@ -6,22 +6,29 @@ import com.caravel.adrollup.ingest.DateOrder;
 import com.caravel.adrollup.ingest.EventField;
 import com.caravel.adrollup.ingest.EventFiles;
 import com.caravel.adrollup.ingest.InputFormat;
+import com.caravel.adrollup.ingest.LocalTimeZone;
+import com.caravel.adrollup.ingest.Quoting;
 import com.caravel.adrollup.ingest.ReadOptions;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options of commands that read event files. */
 public final class InputOptions {
+  private static final Pattern SUGGESTED_PARAMETER =
+      Pattern.compile("(?<= in | state )(?:" + String.join("|", ReadOptions.PARAMETER_NAMES) + ")");
+
   @Option(
       names = "--format",
       paramLabel = "FORMAT",
@@ -55,15 +62,42 @@ public final class InputOptions {
   private @Nullable ZoneId timeZone;
 
   @Option(
+      names = "--zone-rules",
+      paramLabel = "VERSION",
+      description =
+          "The rules for --time-zone: current, or the version of the file's first load, such as 2026a. Needed only for times on which versions differ.")
+  private @Nullable String zoneRulesVersion;
+
+  @Option(
+      names = "--columns",
+      paramLabel = "COLUMN",
+      split = ",",
+      description = "The columns of CSV that has no header, in order.")
+  private List<String> columnNames = new ArrayList<>();
+
+  @Option(
+      names = "--quoting",
+      paramLabel = "STYLE",
+      description =
+          "How CSV escapes special characters: standard, backslash (Spark), dump (database text) or none. Default: standard, but ambiguous rows are rejected.")
+  private Quoting quoting = Quoting.UNSPECIFIED;
+
+  @Option(
+      names = "--null-text",
+      paramLabel = "TEXT",
+      description = "A value that stands for null, such as NA, besides \\N and NULL.")
+  private @Nullable String nullText;
+
+  @Option(
       names = "--date-order",
       paramLabel = "ORDER",
-      description = "dmy or mdy, for CSV dates such as 01/02/2027.")
+      description = "dmy or mdy, for dates such as 01/02/2027.")
   private DateOrder dateOrder = DateOrder.UNSPECIFIED;
 
   @Option(
       names = "--charset",
       paramLabel = "NAME",
-      description = "The character encoding of text. Default: UTF-8.")
+      description = "The character encoding of text without a byte order mark. Default: UTF-8.")
   private Charset charset = UTF_8;
 
   /** Gives field the value text in every record, whatever the input holds. */
@@ -81,16 +115,23 @@ public final class InputOptions {
   public LoadInputs findInputs(
       List<Path> paths, @Nullable Path rejectedFile, PrintWriter errorOutput) throws IOException {
     ReadOptions options =
-        new ReadOptions(ignoredFields, fieldsByColumn, defaultValues, timeZone, dateOrder);
+        new ReadOptions(
+            ignoredFields,
+            fieldsByColumn,
+            defaultValues,
+            timeZone == null ? null : LocalTimeZone.create(timeZone, zoneRulesVersion),
+            dateOrder,
+            nullText,
+            quoting,
+            columnNames);
     return LoadInputs.findInputs(
         paths, rejectedFile, new EventFiles(format, charset, options), errorOutput);
   }
 
   /** Replaces the HTTP parameters that an error suggests with this command's options. */
   public static String nameOptions(String detail) {
-    return detail
-        .replace("in ignore_fields", "in --ignore-fields")
-        .replace("state time_zone", "state --time-zone")
-        .replace("state date_order", "state --date-order");
+    return SUGGESTED_PARAMETER
+        .matcher(detail)
+        .replaceAll(match -> "--" + match.group().replace('_', '-'));
   }
 }

@@ -36,10 +36,12 @@ public final class LoadInputs {
 
   private final Map<Path, Long> sizesByFile;
   private final EventFiles reader;
+  private final PrintWriter errorOutput;
   private final AtomicLong readByteCount = new AtomicLong();
   private long openedByteCount;
 
-  private LoadInputs(Map<Path, Long> sizesByFile, EventFiles reader) {
+  private LoadInputs(Map<Path, Long> sizesByFile, EventFiles reader, PrintWriter errorOutput) {
+    this.errorOutput = errorOutput;
     this.reader = reader;
     this.sizesByFile = sizesByFile;
   }
@@ -68,7 +70,9 @@ public final class LoadInputs {
               + paths
               + (rejectedFile == null ? "" : ", apart from --rejected-file"));
     }
-    return new LoadInputs(sizesByFile, reader);
+    TableFormats.checkOutsideTables(
+        sizesByFile.keySet().stream().filter(file -> !file.equals(STANDARD_INPUT)).toList());
+    return new LoadInputs(sizesByFile, reader, errorOutput);
   }
 
   public Set<Path> getFiles() {
@@ -77,7 +81,11 @@ public final class LoadInputs {
 
   /** Passes each record of file, one of {@link #getFiles}, to sink. */
   public void readFile(Path file, EventSink sink) throws IOException {
-    reader.readEvents(openFile(file), file.equals(STANDARD_INPUT) ? null : file, sink);
+    reader.readEvents(
+        openFile(file),
+        file.equals(STANDARD_INPUT) ? null : file,
+        sink,
+        warning -> errorOutput.println(file + ": warning: " + warning));
   }
 
   /** Returns a copy of event that stays valid after {@link EventSink#acceptEvent}. */

@@ -14,8 +14,10 @@ import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Parses the date spellings of spreadsheets and databases. It never guesses between readings. */
-final class CsvTimes {
+/**
+ * Parses the date spellings of spreadsheets, databases and logs. It never guesses between readings.
+ */
+final class FormattedTimes {
   private static final String MONTH_NAME = "(?<month>[A-Z]{3,9})\\.?";
   private static final String DAY = "(?<day>\\d{1,2})(?:ST|ND|RD|TH)?";
   private static final String YEAR = "(?<year>\\d{4})";
@@ -29,7 +31,7 @@ final class CsvTimes {
           compilePattern(DAY + "\\.?[-/ ]" + MONTH_NAME + ",?[-/ ]" + YEAR),
           compilePattern(MONTH_NAME + "[- ]" + DAY + ",?[- ]" + YEAR));
 
-  private CsvTimes() {}
+  private FormattedTimes() {}
 
   /** Returns the epoch milliseconds of text, which is stripped and has only single ASCII spaces. */
   static long parseTime(String text, ReadOptions options) throws InvalidValueException {
@@ -56,7 +58,7 @@ final class CsvTimes {
     return Pattern.compile(
         "(?:(?:MON|TUE|WED|THU|FRI|SAT|SUN)[A-Z]*,? )?"
             + date
-            + "(?:(?:T|,? | AT )(?<hour>\\d{1,2}):(?<minute>\\d\\d)"
+            + "(?:(?:[T:]|,? | AT )(?<hour>\\d{1,2}):(?<minute>\\d\\d)"
             + "(?::(?<second>\\d\\d)(?:[.,](?<fraction>\\d+))?)?(?: ?(?<meridiem>[AP])\\.?M\\.?)?"
             + "(?: ?(?<zone>Z|UTC|GMT|(?:UTC|GMT)?[-+]\\d{1,2}(?::?\\d\\d)?))?)?");
   }
