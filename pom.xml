@@ -26,6 +26,7 @@
     <module>central/export</module>
     <module>services/metadata</module>
     <module>services/reconcile</module>
+    <module>services/billing</module>
     <module>services/backup</module>
     <module>app/dashboard</module>
     <module>app/server</module>

@@ -19,7 +19,7 @@
     </dependency>
     <dependency>
       <groupId>com.caravel.adrollup</groupId>
-      <artifactId>adrollup-reconcile</artifactId>
+      <artifactId>adrollup-billing</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -9,7 +9,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>adrollup-reconcile</artifactId>
-  <description>Reconciliation and billing statements</description>
+  <description>Reconciliation of logs, replicas and rollups</description>
 
   <dependencies>
     <dependency>

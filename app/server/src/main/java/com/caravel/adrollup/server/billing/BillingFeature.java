@@ -1,5 +1,6 @@
 package com.caravel.adrollup.server.billing;
 
+import com.caravel.adrollup.billing.StatementService;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.ReportQuery;
@@ -13,7 +14,6 @@ import com.caravel.adrollup.reconcile.ReconcileSettings;
 import com.caravel.adrollup.reconcile.Reconciler;
 import com.caravel.adrollup.reconcile.RunStatus;
 import com.caravel.adrollup.reconcile.StatementGate;
-import com.caravel.adrollup.reconcile.statement.StatementService;
 import com.caravel.adrollup.replica.HomeReplica;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.server.auth.Scope;

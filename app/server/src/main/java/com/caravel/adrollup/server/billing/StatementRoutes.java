@@ -1,12 +1,12 @@
 package com.caravel.adrollup.server.billing;
 
+import com.caravel.adrollup.billing.Statement;
+import com.caravel.adrollup.billing.StatementPeriod;
+import com.caravel.adrollup.billing.StatementRow;
+import com.caravel.adrollup.billing.StatementService;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.query.RequestValue;
 import com.caravel.adrollup.query.output.ReportHeaders;
-import com.caravel.adrollup.reconcile.statement.Statement;
-import com.caravel.adrollup.reconcile.statement.StatementPeriod;
-import com.caravel.adrollup.reconcile.statement.StatementRow;
-import com.caravel.adrollup.reconcile.statement.StatementService;
 import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.http.Exchange;
 import com.caravel.adrollup.server.http.Router;

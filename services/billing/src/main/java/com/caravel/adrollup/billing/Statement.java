@@ -1,4 +1,4 @@
-package com.caravel.adrollup.reconcile.statement;
+package com.caravel.adrollup.billing;
 
 import com.caravel.adrollup.query.result.Completeness;
 import java.util.List;
