@@ -35,7 +35,7 @@ public final class ShardEngine {
   /** Runs the queries that may wait for the archive. It leaves half of that pool to folds. */
   private final MorselScheduler archiveScheduler;
 
-  private final ShardPlanner planner = new ShardPlanner();
+  private final ShardPlanner planner;
   private final Resources resources;
   private final ReportGatherer gatherer;
 
@@ -58,10 +58,14 @@ public final class ShardEngine {
         new MorselScheduler(
             loop, WorkerPool.ARCHIVE, Math.ceilDiv(loop.getParallelism(WorkerPool.ARCHIVE), 2));
     this.resources = resources;
+    planner = new ShardPlanner(resources);
     this.gatherer = gatherer;
   }
 
-  /** Selects the rows that {@code query} reads, from which its cost is known. */
+  /**
+   * Selects the rows that {@code query} reads, from which its cost is known. The caller closes the
+   * plan.
+   */
   public CompletableFuture<ShardPlan> planQuery(ReportQuery query, StoreSnapshot snapshot) {
     MorselScheduler selected =
         snapshot.hasArchivedRows(query.fromMs(), query.toMs()) ? archiveScheduler : scheduler;

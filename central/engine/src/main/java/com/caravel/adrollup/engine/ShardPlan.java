@@ -36,9 +36,10 @@ public final class ShardPlan implements AutoCloseable {
         + scanSet.getWorkUnits() * (BASE_NANOS_PER_UNIT + NANOS_PER_UNIT_AND_GROUP * groupCount);
   }
 
-  /** Frees the groups that executions have kept for later ones. */
+  /** Releases the plan's memory, and the groups that executions have kept for later ones. */
   @Override
   public void close() {
     prefetcher.releaseMemory();
+    scanSet.getMemory().close();
   }
 }

@@ -1,10 +1,11 @@
 package com.caravel.adrollup.engine;
 
+import com.caravel.adrollup.engine.aggregate.Resources;
 import com.caravel.adrollup.engine.scan.BucketCache;
-import com.caravel.adrollup.engine.scan.DictionaryCache;
 import com.caravel.adrollup.engine.scan.ScanSet;
 import com.caravel.adrollup.engine.scan.TimeIndex;
 import com.caravel.adrollup.engine.schedule.Job;
+import com.caravel.adrollup.engine.schedule.MemoryQuota;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.ScanRequest;
@@ -22,7 +23,14 @@ final class ShardPlanner {
   private static final int MAX_TASK_COUNT = 1024;
   private static final int ADVERTISER_DAYS_PER_TASK = 4;
 
-  private final DictionaryCache dictionaries = new DictionaryCache();
+  /** A scan, and its entries in the lists and arrays of a {@link ScanSet}. */
+  private static final long BYTES_PER_SCAN = 96;
+
+  private final Resources resources;
+
+  ShardPlanner(Resources resources) {
+    this.resources = resources;
+  }
 
   /**
    * Plans a query in parallel, by splitting its range at UTC midnights, which no rollup cell
@@ -43,6 +51,7 @@ final class ShardPlanner {
                     : (firstDay + dayCount * task / taskCount) * DAY_MS;
     BucketCache firstBuckets = new BucketCache(query);
     List<List<Scan>> scansByTask = new ArrayList<>(Collections.nCopies(taskCount, List.of()));
+    MemoryQuota.Account memory = resources.openAccount();
     return job.runStage(
             taskCount,
             taskCount,
@@ -61,6 +70,7 @@ final class ShardPlanner {
                               : timeMs -> buckets.findBucket(timeMs).endMs(),
                           query.rawOnly(),
                           query.filter())));
+              memory.reserve(BYTES_PER_SCAN * scansByTask.get(task).size());
             })
         .thenCompose(
             _ ->
@@ -70,8 +80,18 @@ final class ShardPlanner {
                       scansByTask.forEach(scans::addAll);
                       return new ShardPlan(
                           query,
-                          new ScanSet(scans, new TimeIndex(firstBuckets, scans), dictionaries),
+                          new ScanSet(
+                              scans,
+                              new TimeIndex(firstBuckets, scans),
+                              resources.getDictionaries(),
+                              memory),
                           snapshot.hasArchivedRows(query.fromMs(), query.toMs()));
-                    }));
+                    }))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                memory.close();
+              }
+            });
   }
 }

@@ -110,12 +110,15 @@ final class QueryWarmup {
     return engine
         .planQuery(query, snapshot)
         .thenCompose(
-            plan ->
-                plan.estimateCpuNanos() > MAX_QUERY_CPU_NANOS
-                    ? CompletableFuture.completedFuture(Optional.empty())
-                    : gatherRows(query, plan)
-                        .thenApply(Optional::of)
-                        .whenComplete((_, _) -> plan.close()));
+            plan -> {
+              if (plan.estimateCpuNanos() > MAX_QUERY_CPU_NANOS) {
+                plan.close();
+                return CompletableFuture.completedFuture(Optional.empty());
+              }
+              return gatherRows(query, plan)
+                  .thenApply(Optional::of)
+                  .whenComplete((_, _) -> plan.close());
+            });
   }
 
   /** Lets this replica answer for two shards, so that the merge and its codec run too. */

@@ -9,7 +9,12 @@ import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Functions on {@link CompletableFuture}. */
+/**
+ * Functions on {@link CompletableFuture}. Those that call a task turn its exceptions into a failed
+ * future, and also the errors that one request can cause: a stack overflow, exhausted direct memory
+ * and a library that cannot be loaded. Other errors, such as an unreadable mapped page, halt the
+ * node.
+ */
 public final class Futures {
   private Futures() {}
 
@@ -25,7 +30,7 @@ public final class Futures {
   public static <T> CompletableFuture<T> invokeSafely(Callable<CompletableFuture<T>> action) {
     try {
       return action.call();
-    } catch (Exception e) {
+    } catch (Exception | StackOverflowError | OutOfMemoryError | LinkageError e) {
       return CompletableFuture.failedFuture(e);
     }
   }
@@ -42,7 +47,7 @@ public final class Futures {
     try {
       T value = task.call();
       return () -> result.complete(value);
-    } catch (Exception e) {
+    } catch (Exception | StackOverflowError | OutOfMemoryError | LinkageError e) {
       return () -> result.completeExceptionally(e);
     }
   }

@@ -4,6 +4,7 @@ import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.scan.ScanSet;
 import com.caravel.adrollup.engine.schedule.Job;
+import com.caravel.adrollup.engine.schedule.MemoryQuota;
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.MetricCondition;
 import com.caravel.adrollup.model.query.ReportQuery;
@@ -40,17 +41,19 @@ public record Aggregation(
    * wide sums if the values could overflow that.
    */
   <T> CompletableFuture<T> run(Function<QueryContext, CompletableFuture<T>> finisher) {
-    return runWithLayout(false)
+    MemoryQuota.Account memory = resources.openAccount();
+    return runWithLayout(false, memory)
         .exceptionallyCompose(
             failure ->
                 Futures.unwrap(failure) instanceof ScanPass.SumOverflowException
-                    ? runWithLayout(true)
+                    ? runWithLayout(true, memory)
                     : CompletableFuture.failedFuture(failure))
-        .thenCompose(finisher);
+        .thenCompose(finisher)
+        .whenComplete((_, _) -> memory.close());
   }
 
-  private CompletableFuture<QueryContext> runWithLayout(boolean wide) {
-    return job.runTask(() -> new QueryContext(this, wide))
+  private CompletableFuture<QueryContext> runWithLayout(boolean wide, MemoryQuota.Account memory) {
+    return job.runTask(() -> new QueryContext(this, wide, memory))
         .thenCompose(context -> collectGroups(context).thenApply(_ -> context));
   }
 

@@ -61,7 +61,7 @@ final class Cutoff {
 
   /** Caches comparisons by code, because millions of groups may tie on the preceding metric. */
   private static final class KeyTerm implements Term {
-    private static final int MAX_CACHED_CODE_COUNT = 1 << 20;
+    private static final int MAX_CACHED_CODE_COUNT = 1 << 16;
     private static final int UNCACHED_COMPARISON_COUNT = 256;
 
     private final KeyEncoder encoder;

@@ -9,6 +9,7 @@ import com.caravel.adrollup.engine.scan.KeyHasher;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /** A list of complete groups, as packed keys and sums. Not thread-safe. */
@@ -62,9 +63,14 @@ final class GroupBuffer {
   }
 
   PartialResult materializeGroups() {
+    return materializeGroups(_ -> {});
+  }
+
+  /** Passes the size of the keys' values to {@code memoryReserver}, while it reads them. */
+  PartialResult materializeGroups(LongConsumer memoryReserver) {
     List<KeyColumn> columns = new ArrayList<>();
     for (KeyField field : encoder.getFields()) {
-      columns.add(field.materializeCodes(decodeCodes(columns.size())));
+      columns.add(field.materializeCodes(decodeCodes(columns.size()), memoryReserver));
     }
     return new PartialResult(size, columns, layout.materializeSums(sums, size));
   }

@@ -5,6 +5,7 @@ import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.ResultFinisher;
 import com.caravel.adrollup.engine.scan.KeyEncoder;
+import com.caravel.adrollup.engine.schedule.MemoryQuota;
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.MetricCondition;
 import com.caravel.adrollup.model.query.ReportQuery;
@@ -34,6 +35,7 @@ final class GroupCollector {
   private final SumLayout layout;
   private final KeyEncoder encoder;
   private final Worker[] workers;
+  private final MemoryQuota.Account memory;
   private final CompiledCondition[] conditions;
   private final MetricReader[] conditionReaders;
 
@@ -51,7 +53,9 @@ final class GroupCollector {
       GroupSelection selection,
       SumLayout layout,
       KeyEncoder encoder,
-      int maxWorkerCount) {
+      int maxWorkerCount,
+      MemoryQuota.Account memory) {
+    this.memory = memory;
     this.query = query;
     this.selection = selection;
     this.layout = layout;
@@ -183,14 +187,14 @@ final class GroupCollector {
     if (isTopN()) {
       int omittedCount = Math.max(0, groups.size - query.limit());
       groups.size -= omittedCount;
-      return groups.materializeGroups().withOmittedGroupCount(omittedCount);
+      return groups.materializeGroups(memory::reserve).withOmittedGroupCount(omittedCount);
     }
     if (hasOverflowed()) {
       return new GroupBuffer(layout, encoder)
           .materializeGroups()
           .withOmittedGroupCount(acceptedGroupCount.get());
     }
-    PartialResult result = groups.materializeGroups();
+    PartialResult result = groups.materializeGroups(memory::reserve);
     return selection.kind() == GroupSelection.Kind.UNORDERED
         ? result
         : ResultFinisher.sortRows(query, result, query.limit());
@@ -223,6 +227,8 @@ final class GroupCollector {
     GroupBuffer kept = new GroupBuffer(layout, encoder);
     long maxRank = Long.MAX_VALUE;
     @Nullable Cutoff cutoff;
+    private long chunkedGroupCount;
+    private long reservedGroupCount;
 
     void offerGroup(long key, long[] sums, int offset) {
       if (cutoff == null || !cutoff.excludesGroup(key, sums, offset)) {
@@ -235,6 +241,7 @@ final class GroupCollector {
 
     /** Moves the pending groups to the kept ones, and drops those that the result cannot need. */
     void compactGroups() {
+      reserveGroups(chunkedGroupCount + kept.size + pending.size);
       kept.ensureCapacity(kept.size + pending.size);
       IntStream rows = IntStream.range(0, pending.size);
       kept.addGroups(
@@ -278,9 +285,19 @@ final class GroupCollector {
       kept = kept.selectRows(IntStream.range(0, ranks.length).filter(row -> ranks[row] <= maxRank));
     }
 
+    /** A range of hashes is a merge's small round, or has a lease from {@link GroupPrefetcher}. */
+    private void reserveGroups(long groupCount) {
+      if (groupCount > reservedGroupCount && selection.kind() != GroupSelection.Kind.UNORDERED) {
+        // Combining and sorting the groups copies them.
+        memory.reserve((groupCount - reservedGroupCount) * 2 * Long.BYTES * (layout.stride + 1));
+        reservedGroupCount = groupCount;
+      }
+    }
+
     private void finishChunk() {
       if (acceptedGroupCount.addAndGet(kept.size) <= selection.maxRowCount()) {
         chunks.add(kept);
+        chunkedGroupCount += kept.size;
       } else if (selection.kind() != GroupSelection.Kind.UNORDERED) {
         throw ResultFinisher.createTooLargeError(selection.maxRowCount());
       }

@@ -34,7 +34,7 @@ final class GroupWindow {
     if (context.collector.hasOverflowed()) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
-    KeyHasher hasher = new KeyHasher(context.encoder.getFields());
+    KeyHasher hasher = new KeyHasher(context.encoder.getFields(), context.scans);
     return context
         .job
         .runStage(

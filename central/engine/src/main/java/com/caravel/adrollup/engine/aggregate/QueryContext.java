@@ -7,6 +7,7 @@ import com.caravel.adrollup.engine.scan.RowPredicate;
 import com.caravel.adrollup.engine.scan.ScanSet;
 import com.caravel.adrollup.engine.schedule.Job;
 import com.caravel.adrollup.engine.schedule.MemoryLimitException;
+import com.caravel.adrollup.engine.schedule.MemoryQuota;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.Metric;
@@ -42,9 +43,9 @@ final class QueryContext {
   final int workerCount;
   final int cellCount;
 
-  QueryContext(Aggregation aggregation, boolean wide) {
+  QueryContext(Aggregation aggregation, boolean wide, MemoryQuota.Account memory) {
     query = aggregation.query();
-    scans = aggregation.scans();
+    scans = aggregation.scans().withMemory(memory);
     job = aggregation.job();
     resources = aggregation.resources();
     layout = new SumLayout(query, wide);
@@ -56,14 +57,16 @@ final class QueryContext {
       predicates.addFirst(RowPredicate.matchNonZero(nonZeroSum));
     }
     if (aggregation.selection().restrictsHashes()) {
-      predicates.add(KeyPredicates.matchHashes(encoder.getFields(), aggregation.selection()));
+      predicates.add(
+          KeyPredicates.matchHashes(encoder.getFields(), aggregation.selection(), scans));
     }
     morselCount = countMorsels(scans);
     workerCount = Math.min(morselCount, aggregation.maxParallelism());
     cellCount =
         Integer.highestOneBit(
             Math.clamp(scans.getRowCount() / ROWS_PER_CELL, MIN_CELL_COUNT, MAX_CELL_COUNT));
-    collector = new GroupCollector(query, aggregation.selection(), layout, encoder, workerCount);
+    collector =
+        new GroupCollector(query, aggregation.selection(), layout, encoder, workerCount, memory);
   }
 
   int countMorsels(ScanSet rows) {

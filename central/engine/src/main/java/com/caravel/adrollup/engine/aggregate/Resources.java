@@ -1,15 +1,21 @@
 package com.caravel.adrollup.engine.aggregate;
 
+import com.caravel.adrollup.engine.scan.DictionaryCache;
 import com.caravel.adrollup.engine.schedule.MemoryPool;
+import com.caravel.adrollup.engine.schedule.MemoryQuota;
 import com.caravel.adrollup.engine.schedule.Priority;
 import java.util.concurrent.CompletableFuture;
 
 /** The memory and sizes that all queries of a node share. Thread-safe. */
 public final class Resources {
+  private static final long MIN_TABLE_BUDGET_BYTES = 32 << 20;
+
   final Tuning tuning;
   final MemoryPool memory;
   final PagePool pages;
   final ArrayPool arrays;
+  private final MemoryQuota quota;
+  private final DictionaryCache dictionaries;
 
   /** The most that one pass reserves: two such passes can run beside the small queries. */
   final long maxPassBytes;
@@ -23,16 +29,31 @@ public final class Resources {
     }
   }
 
+  /**
+   * Creates a node's resources. Passes share {@code memoryBudgetBytes}; plans, code tables and
+   * results get half as much, and the dictionary cache a quarter.
+   */
   public Resources(long memoryBudgetBytes, Tuning tuning) {
     this.tuning = tuning;
     memory = new MemoryPool(memoryBudgetBytes);
     pages = new PagePool((long) tuning.runRecordCount() * SpillRun.RECORD_BYTES);
     arrays = new ArrayPool(memoryBudgetBytes / 4);
     maxPassBytes = memoryBudgetBytes / 8 * 3;
+    long tableBudgetBytes = Math.max(memoryBudgetBytes, MIN_TABLE_BUDGET_BYTES);
+    quota = new MemoryQuota(tableBudgetBytes / 2, tableBudgetBytes);
+    dictionaries = new DictionaryCache(tableBudgetBytes / 4);
   }
 
   public long getReservedBytes() {
-    return memory.getReservedBytes();
+    return memory.getReservedBytes() + quota.getReservedBytes();
+  }
+
+  public MemoryQuota.Account openAccount() {
+    return quota.openAccount();
+  }
+
+  public DictionaryCache getDictionaries() {
+    return dictionaries;
   }
 
   /**

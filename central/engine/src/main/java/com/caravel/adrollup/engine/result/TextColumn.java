@@ -2,9 +2,13 @@ package com.caravel.adrollup.engine.result;
 
 import java.util.Arrays;
 import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
 
 /** Strings, as codes into the column's own list of distinct UTF-8 values. */
 public final class TextColumn implements KeyColumn {
+  private static final long ARRAY_OVERHEAD_BYTES = 24;
+  private static final long RESERVATION_STEP_BYTES = 256 << 10;
+
   final int[] codes;
   final byte[][] values;
 
@@ -15,11 +19,25 @@ public final class TextColumn implements KeyColumn {
 
   /** Creates a column from codes of another dictionary, reading each distinct value once. */
   public static TextColumn fromCodes(int[] sourceCodes, IntFunction<byte[]> sourceDictionary) {
+    return fromCodes(sourceCodes, sourceDictionary, _ -> {});
+  }
+
+  /** Also passes the size of the values to {@code memoryReserver}, while it reads them. */
+  public static TextColumn fromCodes(
+      int[] sourceCodes, IntFunction<byte[]> sourceDictionary, LongConsumer memoryReserver) {
     int[] codes = new int[sourceCodes.length];
     LongIndex distinctCodes =
         LongIndex.numberKeys(Arrays.stream(sourceCodes).asLongStream().toArray(), codes);
     byte[][] values = new byte[distinctCodes.size()][];
-    Arrays.setAll(values, code -> sourceDictionary.apply((int) distinctCodes.getKey(code)));
+    long unreservedBytes = 0;
+    for (int code = 0; code < values.length; code++) {
+      values[code] = sourceDictionary.apply((int) distinctCodes.getKey(code));
+      unreservedBytes += ARRAY_OVERHEAD_BYTES + values[code].length;
+      if (unreservedBytes >= RESERVATION_STEP_BYTES) {
+        memoryReserver.accept(unreservedBytes);
+        unreservedBytes = 0;
+      }
+    }
     return new TextColumn(codes, values);
   }
 

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class CodePredicate implements RowPredicate {
   private static final byte UNKNOWN = 2;
   private static final int MIN_ROWS_PER_TUPLE = 16;
+
+  /** Clearing this many entries of a table costs as much as evaluating one row without it. */
+  private static final int MAX_CODES_PER_ROW = 64;
 
   /** Evaluating this many codes in advance is cheaper than checking each batch for unknown ones. */
   private static final int MAX_EAGER_CODE_COUNT = 256;
@@ -32,44 +36,66 @@ final class CodePredicate implements RowPredicate {
   }
 
   /**
-   * Matches {@code codes}, or all others if {@code negated}. Ignores codes outside [0, codeCount).
+   * Returns a predicate that matches the rows for whose code {@code evaluator} holds. It has a
+   * table of all codes only if {@code scans} have enough rows to pay for that, and memory is
+   * available.
+   *
+   * @param isSlow whether {@code evaluator} reads the dictionary, so that a partial cache pays off
    */
-  static CodePredicate ofCodes(
-      Function<RowBatch, int[]> codeReader, int codeCount, IntStream codes, boolean negated) {
-    byte[] results = new byte[codeCount];
-    if (negated) {
-      Arrays.fill(results, (byte) 1);
+  static RowPredicate ofCodes(
+      Function<RowBatch, int[]> codeReader,
+      int codeCount,
+      IntPredicate evaluator,
+      boolean isSlow,
+      ScanSet scans) {
+    if (codeCount / MAX_CODES_PER_ROW <= scans.getRowCount()
+        && scans.getMemory().tryReserve(codeCount)) {
+      return createTable(codeReader, codeCount, evaluator);
     }
-    codes
-        .filter(code -> code >= 0 && code < codeCount)
-        .forEach(code -> results[code] = (byte) (negated ? 0 : 1));
-    return new CodePredicate(codeReader, results, null);
-  }
-
-  static CodePredicate ofEvaluator(
-      Function<RowBatch, int[]> codeReader, int codeCount, IntPredicate evaluator) {
-    if (codeCount <= MAX_EAGER_CODE_COUNT) {
-      return ofCodes(codeReader, codeCount, IntStream.range(0, codeCount).filter(evaluator), false);
-    }
-    byte[] results = new byte[codeCount];
-    Arrays.fill(results, UNKNOWN);
-    return new CodePredicate(codeReader, results, evaluator);
+    IntUnaryOperator flags = code -> evaluator.test(code) ? 1 : 0;
+    IntUnaryOperator function = isSlow ? scans.cacheByCode(codeCount, flags) : flags;
+    return (batch, matches) -> {
+      int[] codes = codeReader.apply(batch);
+      for (int row = 0; row < batch.getSelectedCount(); row++) {
+        matches[row] = function.applyAsInt(codes[row]);
+      }
+    };
   }
 
   /**
-   * Returns this predicate over the value codes of {@code dimension} as one over tuple codes, which
-   * saves a lookup per row, if {@code scans} have enough rows to pay for the larger table.
+   * Like {@link #ofCodes}, for the value codes of {@code dimension}. With enough rows the table is
+   * indexed by tuple code, which saves a lookup per row.
    */
-  CodePredicate indexByTuple(Dimension dimension, ScanSet scans) {
+  static RowPredicate ofValues(
+      Dimension dimension, IntPredicate evaluator, boolean isSlow, ScanSet scans) {
     StoreDictionary dictionary = scans.getDictionary();
     int tupleCount = dictionary.getTupleCount(dimension.getGroup());
-    if (scans.getRowCount() / MIN_ROWS_PER_TUPLE < tupleCount) {
-      return this;
+    RowPredicate byValue =
+        ofCodes(
+            batch -> batch.readValueCodes(dimension),
+            dictionary.getValueCount(dimension),
+            evaluator,
+            isSlow,
+            scans);
+    return byValue instanceof CodePredicate table
+            && scans.getRowCount() / MIN_ROWS_PER_TUPLE >= tupleCount
+            && scans.getMemory().tryReserve(tupleCount)
+        ? createTable(
+            batch -> batch.readTupleCodes(dimension.getGroup()),
+            tupleCount,
+            tuple -> table.resolveCode(dictionary.getValueCode(dimension, tuple)) == 1)
+        : byValue;
+  }
+
+  private static CodePredicate createTable(
+      Function<RowBatch, int[]> codeReader, int codeCount, IntPredicate evaluator) {
+    byte[] results = new byte[codeCount];
+    if (codeCount > MAX_EAGER_CODE_COUNT) {
+      Arrays.fill(results, UNKNOWN);
+      return new CodePredicate(codeReader, results, evaluator);
     }
-    return ofEvaluator(
-        batch -> batch.readTupleCodes(dimension.getGroup()),
-        tupleCount,
-        tuple -> resolveCode(dictionary.getValueCode(dimension, tuple)) == 1);
+    IntStream.range(0, codeCount).filter(evaluator).forEach(code -> results[code] = 1);
+    return new CodePredicate(codeReader, results, null);
   }
 
   @Override

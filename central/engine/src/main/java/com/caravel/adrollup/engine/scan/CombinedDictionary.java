@@ -1,5 +1,6 @@
 package com.caravel.adrollup.engine.scan;
 
+import com.caravel.adrollup.engine.schedule.MemoryQuota;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.StoreDictionary;
@@ -22,7 +23,13 @@ final class CombinedDictionary implements StoreDictionary {
   private final Map<DimensionGroup, int[]> tupleOffsets = new EnumMap<>(DimensionGroup.class);
   private final Map<Dimension, Values> valuesByDimension = new ConcurrentHashMap<>();
 
-  CombinedDictionary(List<StoreDictionary> generations) {
+  private final MemoryQuota.Account memory;
+  private final long rowCount;
+
+  /** Creates the dictionary of a query that reads {@code rowCount} rows. */
+  CombinedDictionary(List<StoreDictionary> generations, long rowCount, MemoryQuota.Account memory) {
+    this.memory = memory;
+    this.rowCount = rowCount;
     this.generations = generations;
     DimensionGroup.ALL.forEach(
         group ->
@@ -112,14 +119,15 @@ final class CombinedDictionary implements StoreDictionary {
     private final Dimension dimension;
     private final int[] groupOffsets;
 
-    /** For each concatenated code, the combined code plus one, or 0 if it is unknown. */
-    private final int[] combinedCodes;
+    /** Maps a concatenated code to its combined code. */
+    private final CodeCache combinedCodes;
 
     Values(Dimension dimension) {
       this.dimension = dimension;
       groupOffsets = getTupleOffsets(dimension.getGroup());
       offsets = computeOffsets(generation -> generation.getValueCount(dimension));
-      combinedCodes = new int[offsets[generations.size()]];
+      combinedCodes =
+          new CodeCache(Math.min(rowCount, offsets[generations.size()]), memory, this::combineCode);
     }
 
     int projectCode(int tupleCode) {
@@ -127,16 +135,13 @@ final class CombinedDictionary implements StoreDictionary {
       int code =
           offsets[index]
               + generations.get(index).getValueCode(dimension, tupleCode - groupOffsets[index]);
-      int combinedCode = index == 0 ? code : combinedCodes[code] - 1;
-      if (combinedCode < 0) {
-        combinedCode =
-            dimension.isNumeric()
-                ? findValueCode(dimension, getLong(dimension, code))
-                : findValueCode(
-                    dimension, new String(getUtf8(dimension, code), StandardCharsets.UTF_8));
-        combinedCodes[code] = combinedCode + 1;
-      }
-      return combinedCode;
+      return index == 0 ? code : combinedCodes.applyAsInt(code);
+    }
+
+    private int combineCode(int code) {
+      return dimension.isNumeric()
+          ? findValueCode(dimension, getLong(dimension, code))
+          : findValueCode(dimension, new String(getUtf8(dimension, code), StandardCharsets.UTF_8));
     }
 
     /** Ignores the values that a generation gained after {@link #offsets} was computed. */

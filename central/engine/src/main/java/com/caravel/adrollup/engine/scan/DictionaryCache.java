@@ -20,16 +20,50 @@ import org.jspecify.annotations.Nullable;
  * so the arrays only grow. Thread-safe.
  */
 public final class DictionaryCache {
-  /** Larger groups are read from the store, which bounds the cache at 60 MB per dimension. */
+  /** Larger groups are read from the store, because filling their arrays would delay a query. */
   private static final int MAX_TUPLE_COUNT = 1 << 22;
+
+  /** A value code, a prefix and a hash, with a quarter more for growth. */
+  private static final long MAX_BYTES_PER_TUPLE = 20;
 
   private final Map<StoreDictionary, Map<Dimension, Tables>> tablesByDictionary =
       Collections.synchronizedMap(new WeakHashMap<>());
+
+  private final long maxBytes;
+
+  /** Creates a cache whose arrays take at most about {@code maxBytes}. */
+  public DictionaryCache(long maxBytes) {
+    this.maxBytes = maxBytes;
+  }
 
   /** Returns a view of the codes that {@code dictionary} has now. */
   View createView(StoreDictionary dictionary) {
     return new View(
         dictionary, tablesByDictionary.computeIfAbsent(dictionary, _ -> new ConcurrentHashMap<>()));
+  }
+
+  /**
+   * Returns whether {@code tables} may grow by {@code byteCount}, and drops those of other
+   * dictionary generations if that makes room.
+   */
+  private boolean makeRoom(Map<Dimension, Tables> tables, long byteCount) {
+    if (countBytes(tables) + byteCount > maxBytes) {
+      return false;
+    }
+    synchronized (tablesByDictionary) {
+      if (tablesByDictionary.values().stream().mapToLong(DictionaryCache::countBytes).sum()
+              + byteCount
+          > maxBytes) {
+        tablesByDictionary.values().removeIf(other -> !other.equals(tables));
+      }
+    }
+    return true;
+  }
+
+  private static long countBytes(Map<Dimension, Tables> tables) {
+    return tables.values().stream()
+        .mapToLong(table -> MAX_BYTES_PER_TUPLE * table.tupleCount)
+        .sum();
   }
 
   /** The arrays of one dimension. A successor may share them and fill in later elements. */
@@ -46,7 +80,7 @@ public final class DictionaryCache {
     /** The first 8 bytes of each string, big-endian, or 0 if not yet read. */
     final AtomicLongArray prefixesByValue;
 
-    /** See {@link KeyField#getHashCache}. */
+    /** The {@link KeyField#hashValue} of each string, or 0. Racing threads write the same value. */
     final int[] hashesByValue;
 
     Tables(
@@ -88,7 +122,7 @@ public final class DictionaryCache {
   }
 
   /** One query's dictionary. */
-  static final class View implements StoreDictionary {
+  final class View implements StoreDictionary {
     private static final int MAX_DIMENSIONS_PER_GROUP = 4;
 
     private final StoreDictionary source;
@@ -189,7 +223,10 @@ public final class DictionaryCache {
 
     private Tables loadTables(Dimension dimension) {
       int tupleCount = getTupleCount(dimension.getGroup());
+      int newTupleCount =
+          tupleCount - sharedTables.getOrDefault(dimension, Tables.EMPTY).tupleCount;
       return tupleCount > MAX_TUPLE_COUNT
+              || (newTupleCount > 0 && !makeRoom(sharedTables, MAX_BYTES_PER_TUPLE * newTupleCount))
           ? Tables.EMPTY
           : sharedTables.compute(
               dimension,

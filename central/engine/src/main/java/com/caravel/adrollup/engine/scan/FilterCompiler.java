@@ -4,9 +4,11 @@ import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.query.Filter;
 import com.caravel.adrollup.store.StoreDictionary;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** Translates a {@link Filter} to predicates over one dictionary's codes. */
 public final class FilterCompiler {
@@ -35,8 +37,7 @@ public final class FilterCompiler {
           negated
               ? compileConjunction(any.operands(), true)
               : compileDisjunction(any.operands(), false);
-      case Filter.Leaf leaf ->
-          List.of(compileLeaf(leaf, negated).indexByTuple(leaf.dimension(), scans));
+      case Filter.Leaf leaf -> List.of(compileLeaf(leaf, negated));
     };
   }
 
@@ -55,32 +56,30 @@ public final class FilterCompiler {
     return List.of(RowPredicate.anyOf(alternatives));
   }
 
-  private CodePredicate compileLeaf(Filter.Leaf leaf, boolean negated) {
+  private RowPredicate compileLeaf(Filter.Leaf leaf, boolean negated) {
     Dimension dimension = leaf.dimension();
-    Function<RowBatch, int[]> reader = batch -> batch.readValueCodes(dimension);
-    int codeCount = dictionary.getValueCount(dimension);
-    return switch (leaf) {
-      case Filter.IdIn ids ->
-          CodePredicate.ofCodes(
-              reader,
-              codeCount,
-              ids.values().stream().mapToInt(id -> dictionary.findValueCode(dimension, id)),
-              negated);
-      case Filter.TextIn texts ->
-          CodePredicate.ofCodes(
-              reader,
-              codeCount,
-              texts.values().stream().mapToInt(text -> dictionary.findValueCode(dimension, text)),
-              negated);
-      case Filter.TextLeaf pattern ->
-          CodePredicate.ofEvaluator(
-              reader,
-              codeCount,
+    IntPredicate evaluator =
+        switch (leaf) {
+          case Filter.IdIn ids ->
+              matchCodes(
+                  ids.values().stream().mapToInt(id -> dictionary.findValueCode(dimension, id)));
+          case Filter.TextIn texts ->
+              matchCodes(
+                  texts.values().stream()
+                      .mapToInt(text -> dictionary.findValueCode(dimension, text)));
+          case Filter.TextLeaf pattern ->
               code ->
                   pattern.matchesText(
-                          new String(dictionary.getUtf8(dimension, code), StandardCharsets.UTF_8))
-                      != negated);
-    };
+                      new String(dictionary.getUtf8(dimension, code), StandardCharsets.UTF_8));
+        };
+    boolean readsValues = !(leaf instanceof Filter.IdIn || leaf instanceof Filter.TextIn);
+    return CodePredicate.ofValues(
+        dimension, negated ? evaluator.negate() : evaluator, readsValues, scans);
+  }
+
+  private static IntPredicate matchCodes(IntStream codes) {
+    int[] sortedCodes = codes.sorted().toArray();
+    return code -> Arrays.binarySearch(sortedCodes, code) >= 0;
   }
 
   private double estimateSelectivity(Filter filter) {

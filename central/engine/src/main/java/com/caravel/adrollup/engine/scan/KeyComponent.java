@@ -66,6 +66,8 @@ sealed interface KeyComponent {
    * value counts, which often makes dense aggregation possible. Building them reads every tuple.
    */
   final class Compact implements KeyComponent {
+    static final long MAX_BYTES_PER_TUPLE = 3 * Integer.BYTES + LongIndex.BYTES_PER_KEY;
+
     private final StoreDictionary dictionary;
     private final DimensionGroup group;
     private final int[] codesByTuple;

@@ -97,7 +97,8 @@ public final class KeyEncoder {
                             || (hasFixedAdvertiser && dimension == Dimension.ADVERTISER));
     boolean shrinksKeySpace = hasFixedAdvertiser || (dimensions.size() > 1 && !determinesTuple);
     if (shrinksKeySpace
-        && scans.getRowCount() >= (long) MIN_ROWS_PER_COMPACTED_TUPLE * tupleCount) {
+        && scans.getRowCount() >= (long) MIN_ROWS_PER_COMPACTED_TUPLE * tupleCount
+        && scans.getMemory().tryReserve(KeyComponent.Compact.MAX_BYTES_PER_TUPLE * tupleCount)) {
       addComponent(
           new KeyComponent.Compact(dictionary, dimensions, query.advertiser()), dimensions);
     } else if (determinesTuple) {

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
+import java.util.function.LongConsumer;
 
 /** The codes and values of one {@code group_by} key within one dictionary. Immutable. */
 public sealed interface KeyField {
@@ -20,7 +21,10 @@ public sealed interface KeyField {
 
   int[] readCodes(RowBatch batch);
 
-  KeyColumn materializeCodes(int[] codes);
+  /**
+   * Returns the values of {@code codes}, and passes the size of strings to {@code memoryReserver}.
+   */
+  KeyColumn materializeCodes(int[] codes, LongConsumer memoryReserver);
 
   /** Returns a function that compares a code's value with the value of {@code referenceCode}. */
   IntUnaryOperator createComparator(int referenceCode);
@@ -28,9 +32,9 @@ public sealed interface KeyField {
   /** Returns the value's term of {@link GroupHash}. */
   int hashValue(int code);
 
-  /** Returns an array for each code's {@link #hashValue}, or 0, which other queries may share. */
-  default int[] getHashCache() {
-    return new int[getCodeCount()];
+  /** Returns {@link #hashValue} with a cache. */
+  default IntUnaryOperator createHasher(ScanSet scans) {
+    return scans.cacheByCode(getCodeCount(), this::hashValue);
   }
 
   static KeyField of(GroupKey key, ScanSet scans) {
@@ -65,7 +69,7 @@ public sealed interface KeyField {
     }
 
     @Override
-    public KeyColumn materializeCodes(int[] codes) {
+    public KeyColumn materializeCodes(int[] codes, LongConsumer memoryReserver) {
       return new LongColumn(Arrays.stream(codes).mapToLong(values).toArray());
     }
 
@@ -94,8 +98,9 @@ public sealed interface KeyField {
     }
 
     @Override
-    public KeyColumn materializeCodes(int[] codes) {
-      return TextColumn.fromCodes(codes, code -> dictionary.getUtf8(dimension, code));
+    public KeyColumn materializeCodes(int[] codes, LongConsumer memoryReserver) {
+      return TextColumn.fromCodes(
+          codes, code -> dictionary.getUtf8(dimension, code), memoryReserver);
     }
 
     @Override
@@ -122,12 +127,20 @@ public sealed interface KeyField {
     }
 
     @Override
-    public int[] getHashCache() {
-      if (dictionary instanceof DictionaryCache.View view
-          && view.getHashCache(dimension).length >= getCodeCount()) {
-        return view.getHashCache(dimension);
+    public IntUnaryOperator createHasher(ScanSet scans) {
+      if (!(dictionary instanceof DictionaryCache.View view)
+          || view.getHashCache(dimension).length < getCodeCount()) {
+        return KeyField.super.createHasher(scans);
       }
-      return KeyField.super.getHashCache();
+      int[] sharedHashes = view.getHashCache(dimension);
+      return code -> {
+        int hash = sharedHashes[code];
+        if (hash == 0) {
+          hash = hashValue(code);
+          sharedHashes[code] = hash;
+        }
+        return hash;
+      };
     }
   }
 }

@@ -8,6 +8,7 @@ import com.caravel.adrollup.model.query.DimensionKey;
 import com.caravel.adrollup.model.query.GroupKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 
 /** Row predicates that keep or drop whole groups. */
@@ -34,9 +35,10 @@ public final class KeyPredicates {
   }
 
   /** Matches the rows whose {@link GroupHash} over {@code fields} is in {@code selection}. */
-  public static RowPredicate matchHashes(List<KeyField> fields, GroupSelection selection) {
+  public static RowPredicate matchHashes(
+      List<KeyField> fields, GroupSelection selection, ScanSet scans) {
     HashPredicate predicate = new HashPredicate(selection);
-    KeyHasher hasher = new KeyHasher(fields);
+    KeyHasher hasher = new KeyHasher(fields, scans);
     return (batch, matches) -> {
       int count = batch.getSelectedCount();
       hasher.hashGroups(keyIndex -> fields.get(keyIndex).readCodes(batch), count, matches);
@@ -49,16 +51,13 @@ public final class KeyPredicates {
   private static RowPredicate compareWithBound(Bound bound, boolean inclusive, ScanSet scans) {
     KeyField field = bound.field();
     IntUnaryOperator comparator = field.createComparator(bound.code());
-    CodePredicate predicate =
-        CodePredicate.ofEvaluator(
-            field::readCodes,
-            field.getCodeCount(),
-            code -> {
-              int comparison = comparator.applyAsInt(code);
-              return comparison == 0 ? inclusive : (comparison > 0) == bound.descending();
-            });
+    IntPredicate evaluator =
+        code -> {
+          int comparison = comparator.applyAsInt(code);
+          return comparison == 0 ? inclusive : (comparison > 0) == bound.descending();
+        };
     return bound.key() instanceof DimensionKey(Dimension dimension)
-        ? predicate.indexByTuple(dimension, scans)
-        : predicate;
+        ? CodePredicate.ofValues(dimension, evaluator, true, scans)
+        : CodePredicate.ofCodes(field::readCodes, field.getCodeCount(), evaluator, true, scans);
   }
 }

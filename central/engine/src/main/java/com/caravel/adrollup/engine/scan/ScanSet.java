@@ -1,6 +1,7 @@
 package com.caravel.adrollup.engine.scan;
 
 import com.caravel.adrollup.engine.result.ScanStats;
+import com.caravel.adrollup.engine.schedule.MemoryQuota;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.StoreDictionary;
@@ -9,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -24,17 +26,27 @@ public final class ScanSet {
   private final TimeIndex timeIndex;
   private final long[] startUnits;
   private final long rollupRowCount;
+  private final MemoryQuota.Account memory;
 
   @FunctionalInterface
   private interface RangeConsumer {
     void acceptRange(Scan scan, int startRow, int endRow);
   }
 
-  public ScanSet(List<Scan> scans, TimeIndex timeIndex, DictionaryCache dictionaries) {
-    this(scans, timeIndex, combineDictionaries(scans, dictionaries));
+  public ScanSet(
+      List<Scan> scans,
+      TimeIndex timeIndex,
+      DictionaryCache dictionaries,
+      MemoryQuota.Account memory) {
+    this(scans, timeIndex, combineDictionaries(scans, dictionaries, memory), memory);
   }
 
-  private ScanSet(List<Scan> scans, TimeIndex timeIndex, StoreDictionary dictionary) {
+  private ScanSet(
+      List<Scan> scans,
+      TimeIndex timeIndex,
+      StoreDictionary dictionary,
+      MemoryQuota.Account memory) {
+    this.memory = memory;
     this.dictionary = dictionary;
     this.scans = scans;
     this.timeIndex = timeIndex;
@@ -44,6 +56,20 @@ public final class ScanSet {
       startUnits[index + 1] =
           startUnits[index] + scans.get(index).getRowCount() + SCAN_OVERHEAD_UNITS;
     }
+  }
+
+  /** Returns these scans with another account for the tables that are built over their codes. */
+  public ScanSet withMemory(MemoryQuota.Account newMemory) {
+    return new ScanSet(scans, timeIndex, dictionary, newMemory);
+  }
+
+  public MemoryQuota.Account getMemory() {
+    return memory;
+  }
+
+  /** Returns {@code function} with a cache for those of {@code codeCount} codes that rows have. */
+  IntUnaryOperator cacheByCode(int codeCount, IntUnaryOperator function) {
+    return new CodeCache(Math.min(codeCount, getRowCount()), memory, function);
   }
 
   public ScanStats getStats() {
@@ -112,15 +138,16 @@ public final class ScanSet {
             scan -> timeIndex.findCommonCode(scan.getMinTimeMs(), scan.getMinTimeMs()),
             TreeMap::new,
             Collectors.collectingAndThen(
-                Collectors.toList(), group -> new ScanSet(group, timeIndex, dictionary))));
+                Collectors.toList(), group -> new ScanSet(group, timeIndex, dictionary, memory))));
   }
 
   private static StoreDictionary combineDictionaries(
-      List<Scan> scans, DictionaryCache dictionaries) {
+      List<Scan> scans, DictionaryCache dictionaries, MemoryQuota.Account memory) {
     List<StoreDictionary> generations = scans.stream().map(Scan::getDictionary).distinct().toList();
     return generations.size() == 1
         ? dictionaries.createView(generations.getFirst())
-        : new CombinedDictionary(generations);
+        : new CombinedDictionary(
+            generations, scans.stream().mapToLong(Scan::getRowCount).sum(), memory);
   }
 
   private void forEachRange(long startUnit, long endUnit, RangeConsumer consumer) {

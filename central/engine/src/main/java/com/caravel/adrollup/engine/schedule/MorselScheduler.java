@@ -147,13 +147,13 @@ public final class MorselScheduler {
 
   private void runAssignment(Stage.Assignment assignment) {
     Stage stage = assignment.stage();
-    RuntimeException failure = null;
+    Throwable failure = null;
     try {
       if (stage.job.cancellation.isCancelled()) {
         throw new CancellationException("The query was cancelled");
       }
       stage.task.runTask(assignment.workerIndex(), assignment.taskIndex());
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | StackOverflowError | OutOfMemoryError | LinkageError e) {
       failure = e;
     }
     synchronized (this) {

@@ -20,7 +20,7 @@ final class Stage {
 
   private int idleWorkerCount;
   private int nextTaskIndex;
-  private @Nullable RuntimeException failure;
+  private @Nullable Throwable failure;
 
   /** A task that a thread has taken. */
   record Assignment(Stage stage, int workerIndex, int taskIndex) {}
@@ -47,7 +47,7 @@ final class Stage {
   }
 
   /** Records the end of a task, and returns true if the stage has ended or is ready to move. */
-  boolean finishTask(int workerIndex, @Nullable RuntimeException taskFailure) {
+  boolean finishTask(int workerIndex, @Nullable Throwable taskFailure) {
     idleWorkerIndexes[idleWorkerCount++] = workerIndex;
     if (failure == null) {
       failure = taskFailure;

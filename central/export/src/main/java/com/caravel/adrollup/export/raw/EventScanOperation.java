@@ -46,11 +46,14 @@ final class EventScanOperation<S extends EventScan<R>, R> extends ShardOperation
     return engine
         .planQuery(request.query().toBuilder().rawOnly(true).build(), snapshot)
         .thenApply(
-            plan ->
-                new ShardTask<>(
+            plan -> {
+              try (plan) {
+                return new ShardTask<>(
                     estimateCostMicros(
                         request.parameters().selector(), plan.getStats().rawRowCount()),
-                    cancellation -> scanRows(request, snapshot, cancellation)));
+                    cancellation -> scanRows(request, snapshot, cancellation));
+              }
+            });
   }
 
   @Override

@@ -101,7 +101,8 @@ public final class GroupOperation extends ShardOperation<GroupSelection, Partial
                             retainPlan(key, plan, cancellation),
                             request.parameters(),
                             cancellation,
-                            admission.selectPriority(request.query().advertiser()))));
+                            admission.selectPriority(request.query().advertiser())),
+                    plan::close));
   }
 
   private ShardPlan retainPlan(PlanKey key, ShardPlan plan, Cancellation sessionEnd) {
@@ -109,11 +110,7 @@ public final class GroupOperation extends ShardOperation<GroupSelection, Partial
     if (knownPlan != null) {
       return knownPlan;
     }
-    sessionEnd.addListener(
-        () -> {
-          plans.remove(key);
-          plan.close();
-        });
+    sessionEnd.addListener(() -> plans.remove(key));
     return plan;
   }
 

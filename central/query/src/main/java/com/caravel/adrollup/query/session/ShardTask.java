@@ -10,5 +10,11 @@ import java.util.function.Function;
  * @param costMicros the estimated CPU time
  * @param action starts the read. Its future completes on the event loop, and only after the last
  *     access to the snapshot, even when it is cancelled.
+ * @param release frees the plan. It is called when the session ends, whether or not the read ran.
  */
-public record ShardTask<R>(long costMicros, Function<Cancellation, CompletableFuture<R>> action) {}
+public record ShardTask<R>(
+    long costMicros, Function<Cancellation, CompletableFuture<R>> action, Runnable release) {
+  public ShardTask(long costMicros, Function<Cancellation, CompletableFuture<R>> action) {
+    this(costMicros, action, () -> {});
+  }
+}

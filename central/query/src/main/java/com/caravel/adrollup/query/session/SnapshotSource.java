@@ -99,6 +99,11 @@ final class SnapshotSource implements SessionSource {
             mayReadArchive ? QueryClass.ARCHIVE : QueryClass.PLANNING,
             0,
             () -> operation.planTask(request, snapshot))
+        .thenApply(
+            task -> {
+              cancellation.addListener(task.release());
+              return task;
+            })
         .thenCompose(
             task ->
                 runAdmitted(
