@@ -14,7 +14,7 @@ import com.caravel.adrollup.engine.schedule.MorselScheduler;
 import com.caravel.adrollup.engine.schedule.Priority;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.ReportQueryBuilder;
-import com.caravel.adrollup.store.StoreSnapshot;
+import com.caravel.adrollup.store.ScanSource;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.util.List;
@@ -66,7 +66,7 @@ public final class ShardEngine {
    * Selects the rows that {@code query} reads, from which its cost is known. The caller closes the
    * plan.
    */
-  public CompletableFuture<ShardPlan> planQuery(ReportQuery query, StoreSnapshot snapshot) {
+  public CompletableFuture<ShardPlan> planQuery(ReportQuery query, ScanSource snapshot) {
     MorselScheduler selected =
         snapshot.hasArchivedRows(query.fromMs(), query.toMs()) ? archiveScheduler : scheduler;
     return completeOnLoop(

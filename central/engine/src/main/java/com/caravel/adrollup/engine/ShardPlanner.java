@@ -9,7 +9,7 @@ import com.caravel.adrollup.engine.schedule.MemoryQuota;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.ScanRequest;
-import com.caravel.adrollup.store.StoreSnapshot;
+import com.caravel.adrollup.store.ScanSource;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -37,7 +37,7 @@ final class ShardPlanner {
    * crosses. A query of all advertisers has thousands of scans a day. One of a single advertiser
    * has few, but waits for several page faults in each file that is not cached.
    */
-  CompletableFuture<ShardPlan> planQuery(ReportQuery query, StoreSnapshot snapshot, Job job) {
+  CompletableFuture<ShardPlan> planQuery(ReportQuery query, ScanSource snapshot, Job job) {
     long firstDay = Math.floorDiv(query.fromMs(), DAY_MS);
     long dayCount = Math.ceilDiv(query.toMs(), DAY_MS) - firstDay;
     int daysPerTask = query.advertiser() == null ? 1 : ADVERTISER_DAYS_PER_TASK;

@@ -2,7 +2,6 @@ package com.caravel.adrollup.store;
 
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
-import com.caravel.adrollup.model.error.ServiceException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,16 +14,10 @@ import org.jspecify.annotations.Nullable;
  * read rows may block on the disk, and throw {@link CorruptStoreException} on a checksum mismatch,
  * which also marks the store as corrupt.
  */
-public interface StoreSnapshot extends AutoCloseable {
+public interface StoreSnapshot extends ScanSource, AutoCloseable {
   Coverage getCoverage();
 
   Retention getRetention();
-
-  /**
-   * Returns whether planning or reading [fromMs, toMs) may wait for the archive, and fail with
-   * {@code archive_unavailable}. Such work belongs on the archive's worker pool.
-   */
-  boolean hasArchivedRows(long fromMs, long toMs);
 
   /** Returns the watermarks by site group, in epoch milliseconds, sorted by group. */
   Map<String, Long> getWatermarksMs();
@@ -34,14 +27,6 @@ public interface StoreSnapshot extends AutoCloseable {
    * Conflict#fromRow}. Call it on a worker.
    */
   Stream<EventBatch> streamConflicts();
-
-  /**
-   * Returns non-empty scans that together count each event of request exactly once, from the
-   * smallest tables that can answer it. Reads indexes, so call it on a worker.
-   *
-   * @throws ServiceException with the code {@code data_expired} if request needs expired rows
-   */
-  List<Scan> planScans(ScanRequest request);
 
   /**
    * Returns the digests of all non-empty hours from the raw floor on, ascending. Call it on a

@@ -6,6 +6,7 @@ import com.caravel.adrollup.benchmarks.run.RunCommand;
 import com.caravel.adrollup.benchmarks.scale.PlacementCommand;
 import com.caravel.adrollup.benchmarks.scale.ScaleCommand;
 import com.caravel.adrollup.benchmarks.scenario.ScenarioCommand;
+import com.caravel.adrollup.benchmarks.shardday.ShardDayCommand;
 import com.caravel.adrollup.benchmarks.store.ProjectionCommand;
 import com.caravel.adrollup.benchmarks.store.ReplayCommand;
 import com.caravel.adrollup.cli.Main;
@@ -21,6 +22,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       RunCommand.class,
       ProjectionCommand.class,
+      ShardDayCommand.class,
       ReplayCommand.class,
       ScaleCommand.class,
       PlacementCommand.class,

@@ -85,7 +85,9 @@ public final class Catalog {
 
   private record Advertiser(List<Ad> ads, AliasSampler adSampler) {}
 
-  private static final AliasSampler ADVERTISER_SAMPLER = createAdvertiserSampler();
+  private static final double[] ADVERTISER_WEIGHTS = computeAdvertiserWeights();
+  private static final AliasSampler ADVERTISER_SAMPLER =
+      new AliasSampler(ADVERTISER_WEIGHTS.clone());
   private static final AliasSampler PUBLISHER_SAMPLER =
       AliasSampler.createZipf(PUBLISHER_COUNT, 1.1);
   private static final AliasSampler COUNTRY_SAMPLER = AliasSampler.createZipf(COUNTRY_COUNT, 1.3);
@@ -115,6 +117,11 @@ public final class Catalog {
   /** Returns the id of the advertiser with the given traffic rank; rank 0 is the large one. */
   public long getAdvertiserId(int rank) {
     return new IndexedRandom(seed + 1, rank).nextLong() >>> 1;
+  }
+
+  /** Returns the share of all events that the advertiser with the given rank has. */
+  public static double getTrafficShare(int rank) {
+    return LARGE_ADVERTISER_SHARE * ADVERTISER_WEIGHTS[rank] / ADVERTISER_WEIGHTS[0];
   }
 
   /** Returns the zone in which the advertiser with the given rank reads its dashboards. */
@@ -248,12 +255,12 @@ public final class Catalog {
     return clients;
   }
 
-  private static AliasSampler createAdvertiserSampler() {
+  private static double[] computeAdvertiserWeights() {
     double[] weights = new double[ADVERTISER_COUNT];
     for (int rank = 1; rank < ADVERTISER_COUNT; rank++) {
       weights[rank] = 1.0 / rank;
       weights[0] += weights[rank] * LARGE_ADVERTISER_SHARE / (1 - LARGE_ADVERTISER_SHARE);
     }
-    return new AliasSampler(weights);
+    return weights;
   }
 }

@@ -12,6 +12,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -60,8 +61,14 @@ public final class QueryGenerator {
   private final Catalog catalog;
   private final long startMs;
   private final long endMs;
+  private final IntUnaryOperator rankMapping;
 
   public QueryGenerator(Catalog catalog, long startMs, long endMs) {
+    this(catalog, startMs, endMs, IntUnaryOperator.identity());
+  }
+
+  /** Creates a generator in which the advertiser of rankMapping(r) sends the queries of rank r. */
+  public QueryGenerator(Catalog catalog, long startMs, long endMs, IntUnaryOperator rankMapping) {
     if (endMs <= startMs) {
       throw new IllegalArgumentException(
           "endMs=%d must exceed startMs=%d".formatted(endMs, startMs));
@@ -69,6 +76,7 @@ public final class QueryGenerator {
     this.catalog = catalog;
     this.startMs = startMs;
     this.endMs = endMs;
+    this.rankMapping = rankMapping;
   }
 
   /** Returns a query of the mix: dashboard, ad hoc and billing in the ratio 85 : 15 : 0.5. */
@@ -102,7 +110,7 @@ public final class QueryGenerator {
     while (!isLarge && rank == 0) {
       rank = catalog.sampleAdvertiserRank(random);
     }
-    return rank;
+    return rankMapping.applyAsInt(rank);
   }
 
   private void fillDashboardQuery(

@@ -2,7 +2,7 @@ package com.caravel.adrollup.model.event;
 
 /** Builds an {@link Event}. Strings default to the empty string and numbers to 0. */
 public final class EventBuilder {
-  private final String eventId;
+  private String eventId;
   private long eventTimeMs;
   private EventType type;
   private long advertiser;
@@ -27,6 +27,11 @@ public final class EventBuilder {
     this.eventTimeMs = eventTimeMs;
     this.type = type;
     this.advertiser = advertiser;
+  }
+
+  public EventBuilder setEventId(String eventId) {
+    this.eventId = eventId;
+    return this;
   }
 
   public EventBuilder setEventTimeMs(long eventTimeMs) {

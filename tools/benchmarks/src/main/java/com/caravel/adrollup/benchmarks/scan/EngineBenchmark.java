@@ -1,11 +1,9 @@
 package com.caravel.adrollup.benchmarks.scan;
 
 import com.caravel.adrollup.engine.ShardEngine;
-import com.caravel.adrollup.engine.ShardPlan;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.ScanStats;
 import com.caravel.adrollup.engine.schedule.Cancellation;
-import com.caravel.adrollup.engine.schedule.Priority;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.ReportQueryParser;
 import com.caravel.adrollup.model.query.ReportQueryWriter;
@@ -26,7 +24,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
@@ -40,7 +37,7 @@ import java.util.function.Function;
  * The system property {@code shardCount} divides the events among shards that share one engine.
  */
 public final class EngineBenchmark {
-  private static final int MAX_ROW_COUNT = 1_000_000;
+
   private static final int SHAPE_ROUND_COUNT = 7;
   private static final int SLOW_QUERY_COUNT = 25;
   private static final String ALL_DIMENSIONS =
@@ -224,29 +221,14 @@ public final class EngineBenchmark {
             .orElseThrow());
   }
 
-  private CompletableFuture<PartialResult> runQuery(ReportQuery query) {
-    Cancellation cancellation = new Cancellation();
-    List<CompletableFuture<ShardPlan>> plans =
-        snapshots.stream().map(snapshot -> engine.planQuery(query, snapshot)).toList();
-    return engine
-        .gatherReport(
-            query,
-            MAX_ROW_COUNT,
-            plans.size(),
-            (shardIndex, selection) ->
-                plans
-                    .get(shardIndex)
-                    .thenCompose(plan -> engine.execute(plan, selection, cancellation)),
-            cancellation,
-            Priority.NORMAL)
-        .whenComplete((_, _) -> plans.forEach(plan -> plan.resultNow().close()));
-  }
-
   private Timing timeQuery(String request) throws InterruptedException {
     ReportQuery query = ReportQueryParser.parseQuery(request);
     long startCpuNanos = readQueryCpuNanos();
     long startNanos = System.nanoTime();
-    PartialResult report = Futures.await(runQuery(query));
+    PartialResult report =
+        Futures.await(
+            new LocalGatherer(engine, snapshots, snapshots.size())
+                .runQuery(query, engine, new Cancellation()));
     return new Timing(
         query,
         (System.nanoTime() - startNanos) / 1e6,

@@ -9,14 +9,25 @@ import java.util.Objects;
 import java.util.TreeMap;
 
 /** Measures the CPU time of a node's threads, by pool, between calls. */
-final class CpuMeter {
+public final class CpuMeter {
   private static final List<String> POOLS = List.of("loop", "fold", "background", "disk");
 
   private final Map<Long, Long> nanosByThread = new HashMap<>();
   private long startNanos = System.nanoTime();
   private long startCollectionMs;
 
-  void printCpuTime(String phase, long eventCount) {
+  /** Starts the first interval. */
+  public CpuMeter() {
+    Thread.getAllStackTraces()
+        .keySet()
+        .forEach(
+            thread ->
+                nanosByThread.put(
+                    thread.threadId(),
+                    ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId())));
+  }
+
+  public void printCpuTime(String phase, long eventCount) {
     Map<String, Long> nanosByPool = new TreeMap<>();
     for (Thread thread : Thread.getAllStackTraces().keySet()) {
       long nanos = ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId());

@@ -1,0 +1,19 @@
+package com.caravel.adrollup.store;
+
+import java.util.List;
+
+/** The rows that reports read. Thread-safe. */
+public interface ScanSource {
+  /**
+   * Returns whether planning or reading [fromMs, toMs) may wait for the archive, and fail with
+   * {@code archive_unavailable}. Such work belongs on the archive's worker pool.
+   */
+  boolean hasArchivedRows(long fromMs, long toMs);
+
+  /**
+   * Returns non-empty scans that together count each event of request exactly once, from the
+   * smallest tables that can answer it. Reads indexes, so call it on a worker. Fails with {@code
+   * data_expired} if request needs expired rows.
+   */
+  List<Scan> planScans(ScanRequest request);
+}

@@ -1,0 +1,50 @@
+package com.caravel.adrollup.benchmarks.shardday;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import picocli.CommandLine.Option;
+
+/** The size and location of the stored data. */
+final class ShardDayOptions {
+  static final long DAY_MS = Duration.ofDays(1).toMillis();
+
+  /** The 35 days from here have no change of offset in any zone of the workload. */
+  static final long START_MS = Instant.parse("2026-11-27T00:00:00Z").toEpochMilli();
+
+  @Option(
+      names = "--data-dir",
+      required = true,
+      description = "Keeps the stores, which a later run with the same sizes and --seed reuses.")
+  Path dataDirectory = Path.of("");
+
+  @Option(names = "--seed", description = "Seed of the events. Default: ${DEFAULT-VALUE}.")
+  long seed = 1;
+
+  @Option(
+      names = "--events",
+      description = "Events per shard and day, of all advertisers. Default: ${DEFAULT-VALUE}.")
+  long dayEventCount = 2_500_000_000L;
+
+  @Option(names = "--days", description = "Days that queries span. Default: ${DEFAULT-VALUE}.")
+  int dayCount = 35;
+
+  @Option(
+      names = "--stored-days",
+      description = "Distinct days, which repeat to fill --days. Default: ${DEFAULT-VALUE}.")
+  int storedDayCount = 1;
+
+  @Option(names = "--shards", description = "Shards that are merged. Default: ${DEFAULT-VALUE}.")
+  int shardCount = 16;
+
+  @Option(
+      names = "--stored-shards",
+      description = "Distinct shards, which repeat to fill --shards. Default: ${DEFAULT-VALUE}.")
+  int storedShardCount = 1;
+
+  @Option(
+      names = "--compaction-timeout",
+      description =
+          "Seconds after which queries start without complete rollups. Default: ${DEFAULT-VALUE}.")
+  long compactionTimeoutSeconds = 1800;
+}

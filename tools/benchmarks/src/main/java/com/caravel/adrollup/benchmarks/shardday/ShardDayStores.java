@@ -1,0 +1,90 @@
+package com.caravel.adrollup.benchmarks.shardday;
+
+import com.caravel.adrollup.benchmarks.scale.InMemoryNetwork;
+import com.caravel.adrollup.benchmarks.store.CpuMeter;
+import com.caravel.adrollup.benchmarks.store.StandaloneStore;
+import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.store.ScanSource;
+import com.caravel.adrollup.store.ShardStore;
+import com.caravel.adrollup.store.StoreSnapshot;
+import com.caravel.adrollup.store.StoreStatus;
+import com.caravel.adrollup.transport.system.ThreadEventLoop;
+import com.caravel.adrollup.workload.Catalog;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** The stores of all {@link AdvertiserSample}s and stored shards, loaded on first use. */
+final class ShardDayStores implements AutoCloseable {
+  final ThreadEventLoop loop = new ThreadEventLoop(InMemoryNetwork::exitWithFailure);
+  final Catalog catalog;
+  private final ShardDayOptions options;
+  private final List<StoreSnapshot> openSnapshots = new ArrayList<>();
+  private final List<ScanSource> shards = new ArrayList<>();
+
+  ShardDayStores(ShardDayOptions options) throws IOException {
+    this.options = options;
+    catalog = new Catalog(options.seed);
+    for (int shardIndex = 0; shardIndex < options.storedShardCount; shardIndex++) {
+      List<StoreSnapshot> snapshots = new ArrayList<>();
+      for (AdvertiserSample sample : AdvertiserSample.ALL) {
+        snapshots.add(openStore(sample, shardIndex).pinSnapshot());
+      }
+      openSnapshots.addAll(snapshots);
+      shards.add(new RepeatedDays(snapshots, options.storedDayCount, options.dayCount));
+    }
+  }
+
+  /** Returns one source for each stored shard. */
+  List<ScanSource> getShards() {
+    return shards;
+  }
+
+  @Override
+  public void close() {
+    openSnapshots.forEach(StoreSnapshot::close);
+    loop.close();
+  }
+
+  private ShardStore openStore(AdvertiserSample sample, int shardIndex) throws IOException {
+    Path directory =
+        options
+            .dataDirectory
+            .resolve(sample.name())
+            .resolve(
+                "%d-%d-%d-%d"
+                    .formatted(
+                        options.seed, options.dayEventCount, options.storedDayCount, shardIndex));
+    Path loadedMarker = directory.resolve("loaded");
+    StandaloneStore shard = StandaloneStore.open(loop, directory, Settings.DEFAULTS);
+    CpuMeter meter = new CpuMeter();
+    if (!Files.exists(loadedMarker)) {
+      long eventCount = sample.loadEvents(shard, catalog, options, shardIndex);
+      shard.runOperation(ShardStore::flush);
+      Files.createFile(loadedMarker);
+      meter.printCpuTime(sample.name() + " load", eventCount);
+    }
+    StoreStatus compacted =
+        shard.runOperation(
+            store ->
+                store
+                    .compact()
+                    .completeOnTimeout(null, options.compactionTimeoutSeconds, TimeUnit.SECONDS));
+    StoreStatus status = shard.store().getStatus();
+    meter.printCpuTime(
+        sample.name() + (compacted == null ? " UNFINISHED compaction" : " compaction"),
+        status.eventCount());
+    double eventCount = (double) status.eventCount();
+    System.out.printf(
+        "%s: %d events; bytes per event: raw %.2f, filters %.2f, rollups %.2f%n",
+        sample.name(),
+        status.eventCount(),
+        status.rawBytes() / eventCount,
+        status.filterBytes() / eventCount,
+        status.rollupBytes() / eventCount);
+    return shard.store();
+  }
+}
