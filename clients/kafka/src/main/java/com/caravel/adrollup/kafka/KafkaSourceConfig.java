@@ -1,5 +1,6 @@
 package com.caravel.adrollup.kafka;
 
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,13 +12,19 @@ import org.apache.kafka.clients.producer.ProducerConfig;
  *
  * @param clientProperties Kafka client settings, with at least bootstrap.servers and group.id
  * @param ignoredFields the fields to drop from each record
+ * @param acceptGapsUntil after this time, records that Kafka deleted unread stop the source
  */
 public record KafkaSourceConfig(
     Map<String, String> clientProperties,
     List<String> topics,
     String deadLetterTopic,
-    List<String> ignoredFields) {
+    List<String> ignoredFields, Instant acceptGapsUntil) {
   public KafkaSourceConfig {
+    String resetPolicy = clientProperties.getOrDefault(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
+    if (!List.of("none", "earliest").contains(resetPolicy.strip())) {
+      throw new IllegalArgumentException(
+          "auto.offset.reset=" + resetPolicy + " would skip events unnoticed. Remove it; kafka-consumer-groups --reset-offsets sets a group's start");
+    }
     if (topics.contains(deadLetterTopic)) {
       throw new IllegalArgumentException(
           "The dead-letter topic '"
@@ -30,7 +37,7 @@ public record KafkaSourceConfig(
     Map<String, Object> properties = new HashMap<>(clientProperties);
     // Kafka's defaults would skip existing records, and count those of aborted transactions.
     // PollLoop resets offsets itself, because "earliest" would hide records that Kafka has deleted.
-    properties.putIfAbsent(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
+    properties.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
     properties.putIfAbsent(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
     properties.putIfAbsent(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
     properties.putIfAbsent(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 4000);

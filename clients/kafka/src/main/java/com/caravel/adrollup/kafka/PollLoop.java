@@ -2,6 +2,7 @@ package com.caravel.adrollup.kafka;
 
 import com.caravel.adrollup.client.SendResult;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -11,10 +12,9 @@ import java.util.function.Function;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
-import org.apache.kafka.clients.consumer.LogTruncationException;
-import org.apache.kafka.clients.consumer.NoOffsetForPartitionException;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.InvalidOffsetException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -34,6 +34,7 @@ final class PollLoop implements ConsumerRebalanceListener {
   private final Consumer<byte[], byte[]> consumer;
   private final Function<byte[], CompletableFuture<SendResult>> sender;
   private final DeadLetterWriter deadLetters;
+  private final Instant acceptGapsUntil;
   private final PendingRecords pendingRecords = new PendingRecords();
   private final Map<TopicPartition, OffsetAndMetadata> committableOffsets = new HashMap<>();
   private long commitTimeNanos = System.nanoTime();
@@ -41,10 +42,11 @@ final class PollLoop implements ConsumerRebalanceListener {
   PollLoop(
       Consumer<byte[], byte[]> consumer,
       Function<byte[], CompletableFuture<SendResult>> sender,
-      DeadLetterWriter deadLetters) {
+      DeadLetterWriter deadLetters, Instant acceptGapsUntil) {
     this.consumer = consumer;
     this.sender = sender;
     this.deadLetters = deadLetters;
+    this.acceptGapsUntil = acceptGapsUntil;
   }
 
   void pollOnce() {
@@ -62,9 +64,7 @@ final class PollLoop implements ConsumerRebalanceListener {
     try {
       pendingRecords.addRecords(
           consumer.poll(isIdle ? COMMIT_INTERVAL : BUSY_POLL_TIMEOUT), sender);
-    } catch (NoOffsetForPartitionException e) {
-      consumer.seekToBeginning(e.partitions());
-    } catch (OffsetOutOfRangeException e) {
+    } catch (InvalidOffsetException e) {
       resetOffsets(e);
     }
   }
@@ -96,15 +96,14 @@ final class PollLoop implements ConsumerRebalanceListener {
     committableOffsets.keySet().removeAll(partitions);
   }
 
-  /** Continues with the records that Kafka still has, because stopping would let more expire. */
-  private void resetOffsets(OffsetOutOfRangeException failure) {
-    LOGGER.error(
-        "Kafka no longer has the offsets {}. Events that it deleted before they were read are not counted",
-        failure.offsetOutOfRangePartitions());
-    consumer.seekToBeginning(failure.partitions());
-    if (failure instanceof LogTruncationException truncation) {
-      truncation.divergentOffsets().forEach(consumer::seek);
-    }
+  private void resetOffsets(InvalidOffsetException failure) {
+    // If the source stops here, the other partitions should not have to repeat their records.
+    drainAndCommit();
+    Map<TopicPartition, OffsetAndMetadata> offsets =
+        OffsetGaps.findResumeOffsets(consumer, failure, acceptGapsUntil);
+    offsets.forEach(consumer::seek);
+    // The commit records the acceptance, even if the partition receives no further record.
+    pendingRecords.addRecords(new ConsumerRecords<>(Map.of(), offsets), sender);
   }
 
   private void commitOffsets() {

@@ -1,34 +1,60 @@
 package com.caravel.adrollup.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.MockConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.clients.producer.MockProducer;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
 class PollLoopTest {
-  @Test
-  void continuesAtTheEarliestRecordWithoutAValidOffset() {
-    TopicPartition partition = new TopicPartition("events", 0);
-    MockConsumer<byte[], byte[]> consumer = new MockConsumer<>("none");
-    consumer.assign(List.of(partition));
-    consumer.updateBeginningOffsets(Map.of(partition, 5L));
-    PollLoop loop =
-        new PollLoop(
-            consumer,
-            _ -> new CompletableFuture<>(),
-            new DeadLetterWriter(new MockProducer<>(), "rejected"));
-    loop.pollOnce();
-    assertThat(consumer.position(partition)).isEqualTo(5);
+  private static final TopicPartition PARTITION = new TopicPartition("events", 0);
 
-    consumer.updateBeginningOffsets(Map.of(partition, 9L));
-    consumer.setPollException(new OffsetOutOfRangeException(Map.of(partition, 5L)));
+  private final MockConsumer<byte[], byte[]> consumer = new MockConsumer<>("none");
+
+  private PollLoop createLoop(long beginningOffset, Instant acceptGapsUntil) {
+    consumer.assign(List.of(PARTITION));
+    consumer.updateBeginningOffsets(Map.of(PARTITION, beginningOffset));
+    return new PollLoop(
+        consumer,
+        _ -> new CompletableFuture<>(),
+        new DeadLetterWriter(new MockProducer<>(), "rejected"),
+        acceptGapsUntil);
+  }
+
+  @Test
+  void newGroupStartsAtOffsetZero() {
+    createLoop(0, Instant.MIN).pollOnce();
+    assertThat(consumer.position(PARTITION)).isZero();
+  }
+
+  @Test
+  void stopsWithoutACommittedOffsetIfRecordsWereDeleted() {
+    assertThatThrownBy(createLoop(5, Instant.MIN)::pollOnce)
+        .hasMessageContainingAll("events-0 starts at offset 5", "--accept-gaps-until");
+  }
+
+  @Test
+  void stopsAtDeletedRecordsAfterAnAcceptanceHasExpired() {
+    PollLoop loop = createLoop(9, Instant.now().minusSeconds(1));
+    consumer.setPollException(new OffsetOutOfRangeException(Map.of(PARTITION, 5L)));
+    assertThatThrownBy(loop::pollOnce).hasMessageContaining("lacks offset 5 and continues at 9");
+  }
+
+  @Test
+  void commitsTheEndOfAnAcceptedGap() {
+    PollLoop loop = createLoop(9, Instant.MAX);
+    consumer.setPollException(new OffsetOutOfRangeException(Map.of(PARTITION, 5L)));
     loop.pollOnce();
-    assertThat(consumer.position(partition)).isEqualTo(9);
+    loop.pollOnce();
+    assertThat(consumer.committed(Set.of(PARTITION))).containsEntry(PARTITION, new OffsetAndMetadata(9));
   }
 }

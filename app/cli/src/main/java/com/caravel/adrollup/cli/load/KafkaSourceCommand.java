@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -81,11 +82,25 @@ public final class KafkaSourceCommand implements Callable<Integer> {
       description = "Fields to drop. A record with any other unknown field is rejected.")
   private List<String> ignoredFields = new ArrayList<>();
 
+  @Option(
+      names = "--accept-gaps-until",
+      paramLabel = "TIME",
+      description =
+          "Until this time, such as 2027-01-31T09:30:00Z, continue after records that Kafka deleted before they were read. Default: stop with exit code 1.")
+  private Instant acceptGapsUntil = Instant.MIN;
+
   @Override
   public Integer call() throws IOException {
+    Map<String, String> clientProperties = readClientProperties();
+    // Kafka restricts this URL because some services take client settings from untrusted users.
+    // Here they come from the operator's own file. An explicit list still applies.
+    String tokenUrl = clientProperties.get("sasl.oauthbearer.token.endpoint.url");
+    if (tokenUrl != null) {
+      System.getProperties().putIfAbsent("org.apache.kafka.sasl.oauthbearer.allowed.urls", tokenUrl.strip());
+    }
     KafkaSource source =
         new KafkaSource(
-            new KafkaSourceConfig(readClientProperties(), topics, deadLetterTopic, ignoredFields),
+            new KafkaSourceConfig(clientProperties, topics, deadLetterTopic, ignoredFields, acceptGapsUntil),
             connection.createConfig(NodeRole.SITE, Scope.INGEST));
     CompletableFuture<Boolean> termination = new CompletableFuture<>();
     Runtime.getRuntime()

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -97,7 +99,21 @@ class KafkaSourceIT {
                   .filter(index -> !isValid(index))
                   .mapToObj(index -> "unknown_field " + createValue(index))
                   .collect(Collectors.toSet()));
+      assertStopsAtDeletedRecords(cluster, broker, admin);
     }
+  }
+
+  private void assertStopsAtDeletedRecords(IngestCluster cluster, KafkaBroker broker, Admin admin) throws Exception {
+    long committedOffsetCount = sumCommittedOffsets(admin);
+    produceRecords(broker, 0, PARTITION_COUNT);
+    // The offset -1 stands for the partition's end.
+    admin.deleteRecords(Map.of(new TopicPartition("events", 0), RecordsToDelete.beforeOffset(-1))).all().get();
+    startSource(cluster, broker);
+    assertThat(source.waitFor()).isEqualTo(1);
+    assertThat(readSourceLog()).contains("events-0 lacks offset");
+
+    startSource(cluster, broker, Instant.now().plusSeconds(3600));
+    waitUntil(() -> sumCommittedOffsets(admin) == committedOffsetCount + PARTITION_COUNT);
   }
 
   private static boolean isValid(int index) {
@@ -144,6 +160,10 @@ class KafkaSourceIT {
   }
 
   private void startSource(IngestCluster cluster, KafkaBroker broker) throws IOException {
+    startSource(cluster, broker, Instant.EPOCH);
+  }
+
+  private void startSource(IngestCluster cluster, KafkaBroker broker, Instant acceptGapsUntil) throws IOException {
     // Static membership lets a restarted source take over without waiting for a session timeout.
     Path configFile =
         Files.writeString(directory.resolve("source.properties"), "group.instance.id=source");
@@ -161,7 +181,7 @@ class KafkaSourceIT {
                 "rejected",
                 "--ignore-fields",
                 "trace",
-                "--kafka-config",
+"--accept-gaps-until", acceptGapsUntil.toString(), "--kafka-config",
                 configFile.toString());
   }
 
