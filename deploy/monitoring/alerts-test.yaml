@@ -22,9 +22,13 @@ tests:
       - {series: 'adrollup_http_request_duration_seconds_count{instance="n",job="adrollup",route="POST /v1/events"}', values: 0+100x45}
       - {series: 'adrollup_http_request_duration_seconds_bucket{instance="n",job="adrollup",route="POST /v1/query",le="3.0"}', values: 0+100x45}
       - {series: 'adrollup_http_request_duration_seconds_count{instance="n",job="adrollup",route="POST /v1/query"}', values: 0+100x45}
-      - {series: 'adrollup_http_errors_total{instance="n",job="adrollup",status="500"}', values: 4+0x45}
-      - {series: 'adrollup_ingest_rejected_events_total{instance="n",job="adrollup"}', values: 0+1x45}
-      - {series: 'adrollup_log_acknowledged_events_total{instance="n",job="adrollup"}', values: 0+1000x45}
+      - {series: 'adrollup_http_last_error_timestamp_seconds{instance="n",job="adrollup",status="500"}', values: 60+0x45}
+      - {series: 'adrollup_http_last_error_timestamp_seconds{instance="n",job="adrollup",route="POST /v1/events",status="401",code="token_expired"}', values: 60+0x45}
+      - {series: 'adrollup_ingest_last_rejection_timestamp_seconds{instance="n",job="adrollup",code="event_too_late"}', values: 60+0x45}
+      - {series: 'adrollup_ingest_token_expiry_timestamp_seconds{instance="n",job="adrollup",subject="shipper",token_id="t"}', values: 1296000+0x45}
+      - {series: 'adrollup_ingest_token_lifetime_seconds{instance="n",job="adrollup",subject="shipper",token_id="t"}', values: 7776000+0x45}
+      - {series: 'adrollup_ingest_token_expiry_timestamp_seconds{instance="n",job="adrollup",subject="renewed",token_id="u"}', values: 3000+0x45}
+      - {series: 'adrollup_ingest_token_lifetime_seconds{instance="n",job="adrollup",subject="renewed",token_id="u"}', values: 3600+0x45}
       - {series: 'adrollup_certificate_expiry_timestamp_seconds{instance="n",job="adrollup"}', values: 86400000+0x45}
       - {series: 'adrollup_topology_version{instance="n",job="adrollup"}', values: 2+0x45}
       - {series: 'adrollup_topology_version{instance="m"}', values: 2+0x45}
@@ -60,9 +64,12 @@ tests:
       - {series: 'adrollup_http_request_duration_seconds_count{instance="n",job="adrollup",route="POST /v1/events"}', values: 0+100x45}
       - {series: 'adrollup_http_request_duration_seconds_bucket{instance="n",job="adrollup",route="POST /v1/query",le="3.0"}', values: 0+90x45}
       - {series: 'adrollup_http_request_duration_seconds_count{instance="n",job="adrollup",route="POST /v1/query"}', values: 0+100x45}
-      - {series: 'adrollup_http_errors_total{instance="n",job="adrollup",status="500"}', values: 0+1x45}
-      - {series: 'adrollup_ingest_rejected_events_total{instance="n",job="adrollup"}', values: 0+50x45}
-      - {series: 'adrollup_log_acknowledged_events_total{instance="n",job="adrollup"}', values: 0+1000x45}
+      # One burst at minute 35 creates these three series, and a restart ends them.
+      - {series: 'adrollup_http_last_error_timestamp_seconds{instance="n",job="adrollup",status="500"}', values: _x35 2100 stale}
+      - {series: 'adrollup_http_last_error_timestamp_seconds{instance="n",job="adrollup",route="POST /v1/events",status="401",code="token_expired"}', values: _x35 2100 stale}
+      - {series: 'adrollup_ingest_last_rejection_timestamp_seconds{instance="n",job="adrollup",code="event_too_late"}', values: _x35 2100 stale}
+      - {series: 'adrollup_ingest_token_expiry_timestamp_seconds{instance="n",job="adrollup",subject="shipper",token_id="t"}', values: 1123200+0x45}
+      - {series: 'adrollup_ingest_token_lifetime_seconds{instance="n",job="adrollup",subject="shipper",token_id="t"}', values: 7776000+0x45}
       - {series: 'adrollup_certificate_expiry_timestamp_seconds{instance="n",job="adrollup"}', values: 864000+0x45}
       - {series: 'adrollup_topology_version{instance="n",job="adrollup"}', values: 1+0x45}
       - {series: 'adrollup_topology_version{instance="m"}', values: 2+0x45}
@@ -146,8 +153,18 @@ tests:
       - alertname: EventsRejected
         eval_time: 45m
         exp_alerts:
-          - exp_labels: {severity: warning, instance: n, job: adrollup}
-            exp_annotations: {summary: "n rejects more than 1% of events"}
+          - exp_labels: {severity: warning, code: event_too_late}
+            exp_annotations: {summary: "Events were rejected with event_too_late"}
+      - alertname: SenderRefused
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {severity: critical, code: token_expired}
+            exp_annotations: {summary: "A sender was refused with token_expired"}
+      - alertname: TokenExpiring
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {severity: warning, subject: shipper, token_id: t}
+            exp_annotations: {summary: "The token of sender shipper expires soon"}
       - alertname: CertificateExpiring
         eval_time: 45m
         exp_alerts:

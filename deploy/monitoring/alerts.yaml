@@ -109,17 +109,36 @@ groups:
           summary: "More than 1% of reports take over 3 s"
 
       - alert: InternalErrors
-        expr: sum by (instance, job) (increase(adrollup_http_errors_total{status="500"}[15m])) > 0
+        expr: time() - max by (instance, job) (max_over_time(adrollup_http_last_error_timestamp_seconds{status="500"}[15m])) < 900
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} answers with status 500"
 
       - alert: EventsRejected
-        expr: rate(adrollup_ingest_rejected_events_total[5m]) > 0.01 * rate(adrollup_log_acknowledged_events_total[5m])
-        for: 10m
+        expr: time() - max by (code) (max_over_time(adrollup_ingest_last_rejection_timestamp_seconds[30m])) < 1800
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} rejects more than 1% of events"
+          summary: "Events were rejected with {{ $labels.code }}"
+
+      - alert: SenderRefused
+        expr: |
+          time() - max by (code) (max_over_time(
+            adrollup_http_last_error_timestamp_seconds{route="POST /v1/events", status=~"400|401|403|413|415"}[30m]
+          )) < 1800
+        labels: {severity: critical}
+        annotations:
+          summary: "A sender was refused with {{ $labels.code }}"
+
+      # A token that lasts under a day is renewed by a program; SenderRefused reports its failure.
+      - alert: TokenExpiring
+        expr: |
+          min by (subject, token_id) (
+            adrollup_ingest_token_expiry_timestamp_seconds - time()
+            < clamp_max((adrollup_ingest_token_lifetime_seconds >= 86400) / 4, 14 * 86400)
+          )
+        labels: {severity: warning}
+        annotations:
+          summary: "The token of sender {{ $labels.subject }} expires soon"
 
       - alert: CertificateExpiring
         expr: adrollup_certificate_expiry_timestamp_seconds - time() < 30 * 86400

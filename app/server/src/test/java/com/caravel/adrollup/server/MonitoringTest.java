@@ -3,20 +3,29 @@ package com.caravel.adrollup.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.AppenderBase;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.server.auth.Scope;
+import com.caravel.adrollup.server.logging.RequestObserver;
 import com.caravel.adrollup.server.setup.ClusterInitializer;
 import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.slf4j.LoggerFactory;
 
 /** Checks the alert rules, dashboard and runbook against each other and against running nodes. */
 class MonitoringTest {
@@ -37,6 +46,7 @@ class MonitoringTest {
       assertThat(
               cluster.sendRequest(cluster.createRequest("east-1", "/metrics", null)).statusCode())
           .isEqualTo(401);
+      assertRefusalsAreReported(cluster, token);
       Replica replica = cluster.getContext("central-1").getComponent(Replica.class);
       long startMs = System.currentTimeMillis();
       TestCluster.waitUntil(
@@ -98,6 +108,43 @@ class MonitoringTest {
             directory.resolve("panels.yaml"),
             Json.toBytes(Map.of("groups", List.of(Map.of("name", "panels", "rules", rules)))));
     runPromtool("check", "rules", "alerts.yaml", rulesFile.toString());
+  }
+
+  private static void assertRefusalsAreReported(TestCluster cluster, String monitorToken)
+      throws Exception {
+    Queue<String> warnings = new ConcurrentLinkedQueue<>();
+    AppenderBase<ILoggingEvent> appender =
+        new AppenderBase<>() {
+          @Override
+          protected void append(ILoggingEvent event) {
+            if (event.getLevel().equals(Level.WARN)) {
+              warnings.add(event.getKeyValuePairs().toString());
+            }
+          }
+        };
+    appender.start();
+    Logger logger = (Logger) LoggerFactory.getLogger(RequestObserver.class);
+    logger.addAppender(appender);
+    try {
+      for (String token : List.of("wrong", "wrong", cluster.createToken(Scope.INGEST))) {
+        cluster.sendRequest(
+            cluster
+                .createRequest("east-1", "/v1/events", token)
+                .header("Content-Type", "text/csv")
+                .POST(
+                    BodyPublishers.ofString(
+                        "event_id,event_time,type,advertiser\na,2020-01-01T00:00:00Z,click,7\n")));
+      }
+      TestCluster.waitUntil(() -> warnings.toString().contains("{event_too_late=1}"));
+    } finally {
+      logger.detachAppender(appender);
+    }
+    assertThat(warnings).filteredOn(line -> line.contains("token_invalid")).hasSize(1);
+    assertThat(
+            cluster.sendRequest(cluster.createRequest("east-1", "/metrics", monitorToken)).body())
+        .contains(
+            "adrollup_ingest_rejected_events_total{code=\"event_too_late\"} 1",
+            "adrollup_http_last_error_timestamp_seconds{code=\"token_invalid\"");
   }
 
   private static void runPromtool(String... arguments) throws Exception {

@@ -33,7 +33,12 @@ final class DeadLetterWriter {
     long count = countsByCode.merge(rejection.code(), 1L, Long::sum);
     // Logging at powers of two bounds the log's size; the topic has every record.
     if (Long.bitCount(count) == 1) {
-      LOGGER.warn("Rejected {} with code={} ({} so far): {}", origin, rejection.code(), count, rejection.detail());
+      LOGGER.warn(
+          "Rejected {} with code={} ({} so far): {}",
+          origin,
+          rejection.code(),
+          count,
+          rejection.detail());
     }
     // The copy gets a new timestamp, so that the topic's retention starts at the rejection.
     ProducerRecord<byte[], byte[]> copy = new ProducerRecord<>(topic, source.key(), source.value());
@@ -41,9 +46,7 @@ final class DeadLetterWriter {
     copy.headers()
         .add("adrollup.error.code", rejection.code().getBytes(UTF_8))
         .add("adrollup.error.detail", rejection.detail().getBytes(UTF_8))
-        .add(
-            "adrollup.source",
-            origin.getBytes(UTF_8));
+        .add("adrollup.source", origin.getBytes(UTF_8));
     var _ = producer.send(copy, (_, error) -> firstError.compareAndSet(null, error));
   }
 

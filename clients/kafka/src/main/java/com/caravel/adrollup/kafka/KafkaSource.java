@@ -65,7 +65,8 @@ public final class KafkaSource {
           new PollLoop(
               consumer,
               producer::sendJson,
-              new DeadLetterWriter(deadLetterProducer, config.deadLetterTopic()), config.acceptGapsUntil());
+              new DeadLetterWriter(deadLetterProducer, config.deadLetterTopic()),
+              config.acceptGapsUntil());
       consumer.subscribe(config.topics(), loop);
       pollUntilStopped(loop, () -> statsListener.accept(producer.getStats()));
     } catch (KafkaException e) {

@@ -18,12 +18,16 @@ public record KafkaSourceConfig(
     Map<String, String> clientProperties,
     List<String> topics,
     String deadLetterTopic,
-    List<String> ignoredFields, Instant acceptGapsUntil) {
+    List<String> ignoredFields,
+    Instant acceptGapsUntil) {
   public KafkaSourceConfig {
-    String resetPolicy = clientProperties.getOrDefault(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
+    String resetPolicy =
+        clientProperties.getOrDefault(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
     if (!List.of("none", "earliest").contains(resetPolicy.strip())) {
       throw new IllegalArgumentException(
-          "auto.offset.reset=" + resetPolicy + " would skip events unnoticed. Remove it; kafka-consumer-groups --reset-offsets sets a group's start");
+          "auto.offset.reset="
+              + resetPolicy
+              + " would skip events unnoticed. Remove it; kafka-consumer-groups --reset-offsets sets a group's start");
     }
     if (topics.contains(deadLetterTopic)) {
       throw new IllegalArgumentException(

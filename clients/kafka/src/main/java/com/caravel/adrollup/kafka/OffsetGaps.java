@@ -45,9 +45,13 @@ final class OffsetGaps {
         (partition, next) -> {
           Long expectedOffset = expectedOffsets.get(partition);
           if (expectedOffset != null) {
-            gaps.add("%s lacks offset %d and continues at %d".formatted(partition, expectedOffset, next.offset()));
+            gaps.add(
+                "%s lacks offset %d and continues at %d"
+                    .formatted(partition, expectedOffset, next.offset()));
           } else if (next.offset() > 0) {
-            gaps.add("%s starts at offset %d, and the group is new or its offsets have expired".formatted(partition, next.offset()));
+            gaps.add(
+                "%s starts at offset %d, and the group is new or its offsets have expired"
+                    .formatted(partition, next.offset()));
           }
         });
     if (!gaps.isEmpty()) {

@@ -42,7 +42,8 @@ final class PollLoop implements ConsumerRebalanceListener {
   PollLoop(
       Consumer<byte[], byte[]> consumer,
       Function<byte[], CompletableFuture<SendResult>> sender,
-      DeadLetterWriter deadLetters, Instant acceptGapsUntil) {
+      DeadLetterWriter deadLetters,
+      Instant acceptGapsUntil) {
     this.consumer = consumer;
     this.sender = sender;
     this.deadLetters = deadLetters;

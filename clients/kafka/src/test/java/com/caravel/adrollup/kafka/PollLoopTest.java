@@ -55,6 +55,7 @@ class PollLoopTest {
     consumer.setPollException(new OffsetOutOfRangeException(Map.of(PARTITION, 5L)));
     loop.pollOnce();
     loop.pollOnce();
-    assertThat(consumer.committed(Set.of(PARTITION))).containsEntry(PARTITION, new OffsetAndMetadata(9));
+    assertThat(consumer.committed(Set.of(PARTITION)))
+        .containsEntry(PARTITION, new OffsetAndMetadata(9));
   }
 }

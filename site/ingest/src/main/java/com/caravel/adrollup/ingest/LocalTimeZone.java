@@ -1,13 +1,13 @@
 package com.caravel.adrollup.ingest;
 
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.time.Zone;
 import java.time.LocalDateTime;
-import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.zone.ZoneRules;
-import java.time.zone.ZoneRulesProvider;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,27 +17,32 @@ import org.jspecify.annotations.Nullable;
  * @param otherRulesByVersion the rules that must agree with {@code rules} on each time
  */
 public record LocalTimeZone(
-    ZoneId zone, ZoneRules rules, Map<String, ZoneRules> otherRulesByVersion) {
+    String zone, ZoneRules rules, Map<String, ZoneRules> otherRulesByVersion) {
   /** Selects the active zone rules, whatever their version. */
   public static final String CURRENT_RULES = "current";
 
   /** Uses the rules of rulesVersion. If it is null, all known versions must agree on each time. */
-  public static LocalTimeZone create(ZoneId zone, @Nullable String rulesVersion) {
-    if (CURRENT_RULES.equals(rulesVersion) || zone.getRules().isFixedOffset()) {
-      return new LocalTimeZone(zone, zone.getRules(), Map.of());
+  public static LocalTimeZone create(String zone, @Nullable String rulesVersion) {
+    NavigableMap<String, ZoneRules> rulesByVersion = Zone.listVersions(zone);
+    if (rulesByVersion.isEmpty()) {
+      throw ServiceException.invalidRequest(
+          "invalid_parameter",
+          "time_zone is "
+              + ErrorText.quote(zone)
+              + "; expected an IANA name such as Europe/Berlin");
     }
-    Map<String, ZoneRules> rulesByVersion = ZoneRulesProvider.getVersions(zone.getId());
-    if (rulesVersion == null) {
-      return new LocalTimeZone(zone, zone.getRules(), rulesByVersion);
-    }
-    ZoneRules rules = rulesByVersion.get(rulesVersion);
+    String currentVersion = rulesByVersion.lastKey();
+    String version =
+        rulesVersion == null || rulesVersion.equals(CURRENT_RULES) ? currentVersion : rulesVersion;
+    ZoneRules rules = rulesByVersion.get(version);
     if (rules == null) {
       throw ServiceException.invalidRequest(
           "invalid_parameter",
           "The zone rules %s are unknown; expected %s or one of %s"
-              .formatted(ErrorText.quote(rulesVersion), CURRENT_RULES, rulesByVersion.keySet()));
+              .formatted(ErrorText.quote(version), CURRENT_RULES, rulesByVersion.keySet()));
     }
-    return new LocalTimeZone(zone, rules, Map.of());
+    return new LocalTimeZone(
+        zone, rules, rulesVersion == null ? rulesByVersion.headMap(currentVersion) : Map.of());
   }
 
   long toEpochMillis(LocalDateTime local) throws InvalidValueException {

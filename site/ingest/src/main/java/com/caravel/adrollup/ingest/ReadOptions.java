@@ -1,7 +1,6 @@
 package com.caravel.adrollup.ingest;
 
 import com.caravel.adrollup.model.error.ServiceException;
-import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -54,7 +53,7 @@ public record ReadOptions(
         ignoredFields,
         fieldsBySourceName,
         defaultValues,
-        zone == null ? null : LocalTimeZone.create(zone, null),
+        zone == null ? null : LocalTimeZone.create(zone.getId(), null),
         dateOrder,
         null,
         Quoting.UNSPECIFIED,
@@ -72,9 +71,7 @@ public record ReadOptions(
         Set.copyOf(splitNames(parameters.apply("ignore_fields"))),
         Map.of(),
         Map.of(),
-        timeZone == null
-            ? null
-            : LocalTimeZone.create(parseTimeZone(timeZone), parameters.apply("zone_rules")),
+        timeZone == null ? null : LocalTimeZone.create(timeZone, parameters.apply("zone_rules")),
         parseChoice("date_order", parameters, DateOrder.UNSPECIFIED),
         parameters.apply("null_text"),
         parseChoice("quoting", parameters, Quoting.UNSPECIFIED),
@@ -91,18 +88,6 @@ public record ReadOptions(
     return names == null
         ? List.of()
         : Arrays.stream(names.split(",", -1)).map(String::strip).toList();
-  }
-
-  private static ZoneId parseTimeZone(String text) {
-    try {
-      return ZoneId.of(text);
-    } catch (DateTimeException e) {
-      throw ServiceException.invalidRequest(
-          "invalid_parameter",
-          "time_zone is "
-              + ErrorText.quote(text)
-              + "; expected an IANA name such as Europe/Berlin");
-    }
   }
 
   private static <E extends Enum<E>> E parseChoice(

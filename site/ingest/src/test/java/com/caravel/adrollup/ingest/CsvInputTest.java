@@ -168,6 +168,27 @@ class CsvInputTest {
   }
 
   @Test
+  void localTimeWhoseRulesChangedNeedsAVersion() throws IOException {
+    String zone = "America/Vancouver";
+    assertThat(parseCell("event_time", "2026-01-01 00:30", Map.of("time_zone", zone)).errors())
+        .isEmpty();
+    // Release 0.1.0 used 2026a, so those rules must stay known.
+    assertThat(listErrors(parseCell("event_time", "2027-01-01 00:30", Map.of("time_zone", zone))))
+        .containsExactly("2 zone_rules_changed");
+    for (Map.Entry<String, String> expected :
+        Map.of("2026a", "2027-01-01T08:30:00Z", "current", "2027-01-01T07:30:00Z").entrySet()) {
+      assertThat(
+              decodeEvents(
+                  parseCell(
+                      "event_time",
+                      "2027-01-01 00:30",
+                      Map.of("time_zone", zone, "zone_rules", expected.getKey()))))
+          .extracting(Event::eventTimeMs)
+          .containsExactly(Instant.parse(expected.getValue()).toEpochMilli());
+    }
+  }
+
+  @Test
   void otherCharsetsMustBeStated() throws IOException {
     byte[] body = (HEADER + ROW).getBytes(ISO_8859_1);
     assertThat(listErrors(parseBody("text/csv", body, Map.of(), LIVE)))

@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -59,7 +58,7 @@ public final class InputOptions {
       names = "--time-zone",
       paramLabel = "ZONE",
       description = "The zone of times without an offset, such as Europe/Berlin.")
-  private @Nullable ZoneId timeZone;
+  private @Nullable String timeZone;
 
   @Option(
       names = "--zone-rules",

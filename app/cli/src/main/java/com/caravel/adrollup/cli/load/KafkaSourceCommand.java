@@ -96,11 +96,13 @@ public final class KafkaSourceCommand implements Callable<Integer> {
     // Here they come from the operator's own file. An explicit list still applies.
     String tokenUrl = clientProperties.get("sasl.oauthbearer.token.endpoint.url");
     if (tokenUrl != null) {
-      System.getProperties().putIfAbsent("org.apache.kafka.sasl.oauthbearer.allowed.urls", tokenUrl.strip());
+      System.getProperties()
+          .putIfAbsent("org.apache.kafka.sasl.oauthbearer.allowed.urls", tokenUrl.strip());
     }
     KafkaSource source =
         new KafkaSource(
-            new KafkaSourceConfig(clientProperties, topics, deadLetterTopic, ignoredFields, acceptGapsUntil),
+            new KafkaSourceConfig(
+                clientProperties, topics, deadLetterTopic, ignoredFields, acceptGapsUntil),
             connection.createConfig(NodeRole.SITE, Scope.INGEST));
     CompletableFuture<Boolean> termination = new CompletableFuture<>();
     Runtime.getRuntime()

@@ -11,9 +11,15 @@ import org.jspecify.annotations.Nullable;
  * The verified claims of a token.
  *
  * @param advertisers the advertisers that {@link Scope#REPORT} applies to
+ * @param issuedAtMs 0 if the token has no iat claim
  */
 public record Principal(
-    String subject, String tokenId, Set<Scope> scopes, Set<Long> advertisers, long expiresAtMs) {
+    String subject,
+    String tokenId,
+    Set<Scope> scopes,
+    Set<Long> advertisers,
+    long issuedAtMs,
+    long expiresAtMs) {
   public Principal {
     scopes = Collections.unmodifiableSet(new TreeSet<>(scopes));
     advertisers = Collections.unmodifiableSet(new TreeSet<>(advertisers));

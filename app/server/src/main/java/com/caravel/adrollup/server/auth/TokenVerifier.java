@@ -59,7 +59,12 @@ public final class TokenVerifier {
                     key.authorization().substring(BEARER_PREFIX.length()).strip(), topology));
     if (clock.getWallTimeMs() >= principal.expiresAtMs()) {
       throw createError(
-          "token_expired", "The token expired at " + Instant.ofEpochMilli(principal.expiresAtMs()));
+          "token_expired",
+          "The token with subject=%s and id=%s expired at %s"
+              .formatted(
+                  principal.subject(),
+                  principal.tokenId(),
+                  Instant.ofEpochMilli(principal.expiresAtMs())));
     }
     return principal;
   }
@@ -81,7 +86,9 @@ public final class TokenVerifier {
     }
     if (topology.settings().get(AuthSettings.REVOKED_TOKENS).contains(principal.tokenId())) {
       throw createError(
-          "token_revoked", "The token with id=%s is revoked".formatted(principal.tokenId()));
+          "token_revoked",
+          "The token with subject=%s and id=%s is revoked"
+              .formatted(principal.subject(), principal.tokenId()));
     }
     return principal;
   }

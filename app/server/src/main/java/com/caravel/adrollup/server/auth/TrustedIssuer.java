@@ -34,6 +34,7 @@ record TrustedIssuer(String audience, JWKSet keys, Set<Scope> grantableScopes) {
         Objects.requireNonNullElse(claims.getJWTID(), ""),
         readScopes(claims),
         readAdvertisers(claims),
+        claims.getIssueTime() == null ? 0 : claims.getIssueTime().toInstant().toEpochMilli(),
         claims.getExpirationTime().toInstant().toEpochMilli());
   }
 

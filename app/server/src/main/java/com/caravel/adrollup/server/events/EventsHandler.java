@@ -5,6 +5,7 @@ import com.caravel.adrollup.ingest.IngestParser;
 import com.caravel.adrollup.ingest.IngestRequest;
 import com.caravel.adrollup.ingest.IngestResult;
 import com.caravel.adrollup.ingest.LineError;
+import com.caravel.adrollup.ingest.LocalTimeZone;
 import com.caravel.adrollup.ingest.ReadOptions;
 import com.caravel.adrollup.log.SiteLog;
 import com.caravel.adrollup.model.error.ServiceException;
@@ -20,7 +21,9 @@ import com.caravel.adrollup.transport.WorkerPool;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers {@code POST /v1/events}: admits, buffers and parses a request, and appends it to the log.
@@ -36,7 +39,7 @@ final class EventsHandler implements RouteHandler {
   private final SiteLog log;
   private final IngestAdmission admission;
   private final LongAdder receivedBytes = new LongAdder();
-  private final LongAdder rejectedEventCount = new LongAdder();
+  private final SenderMetrics senderMetrics = new SenderMetrics();
 
   EventsHandler(NodeEnvironment environment, SiteLog log, IngestAdmission admission) {
     this.environment = environment;
@@ -46,6 +49,7 @@ final class EventsHandler implements RouteHandler {
 
   @Override
   public void handle(Exchange exchange) throws IOException, InterruptedException {
+    senderMetrics.recordTokenUse(exchange.getPrincipal());
     boolean isBackfill = exchange.getPrincipal().hasScope(Scope.BACKFILL);
     long floorMs = environment.settings().get(RetentionSettings.INGEST_FLOOR);
     IngestResult result = parseBody(exchange, parseHeaders(exchange, isBackfill));
@@ -63,15 +67,16 @@ final class EventsHandler implements RouteHandler {
       exchange.sendJson(200, new Acceptance(result.acceptedCount()));
       return;
     }
-    rejectedEventCount.add(result.rejectedCount());
+    senderMetrics.recordRejections(result.rejectedCountsByCode());
     LineError firstError = result.errors().getFirst();
     exchange.sendProblem(
         422,
         "events_rejected",
-        "%d events are saved and %d are rejected. The first error is on line %d: %s"
+        "%d events are saved and %d are rejected: %s. The first error is on line %d: %s"
             .formatted(
                 result.acceptedCount(),
                 result.rejectedCount(),
+                new TreeMap<>(result.rejectedCountsByCode()),
                 firstError.line(),
                 firstError.detail()),
         new PartialAcceptance(result.acceptedCount(), result.rejectedCount(), result.errors()));
@@ -82,10 +87,7 @@ final class EventsHandler implements RouteHandler {
         "adrollup_ingest_received_bytes_total",
         "Bytes of admitted request bodies, before decompression.",
         receivedBytes);
-    sink.addCounter(
-        "adrollup_ingest_rejected_events_total",
-        "Invalid events in requests that were answered with 422.",
-        rejectedEventCount);
+    senderMetrics.collectMetrics(sink);
     sink.addGauge(
         "adrollup_ingest_buffered_bytes",
         "Memory of the request bodies that are not yet parsed.",
@@ -112,9 +114,17 @@ final class EventsHandler implements RouteHandler {
     return IngestRequest.fromHeaders(
         exchange.getHeader("Content-Type"),
         exchange.getHeader("Content-Encoding"),
-        ReadOptions.fromParameters(exchange::getQueryParameter),
+        ReadOptions.fromParameters(name -> getParameter(exchange, name, isBackfill)),
         EventRules.create(settings, isBackfill, environment.clock().getWallTimeMs()),
         settings);
+  }
+
+  /** An update of the zone rules must not interrupt a live sender, whose events are new. */
+  private static @Nullable String getParameter(Exchange exchange, String name, boolean isBackfill) {
+    String value = exchange.getQueryParameter(name);
+    return value == null && !isBackfill && name.equals("zone_rules")
+        ? LocalTimeZone.CURRENT_RULES
+        : value;
   }
 
   private IngestResult parseBody(Exchange exchange, IngestRequest request)

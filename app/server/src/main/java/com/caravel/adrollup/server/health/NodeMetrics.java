@@ -9,6 +9,8 @@ import com.caravel.adrollup.server.node.NodeContext;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
@@ -69,7 +71,7 @@ final class NodeMetrics implements Consumer<MetricSink> {
         (key, seconds) ->
             sink.addGauge(
                 "adrollup_certificate_expiry_timestamp_seconds",
-                "When a certificate that the node loaded expires.",
+                "The earliest expiry among the certificates of a file that the node loaded.",
                 seconds,
                 "certificate",
                 key));
@@ -78,9 +80,10 @@ final class NodeMetrics implements Consumer<MetricSink> {
   private void recordExpiry(String key, String file) {
     expirySecondsByCertificate.put(
         key,
-        ConfigFiles.parseValue(key, file, TlsContexts::readCertificates)[0]
-            .getNotAfter()
-            .toInstant()
+        Arrays.stream(ConfigFiles.parseValue(key, file, TlsContexts::readCertificates))
+            .map(certificate -> certificate.getNotAfter().toInstant())
+            .min(Comparator.naturalOrder())
+            .orElseThrow()
             .getEpochSecond());
   }
 }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param route null if none matched
  * @param principal null if the request had no valid token or needed none
  * @param errorCode the problem document's code, or empty
+ * @param errorDetail the problem document's detail, or empty
  */
 public record CompletedRequest(
     String requestId,
@@ -19,5 +20,6 @@ public record CompletedRequest(
     String clientAddress,
     int status,
     String errorCode,
+    String errorDetail,
     long elapsedNanos,
     Map<String, Object> auditDetails) {}

@@ -53,6 +53,7 @@ final class Dispatcher extends Handler.Abstract {
       route = selectRoute(request.getMethod(), path, exchange);
       authorizeRequest(route, exchange);
       route.handler().handle(exchange);
+      problem = exchange.findHandlerProblem();
     } catch (IOException | InterruptedException | RuntimeException e) {
       problem = Problem.fromFailure(e);
       if (problem.status() == HttpStatus.INTERNAL_SERVER_ERROR_500) {
@@ -71,6 +72,7 @@ final class Dispatcher extends Handler.Abstract {
             Request.getRemoteAddr(request),
             problem == null ? response.getStatus() : problem.status(),
             problem == null ? "" : problem.code(),
+            problem == null ? "" : problem.detail(),
             System.nanoTime() - request.getHeadersNanoTime(),
             exchange.getAuditDetails()));
     exchange.discardUnreadBody();

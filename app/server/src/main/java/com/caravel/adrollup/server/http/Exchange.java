@@ -54,6 +54,7 @@ public final class Exchange {
   private final Map<String, Object> auditDetails = new LinkedHashMap<>();
   private Map<String, String> pathParameters = Map.of();
   private @Nullable Principal principal;
+  private @Nullable Problem handlerProblem;
   private boolean mustCloseConnection;
 
   Exchange(Request request, Response response, HttpLimits limits) {
@@ -219,8 +220,8 @@ public final class Exchange {
   /** Sends a problem document that also has the JSON properties of extensions. */
   public void sendProblem(int status, String code, String detail, Object extensions)
       throws IOException {
-    ObjectNode document =
-        Json.MAPPER.valueToTree(Problem.create(status, code, detail).toDocument(requestId));
+    handlerProblem = Problem.create(status, code, detail);
+    ObjectNode document = Json.MAPPER.valueToTree(handlerProblem.toDocument(requestId));
     document.setAll(Json.MAPPER.<ObjectNode>valueToTree(extensions));
     sendBytes(status, Problem.CONTENT_TYPE, Json.toBytes(document));
   }
@@ -239,6 +240,11 @@ public final class Exchange {
 
   void setPrincipal(Principal authenticated) {
     principal = authenticated;
+  }
+
+  /** Returns the problem that the route's handler sent itself, if any. */
+  @Nullable Problem findHandlerProblem() {
+    return handlerProblem;
   }
 
   @Nullable Principal findPrincipal() {

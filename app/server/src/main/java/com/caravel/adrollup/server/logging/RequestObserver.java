@@ -4,13 +4,17 @@ import com.caravel.adrollup.server.auth.Principal;
 import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.http.CompletedRequest;
 import com.caravel.adrollup.server.http.Route;
+import com.caravel.adrollup.server.metrics.FailureCounter;
 import com.caravel.adrollup.server.metrics.MetricRegistry;
+import com.caravel.adrollup.server.metrics.MetricSink;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.prometheus.metrics.core.metrics.Histogram;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,13 +28,24 @@ public final class RequestObserver implements Consumer<CompletedRequest> {
 
   private static final long SLOW_REQUEST_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long LOG_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final int MAX_DETAIL_CHARS = 1000;
+  private static final int MAX_SENDER_ERROR_COUNT = 10_000;
+  private static final Duration SENDER_LOG_INTERVAL = Duration.ofSeconds(10);
 
   private record ErrorKey(String route, int status, String code) {}
+
+  private record SenderError(String subject, String code) {}
 
   private final AuditLog auditLog;
   private final AtomicLong lastLoggedIntervalIndex = new AtomicLong();
   private final Histogram durations;
-  private final Map<ErrorKey, LongAdder> errorCounts = new ConcurrentHashMap<>();
+  private final Map<ErrorKey, FailureCounter> errorCounts = new ConcurrentHashMap<>();
+  private final Cache<SenderError, Boolean> loggedSenderErrors =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumSize(MAX_SENDER_ERROR_COUNT)
+          .expireAfterWrite(SENDER_LOG_INTERVAL)
+          .build();
 
   public RequestObserver(MetricRegistry metrics, AuditLog auditLog) {
     this.auditLog = auditLog;
@@ -40,20 +55,7 @@ public final class RequestObserver implements Consumer<CompletedRequest> {
             "Time from a request's headers to the end of its response.",
             "route",
             "status");
-    metrics.addSource(
-        sink ->
-            errorCounts.forEach(
-                (key, count) ->
-                    sink.addCounter(
-                        "adrollup_http_errors_total",
-                        "Requests that were answered with a problem document.",
-                        count,
-                        "route",
-                        key.route(),
-                        "status",
-                        String.valueOf(key.status()),
-                        "code",
-                        key.code())));
+    metrics.addSource(this::collectMetrics);
   }
 
   @Override
@@ -68,23 +70,63 @@ public final class RequestObserver implements Consumer<CompletedRequest> {
     if (!request.errorCode().isEmpty()) {
       errorCounts
           .computeIfAbsent(
-              new ErrorKey(routeLabel, request.status(), request.errorCode()), _ -> new LongAdder())
-          .increment();
+              new ErrorKey(routeLabel, request.status(), request.errorCode()),
+              _ -> new FailureCounter())
+          .addFailures(1);
     }
     if (route != null
         && principal != null
         && (isOperation(route, principal) || !request.auditDetails().isEmpty())) {
       auditLog.recordRequest(request, route, principal);
     }
+    String subject = principal == null ? "" : principal.subject();
+    String detail = request.errorDetail();
     LOGGER
-        .atLevel(shouldLogAtInfoLevel(request) ? Level.INFO : Level.DEBUG)
-        .addKeyValue("subject", principal == null ? "" : principal.subject())
+        .atLevel(selectLevel(request, subject))
+        .addKeyValue("subject", subject)
         .addKeyValue("request_id", request.requestId())
         .addKeyValue("status", request.status())
         .addKeyValue("code", request.errorCode())
+        .addKeyValue("detail", detail.substring(0, Math.min(detail.length(), MAX_DETAIL_CHARS)))
         .addKeyValue("client_address", request.clientAddress())
         .addKeyValue("elapsed_ms", TimeUnit.NANOSECONDS.toMillis(request.elapsedNanos()))
         .log(routeLabel);
+  }
+
+  private void collectMetrics(MetricSink sink) {
+    errorCounts.forEach(
+        (key, counter) -> {
+          String[] labels = {
+            "route", key.route(), "status", String.valueOf(key.status()), "code", key.code()
+          };
+          sink.addCounter(
+              "adrollup_http_errors_total",
+              "Requests that were answered with a problem document.",
+              counter.getCount(),
+              labels);
+          sink.addGauge(
+              "adrollup_http_last_error_timestamp_seconds",
+              "When a request was last answered with a problem document.",
+              counter.getLastTimeSeconds(),
+              labels);
+        });
+  }
+
+  /**
+   * Limits failed writes per sender and code, so that a frequent failure cannot hide a rare one.
+   */
+  private Level selectLevel(CompletedRequest request, String subject) {
+    Route route = request.route();
+    if (route != null
+        && route.scope() == Scope.INGEST
+        && !request.errorCode().isEmpty()
+        && loggedSenderErrors
+                .asMap()
+                .putIfAbsent(new SenderError(subject, request.errorCode()), true)
+            == null) {
+      return Level.WARN;
+    }
+    return shouldLogAtInfoLevel(request) ? Level.INFO : Level.DEBUG;
   }
 
   /**

@@ -103,11 +103,15 @@ class KafkaSourceIT {
     }
   }
 
-  private void assertStopsAtDeletedRecords(IngestCluster cluster, KafkaBroker broker, Admin admin) throws Exception {
+  private void assertStopsAtDeletedRecords(IngestCluster cluster, KafkaBroker broker, Admin admin)
+      throws Exception {
     long committedOffsetCount = sumCommittedOffsets(admin);
     produceRecords(broker, 0, PARTITION_COUNT);
     // The offset -1 stands for the partition's end.
-    admin.deleteRecords(Map.of(new TopicPartition("events", 0), RecordsToDelete.beforeOffset(-1))).all().get();
+    admin
+        .deleteRecords(Map.of(new TopicPartition("events", 0), RecordsToDelete.beforeOffset(-1)))
+        .all()
+        .get();
     startSource(cluster, broker);
     assertThat(source.waitFor()).isEqualTo(1);
     assertThat(readSourceLog()).contains("events-0 lacks offset");
@@ -163,7 +167,8 @@ class KafkaSourceIT {
     startSource(cluster, broker, Instant.EPOCH);
   }
 
-  private void startSource(IngestCluster cluster, KafkaBroker broker, Instant acceptGapsUntil) throws IOException {
+  private void startSource(IngestCluster cluster, KafkaBroker broker, Instant acceptGapsUntil)
+      throws IOException {
     // Static membership lets a restarted source take over without waiting for a session timeout.
     Path configFile =
         Files.writeString(directory.resolve("source.properties"), "group.instance.id=source");
@@ -181,7 +186,9 @@ class KafkaSourceIT {
                 "rejected",
                 "--ignore-fields",
                 "trace",
-"--accept-gaps-until", acceptGapsUntil.toString(), "--kafka-config",
+                "--accept-gaps-until",
+                acceptGapsUntil.toString(),
+                "--kafka-config",
                 configFile.toString());
   }
 
