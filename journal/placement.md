@@ -69,3 +69,11 @@ milliseconds anyway, so the default has no homes there.
   a rollup is built. This data is far sparser than production's, so the run does not settle rollup size there.
 - **The first version counted all advertisers' rows with one plan,** which would hold millions of scans on a full shard, and
   checked every shard twice a second during a copy, which took a fifth of a 1,002-node simulation's CPU.
+
+## Home replicas were removed in 0.2.0
+
+A home replica is a second store with its own coverage, so it can disagree with the shards: after a site lost a batch, it did
+so until a periodic comparison reached the right shard. Every change to watermarks, conflicts or repair also had to be made and
+tested twice. Its gain was query rate that the target does not need: 16 shards reach 18,700 small queries a second without it,
+against a planned 500. Commit a66a132 is the last release commit with home replicas, the subset placement and
+`bin/benchmark placement`. A node now deletes `data_dir/home` when it starts.

@@ -227,10 +227,7 @@ final class BacklogLane implements ChunkFetcher.Listener {
       List<BatchRun> runs = reader.delivery.getRuns();
       reader.missing = reader.missing.difference(BatchRun.uniteAll(runs.stream()));
       reader.response.complete(
-          new Message<>(
-              new BacklogResponse(
-                  runs, context.routing().listOmittedAdvertisers(reader.delivery.getPartIndex())),
-              reader.delivery.createPayload()));
+          new Message<>(new BacklogResponse(runs), reader.delivery.createPayload()));
     }
   }
 }

@@ -39,10 +39,6 @@ final class Delivery {
     return byteCount >= Math.min(minBytes, maxBytes);
   }
 
-  int getPartIndex() {
-    return partIndex;
-  }
-
   List<BatchRun> getRuns() {
     return chunks.stream().map(Chunk::getRun).toList();
   }

@@ -75,7 +75,7 @@ final class GroupMirror {
   }
 
   CompletableFuture<Message<FreshResponse>> readFresh(String nodeName, FreshRequest request) {
-    int partIndex = context.routing().registerReader(nodeName, request.part());
+    int partIndex = context.routing().getPartIndex(request.shardId());
     Cursor cursor = request.cursor();
     boolean resumed = cursor.sessionId() == sessionId;
     Waiter waiter =
@@ -88,7 +88,7 @@ final class GroupMirror {
     Waiter answerable =
         !resumed || hasData || cursor.updateCount() != updateCount
             ? waiter
-            : waitersByReader.put(request.part().getReaderName(nodeName), waiter);
+            : waitersByReader.put(nodeName, waiter);
     if (answerable != null) {
       sendResponse(answerable);
     }
@@ -98,10 +98,9 @@ final class GroupMirror {
   CompletableFuture<Message<BacklogResponse>> readBacklog(String nodeName, BacklogRequest request) {
     recordActivity();
     return backlogLane.readBatches(
-        request.part().getReaderName(nodeName),
+        nodeName,
         request.missing(),
-        new Delivery(
-            context.routing().registerReader(nodeName, request.part()), request.maxBytes()));
+        new Delivery(context.routing().getPartIndex(request.shardId()), request.maxBytes()));
   }
 
   String getGroupName() {
@@ -246,8 +245,7 @@ final class GroupMirror {
             checkpoint == null ? Coverage.EMPTY : known.difference(checkpoint.coverage()),
             connectivity,
             problem,
-            groupIdle,
-            context.routing().listOmittedAdvertisers(waiter.partIndex()));
+            groupIdle);
     waiter.response().complete(new Message<>(response, delivery.createPayload()));
   }
 

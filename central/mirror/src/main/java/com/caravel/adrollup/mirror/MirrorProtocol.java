@@ -43,22 +43,12 @@ public final class MirrorProtocol {
   }
 
   /**
-   * Selects the rows of a shard, or those of the caller's home replica.
-   *
-   * @param homeExclusions the advertisers that the home replica does not need; null for the shard
-   */
-  public record Part(int shardId, @Nullable List<Long> homeExclusions) {
-    String getReaderName(String nodeName) {
-      return homeExclusions == null ? nodeName : nodeName + "/home";
-    }
-  }
-
-  /**
-   * Reads the rows of one part.
+   * Reads the rows of one shard.
    *
    * @param maxBytes the payload limit, which the last chunk may exceed; 0 asks for no batches
    */
-  public record FreshRequest(Stripe stripe, Part part, Cursor cursor, long baseId, int maxBytes) {}
+  public record FreshRequest(
+      Stripe stripe, int shardId, Cursor cursor, long baseId, int maxBytes) {}
 
   /**
    * New batches and the mirror's view of the group.
@@ -69,7 +59,6 @@ public final class MirrorProtocol {
    * @param afterCheckpoint the part of known that is not in that checkpoint
    * @param problem why checkpoints or batches cannot be obtained, or null
    * @param groupIdle whether the mirror polls less often, so that its next response takes longer
-   * @param omittedAdvertisers those whose rows the payload may lack; empty for a shard replica
    */
   public record FreshResponse(
       Cursor cursor,
@@ -80,16 +69,15 @@ public final class MirrorProtocol {
       Coverage afterCheckpoint,
       Connectivity connectivity,
       @Nullable String problem,
-      boolean groupIdle,
-      List<Long> omittedAdvertisers) {}
+      boolean groupIdle) {}
 
   /**
    * Names everything that the caller lacks, so that the mirror keeps what it fetches for others.
    */
-  public record BacklogRequest(Stripe stripe, Part part, Coverage missing, int maxBytes) {}
+  public record BacklogRequest(Stripe stripe, int shardId, Coverage missing, int maxBytes) {}
 
   /** Lists the payload's batches: none after a timeout, and possibly some that were not missing. */
-  public record BacklogResponse(List<BatchRun> runs, List<Long> omittedAdvertisers) {}
+  public record BacklogResponse(List<BatchRun> runs) {}
 
   /** Names the stripe to probe. */
   public record ProbeRequest(Stripe stripe) {}

@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The query service of a central node: it coordinates queries over all shards, and serves its own
@@ -67,16 +66,8 @@ public final class QueryService {
   /** Answers {@code query} whole, or fails. Cancelling the result stops the query on every node. */
   public CompletableFuture<Report> execute(ReportQuery query) {
     QueryKind kind =
-        ReportComposer.needsMultipleCalls(query)
-            ? QueryKind.COMPOSITE_REPORT
-            : QueryKind.SIMPLE_REPORT;
+        ReportComposer.needsMultipleCalls(query) ? QueryKind.MULTIPLE_CALLS : QueryKind.SINGLE_CALL;
     return runQuery(query, kind, attempt -> composer.composeReport(query, attempt));
-  }
-
-  /** Like {@link #execute}, but never from a home replica, whose check no statement waits for. */
-  public CompletableFuture<Report> executeOnShards(ReportQuery query) {
-    return runQuery(
-        query, QueryKind.MULTIPLE_CALLS, attempt -> composer.composeReport(query, attempt));
   }
 
   /**
@@ -95,15 +86,6 @@ public final class QueryService {
   /** Lets the bodies of {@link #runQuery}, on any node, call {@code operation} on this node. */
   public void registerOperation(ShardOperation<?, ?> operation) {
     loop.execute(() -> sessions.registerOperation(operation));
-  }
-
-  /**
-   * Lets coordinators read this node's home replica.
-   *
-   * @param homeSupplier pins a snapshot on the event loop, or returns null while it may not answer
-   */
-  public void serveHomeReplica(Supplier<@Nullable StoreSnapshot> homeSupplier) {
-    loop.execute(() -> sessions.setHomeSupplier(homeSupplier));
   }
 
   /** While set, coordinators prefer this node's peers. {@link #warmUpEngine} clears it. */

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * Decides how a replica obtains what its peers hold: from mirrors, by copying a peer's rows, or by
  * copying its files. At most one copy runs at a time. Event loop only.
  */
-final class AntiEntropy implements Subscriber {
+final class AntiEntropy {
   private static final Logger LOGGER = LoggerFactory.getLogger(AntiEntropy.class);
 
   // Copying rows is costly, so a mirror that reports no problem gets much more time.
@@ -53,8 +53,7 @@ final class AntiEntropy implements Subscriber {
   }
 
   /** Returns false while folding would keep a peer's files from containing this coverage. */
-  @Override
-  public boolean allowsFolding() {
+  boolean allowsFolding() {
     return decided
         && !filesRequired
         && !(repair instanceof FileRepair)
@@ -62,8 +61,8 @@ final class AntiEntropy implements Subscriber {
         && !context.awaitsInheritance();
   }
 
-  @Override
-  public Coverage adjustDemand(String group, Coverage known) {
+  /** Returns the batches of group that mirrors should supply, given those that its mirror knows. */
+  Coverage adjustDemand(String group, Coverage known) {
     Coverage demand = known.union(getPeerCoverage().filterByGroup(group));
     return repair != null && bulkRepair ? demand.difference(repair.getCoverage()) : demand;
   }
@@ -209,7 +208,7 @@ final class AntiEntropy implements Subscriber {
         .reduce(Coverage.EMPTY, Coverage::union);
   }
 
-  static long getNewestWatermarkMs(Map<String, Long> watermarksMs) {
+  private static long getNewestWatermarkMs(Map<String, Long> watermarksMs) {
     return watermarksMs.values().stream().mapToLong(Long::longValue).max().orElse(0);
   }
 }

@@ -24,7 +24,7 @@ final class GroupSubscription {
   private final SiteGroup group;
   private final FoldQueue foldQueue;
   private final WatermarkTracker watermarks;
-  private final Subscriber subscriber;
+  private final AntiEntropy antiEntropy;
 
   private final DrainEstimator drainEstimator = new DrainEstimator();
   private List<StripeReader> readers = List.of();
@@ -34,12 +34,12 @@ final class GroupSubscription {
       SiteGroup group,
       FoldQueue foldQueue,
       WatermarkTracker watermarks,
-      Subscriber subscriber) {
+      AntiEntropy antiEntropy) {
     this.context = context;
     this.group = group;
     this.foldQueue = foldQueue;
     this.watermarks = watermarks;
-    this.subscriber = subscriber;
+    this.antiEntropy = antiEntropy;
   }
 
   /** Starts and closes subscriptions, so that there is one for each group of the topology. */
@@ -129,7 +129,7 @@ final class GroupSubscription {
           stripes.stream()
               .map(
                   stripe ->
-                      new StripeReader(context, group, stripe, foldQueue, watermarks, subscriber))
+                      new StripeReader(context, group, stripe, foldQueue, watermarks, antiEntropy))
               .toList();
       readers.forEach(StripeReader::start);
     }

@@ -23,13 +23,6 @@ public final class ReplicaProtocol {
       new Endpoint<>(
           "replica.open_rows", OpenRowsRequest.class, OpenRowsResponse.class, Access.CENTRAL);
 
-  static final Endpoint<OpenHomeRowsRequest, OpenRowsResponse> OPEN_HOME_ROWS =
-      new Endpoint<>(
-          "replica.open_home_rows",
-          OpenHomeRowsRequest.class,
-          OpenRowsResponse.class,
-          Access.CENTRAL);
-
   /** The payload is one encoded batch, or empty after the last page. */
   static final Endpoint<ReadRowsRequest, Empty> READ_ROWS =
       new Endpoint<>("replica.read_rows", ReadRowsRequest.class, Empty.class, Access.CENTRAL);
@@ -97,14 +90,6 @@ public final class ReplicaProtocol {
 
   /** Selects the rows of range in every hour for which digests has no equal digest. */
   record OpenRowsRequest(long sessionId, HashRange range, List<HourDigest> digests) {}
-
-  /** Selects a shard's rows of the advertisers with a hash in homeRange, apart from exclusions. */
-  record OpenHomeRowsRequest(
-      long sessionId,
-      HashRange shardRange,
-      HashRange homeRange,
-      List<Long> exclusions,
-      long fromMs) {}
 
   record OpenRowsResponse(Coverage coverage, long estimatedRowCount, Retention retention) {}
 

@@ -2,8 +2,6 @@ package com.caravel.adrollup.replica;
 
 import com.caravel.adrollup.model.batch.BatchCodec;
 import com.caravel.adrollup.model.batch.EventBatch;
-import com.caravel.adrollup.model.topology.HashRange;
-import com.caravel.adrollup.model.topology.HomePlacement;
 import com.caravel.adrollup.replica.ReplicaProtocol.OpenRowsRequest;
 import com.caravel.adrollup.replica.ReplicaProtocol.OpenRowsResponse;
 import com.caravel.adrollup.store.ExportRequest;
@@ -45,22 +43,6 @@ final class RowPager implements SnapshotServer.Source {
       pager.close();
       throw e;
     }
-  }
-
-  /** Pins the store for the copy to a home replica. */
-  static RowPager openHomeRows(
-      ReplicaContext context, ReplicaProtocol.OpenHomeRowsRequest request) {
-    RowPager pager = new RowPager(context.store().pinSnapshot());
-    pager.remainingRequests.add(
-        new ExportRequest(
-            request.fromMs(),
-            Long.MAX_VALUE,
-            null,
-            HashRange.FULL,
-            advertiser ->
-                request.homeRange().contains(HomePlacement.hashAdvertiser(advertiser))
-                    && !request.exclusions().contains(advertiser)));
-    return pager;
   }
 
   OpenRowsResponse describeSnapshot() {

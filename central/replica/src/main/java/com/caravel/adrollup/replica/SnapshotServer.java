@@ -4,6 +4,7 @@ import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.topology.HashRange;
+import com.caravel.adrollup.replica.ReplicaProtocol.OpenRowsRequest;
 import com.caravel.adrollup.replica.ReplicaProtocol.OpenRowsResponse;
 import com.caravel.adrollup.replica.ReplicaProtocol.ReadFileRequest;
 import com.caravel.adrollup.replica.ReplicaProtocol.ReadRowsRequest;
@@ -16,7 +17,6 @@ import com.caravel.adrollup.transport.WorkerPool;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -72,20 +72,7 @@ final class SnapshotServer {
 
   void start() {
     Rpc rpc = context.environment().rpc();
-    rpc.register(
-        ReplicaProtocol.OPEN_ROWS,
-        (_, request) ->
-            openRows(
-                request.body().sessionId(),
-                request.body().range(),
-                () -> RowPager.open(context, request.body())));
-    rpc.register(
-        ReplicaProtocol.OPEN_HOME_ROWS,
-        (_, request) ->
-            openRows(
-                request.body().sessionId(),
-                request.body().shardRange(),
-                () -> RowPager.openHomeRows(context, request.body())));
+    rpc.register(ReplicaProtocol.OPEN_ROWS, (_, request) -> openRows(request.body()));
     rpc.register(ReplicaProtocol.READ_ROWS, (_, request) -> readRows(request.body()));
     rpc.register(ReplicaProtocol.OPEN_FILES, (_, request) -> openFiles(request.body()));
     rpc.register(ReplicaProtocol.ADVANCE_FILES, (_, request) -> advanceFiles(request.body()));
@@ -111,14 +98,16 @@ final class SnapshotServer {
         .forEach(this::closeSession);
   }
 
-  private CompletableFuture<Message<OpenRowsResponse>> openRows(
-      long sessionId, HashRange range, Callable<Source> opener) {
+  private CompletableFuture<Message<OpenRowsResponse>> openRows(OpenRowsRequest request) {
+    HashRange range = request.range();
     // The caller adopts this coverage, which says nothing about rows outside this range.
     if (!context.range().equals(range) && !context.range().isProperSupersetOf(range)) {
       throw ServiceException.invalidRequest(
           "wrong_shard", "range=%s is not within %s".formatted(range, context.range()));
     }
-    return openSession(sessionId, () -> context.getLoop().offload(WorkerPool.FOLD, opener))
+    return openSession(
+            request.sessionId(),
+            () -> context.getLoop().offload(WorkerPool.FOLD, () -> RowPager.open(context, request)))
         .thenApply(source -> Message.of(((RowPager) source).describeSnapshot()));
   }
 

@@ -34,7 +34,7 @@ final class StripeReader {
   private final Stripe stripe;
   private final FoldQueue foldQueue;
   private final WatermarkTracker watermarks;
-  private final Subscriber subscriber;
+  private final AntiEntropy antiEntropy;
   private final MirrorSelector selector;
 
   private Cursor cursor = Cursor.START;
@@ -58,13 +58,13 @@ final class StripeReader {
       Stripe stripe,
       FoldQueue foldQueue,
       WatermarkTracker watermarks,
-      Subscriber subscriber) {
+      AntiEntropy antiEntropy) {
     this.context = context;
     this.group = group;
     this.stripe = stripe;
     this.foldQueue = foldQueue;
     this.watermarks = watermarks;
-    this.subscriber = subscriber;
+    this.antiEntropy = antiEntropy;
     selector = new MirrorSelector(context, stripe);
     backlogProgressMs = context.getNowMs();
   }
@@ -128,9 +128,9 @@ final class StripeReader {
     }
     String mirror = selector.getMirror();
     // A reader without room keeps polling, for checkpoints and to notice a failed mirror.
-    int maxBytes = subscriber.allowsFolding() ? foldQueue.getRequestBytes(Lane.FRESH) : 0;
+    int maxBytes = antiEntropy.allowsFolding() ? foldQueue.getRequestBytes(Lane.FRESH) : 0;
     long startMs = context.getNowMs();
-    var request = new FreshRequest(stripe, createPart(), cursor, base.id(), maxBytes);
+    var request = new FreshRequest(stripe, context.shardId(), cursor, base.id(), maxBytes);
     context.sendRequest(
         mirror,
         Lane.FRESH,
@@ -163,7 +163,6 @@ final class StripeReader {
     groupIdle = response.groupIdle();
     lastHealthyMs = getLastHealthyMs();
     problem = response.problem();
-    subscriber.excludeAdvertisers(response.omittedAdvertisers());
     addBatches(Lane.FRESH, response.runs(), payload);
     Long checkpointTimeMs = response.checkpointTimeMs();
     if (checkpointTimeMs != null) {
@@ -182,12 +181,12 @@ final class StripeReader {
   /** Keeps one request outstanding at the current mirror for as long as anything is missing. */
   private void readBacklog() {
     String mirror = selector.getMirror();
-    if (closed || mirror.equals(backlogMirror) || !subscriber.allowsFolding()) {
+    if (closed || mirror.equals(backlogMirror) || !antiEntropy.allowsFolding()) {
       return;
     }
     Coverage missing =
         stripe
-            .selectStreams(subscriber.adjustDemand(group.name(), known), group)
+            .selectStreams(antiEntropy.adjustDemand(group.name(), known), group)
             .difference(pending)
             .difference(foldQueue.getReceived());
     foldQueue.setBacklogSize(stripe, missing.getBatchCount());
@@ -208,7 +207,7 @@ final class StripeReader {
       foldQueue.awaitCapacity(Lane.BACKLOG, continuation);
       return;
     }
-    var request = new BacklogRequest(stripe, createPart(), missing, maxBytes);
+    var request = new BacklogRequest(stripe, context.shardId(), missing, maxBytes);
     context.sendRequest(
         mirror,
         Lane.BACKLOG,
@@ -222,7 +221,6 @@ final class StripeReader {
           }
           if (!response.body().runs().isEmpty()) {
             backlogProgressMs = context.getNowMs();
-            subscriber.excludeAdvertisers(response.body().omittedAdvertisers());
             addBatches(Lane.BACKLOG, response.body().runs(), response.payload());
           }
           continuation.run();
@@ -230,13 +228,9 @@ final class StripeReader {
   }
 
   private void addBatches(Lane lane, List<BatchRun> runs, ByteBuffer payload) {
-    if (!closed && subscriber.allowsFolding()) {
+    if (!closed && antiEntropy.allowsFolding()) {
       foldQueue.addBatches(lane, runs, payload);
     }
-  }
-
-  private MirrorProtocol.Part createPart() {
-    return new MirrorProtocol.Part(context.shardId(), subscriber.getHomeExclusions());
   }
 
   private long getTimeoutMs(long marginMs) {

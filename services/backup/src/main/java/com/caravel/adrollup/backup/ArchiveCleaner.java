@@ -4,7 +4,6 @@ import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.settings.LineageSettings;
 import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Topology;
-import com.caravel.adrollup.replica.HomeReplica;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.replica.ReplicaStatus;
 import com.caravel.adrollup.store.archive.ArchiveId;
@@ -45,14 +44,12 @@ public final class ArchiveCleaner implements AutoCloseable {
 
   private final NodeEnvironment environment;
   private final Replica replica;
-  private final HomeReplica homeReplica;
   private final Thread thread;
   private final ArchiveSweeper sweeper =
       new ArchiveSweeper(id -> LOGGER.info("Deleted the unreferenced archive_id={}", id));
   private volatile boolean closed;
 
-  public ArchiveCleaner(NodeEnvironment environment, Replica replica, HomeReplica homeReplica) {
-    this.homeReplica = homeReplica;
+  public ArchiveCleaner(NodeEnvironment environment, Replica replica) {
     this.environment = environment;
     this.replica = replica;
     thread = Thread.ofPlatform().daemon().name("archive-cleaner").unstarted(this::runSchedule);
@@ -86,8 +83,7 @@ public final class ArchiveCleaner implements AutoCloseable {
           "node=%s may yet copy references from a peer".formatted(environment.nodeName()),
           MAX_POLL_INTERVAL_MS);
     }
-    List<ArchiveId> ids = new ArrayList<>(replica.getStore().listArchiveReferences());
-    ids.addAll(homeReplica.listArchiveReferences());
+    List<ArchiveId> ids = List.copyOf(replica.getStore().listArchiveReferences());
     return new References(
         environment.topology().version(),
         ids,

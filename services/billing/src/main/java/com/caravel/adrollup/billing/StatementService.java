@@ -152,7 +152,7 @@ public final class StatementService {
       TimeRange range, @Nullable Long advertiser, CompletenessRequirement requirement)
       throws InterruptedException {
     return Futures.await(
-        queries.executeOnShards(
+        queries.execute(
             ReportQuery.builder(range.fromMs(), range.toMs())
                 .advertiser(advertiser)
                 .groupBy(

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.reconcile;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonProperty;
 
 /** A discrepancy that reconciliation found on one replica. */
@@ -10,11 +11,11 @@ public record Difference(Kind kind, String node, String detail) {
     RAW_ROWS,
     @JsonProperty("rollup")
     ROLLUP,
+    /** Stored runs of release 0.1.0 can have the alias. */
+    @JsonAlias("home_replica")
     @JsonProperty("replica")
     REPLICA,
     @JsonProperty("site_log")
-    SITE_LOG,
-    @JsonProperty("home_replica")
-    HOME_REPLICA
+    SITE_LOG
   }
 }

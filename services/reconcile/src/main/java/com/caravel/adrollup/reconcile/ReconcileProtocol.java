@@ -3,7 +3,6 @@ package com.caravel.adrollup.reconcile;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.TimeRange;
-import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.transport.Access;
 import com.caravel.adrollup.transport.Endpoint;
@@ -12,7 +11,6 @@ import com.caravel.adrollup.transport.Lane;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 
@@ -39,13 +37,6 @@ final class ReconcileProtocol {
   /** Starts or polls the audit of batches. */
   record AuditRequest(long taskId, Coverage batches) {}
 
-  /**
-   * Selects one hour's rows of the advertisers with a hash in homeRange, apart from exclusions.
-   * Refused until the replica contains requiredCoverage.
-   */
-  record HomeDigestRequest(
-      long hourStartMs, HashRange homeRange, Set<Long> exclusions, Coverage requiredCoverage) {}
-
   /** Hour digests, and the coverage of the snapshot that has them. */
   record Digests(Coverage coverage, List<HourDigest> hours) {}
 
@@ -58,16 +49,8 @@ final class ReconcileProtocol {
   static final Endpoint<PassRequest, TaskStatus> PASS =
       new Endpoint<>("reconcile.pass", PassRequest.class, TaskStatus.class, Access.CENTRAL);
 
-  /** Like {@link #PASS}, for the node's home replica. */
-  static final Endpoint<PassRequest, TaskStatus> HOME_PASS =
-      new Endpoint<>("reconcile.home_pass", PassRequest.class, TaskStatus.class, Access.CENTRAL);
-
   static final Endpoint<AuditRequest, TaskStatus> AUDIT =
       new Endpoint<>("reconcile.audit", AuditRequest.class, TaskStatus.class, Access.CENTRAL);
-
-  static final Endpoint<HomeDigestRequest, Digests> HOME_DIGEST =
-      new Endpoint<>(
-          "reconcile.home_digest", HomeDigestRequest.class, Digests.class, Access.CENTRAL);
 
   static final Endpoint<DigestRequest, Digests> DIGESTS =
       new Endpoint<>("reconcile.digests", DigestRequest.class, Digests.class, Access.CENTRAL);

@@ -6,7 +6,6 @@ import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.model.settings.Setting;
-import com.caravel.adrollup.replica.HomeReplica;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
@@ -53,13 +52,12 @@ public final class Reconciler implements AutoCloseable {
   private volatile long lastSuccessTimeMs;
   private long publishedVersion;
 
-  public Reconciler(
-      NodeEnvironment environment, Replica replica, HomeReplica home, DocumentStore documents)
+  public Reconciler(NodeEnvironment environment, Replica replica, DocumentStore documents)
       throws IOException {
     this.environment = environment;
     this.replica = replica;
     this.documents = documents;
-    replicaReconciler = new ReplicaReconciler(environment, replica, home);
+    replicaReconciler = new ReplicaReconciler(environment, replica);
   }
 
   /** Starts the schedules. */

@@ -3,7 +3,6 @@ package com.caravel.adrollup.reconcile;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.query.TimeRange;
-import com.caravel.adrollup.model.topology.HomePlacement;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.replica.Replica;
@@ -16,10 +15,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/**
- * Coordinates one run: the log audits, then passes on all replicas until one finds nothing, then
- * the home replicas.
- */
+/** Coordinates one run: the log audits, then passes on all replicas until one finds nothing. */
 record ReconciliationRun(
     NodeEnvironment environment, Replica replica, DocumentStore documents, RunState state) {
   private static final int MAX_PASS_COUNT = 3;
@@ -42,11 +38,6 @@ record ReconciliationRun(
         topology.getActiveShards(),
         shard -> cleanShardCount.addAndGet(reconcileShard(shard, firstPass) ? 1 : 0));
     boolean clean = cleanShardCount.get() == topology.getActiveShards().size();
-    if (clean && HomePlacement.isEnabled(topology)) {
-      state.runInParallel(
-          topology.getActiveShards().stream().flatMap(shard -> shard.replicas().stream()).toList(),
-          name -> reconcileHome(name, firstPass));
-    }
     state.finishRun(clean);
   }
 
@@ -91,29 +82,6 @@ record ReconciliationRun(
           });
     }
     return false;
-  }
-
-  /** An unreachable node is no error, because its home replica answers no report. */
-  private void reconcileHome(String nodeName, ReconcileProtocol.PassRequest request)
-      throws InterruptedException {
-    ReconcileProtocol.runTask(
-        environment,
-        nodeName,
-        ReconcileProtocol.HOME_PASS,
-        request,
-        status -> {
-          status
-              .differences()
-              .forEach(
-                  found ->
-                      state.addDifference(
-                          new Difference(Difference.Kind.HOME_REPLICA, nodeName, found.detail())));
-          if (status.error() != null) {
-            state.addError(
-                "The home replica of node=%s cannot be checked: %s"
-                    .formatted(nodeName, status.error()));
-          }
-        });
   }
 
   private TaskStatus runPass(String replicaName, ReconcileProtocol.PassRequest request)

@@ -3,32 +3,20 @@ package com.caravel.adrollup.reconcile;
 import com.caravel.adrollup.model.batch.BatchCodec;
 import com.caravel.adrollup.model.batch.BatchSplitter;
 import com.caravel.adrollup.model.coverage.Coverage;
-import com.caravel.adrollup.model.query.TimeRange;
-import com.caravel.adrollup.model.topology.HashRange;
-import com.caravel.adrollup.model.topology.HomePlacement;
-import com.caravel.adrollup.replica.HomeReplica;
 import com.caravel.adrollup.replica.Replica;
-import com.caravel.adrollup.store.CorruptStoreException;
-import com.caravel.adrollup.store.ExportRequest;
-import com.caravel.adrollup.store.HourDigest;
-import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.store.StoreSnapshot;
-import com.caravel.adrollup.store.row.DigestAccumulator;
 import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.Rpc;
-import com.caravel.adrollup.transport.StateFile;
 import com.caravel.adrollup.transport.UnreadableFileException;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -44,8 +32,6 @@ final class ReplicaReconciler implements AutoCloseable {
   private final NodeEnvironment environment;
   private final Replica replica;
   private final RecountSchedule schedule = new RecountSchedule();
-  private final HomeReplica home;
-  private final RecountSchedule homeSchedule = new RecountSchedule();
   private final TaskQueue passes;
   private final TaskQueue audits;
 
@@ -55,23 +41,17 @@ final class ReplicaReconciler implements AutoCloseable {
 
   private volatile VerifiedContents verified;
 
-  ReplicaReconciler(NodeEnvironment environment, Replica replica, HomeReplica home)
-      throws IOException {
+  ReplicaReconciler(NodeEnvironment environment, Replica replica) throws IOException {
     this.environment = environment;
     this.replica = replica;
-    this.home = home;
     passes = new TaskQueue(environment.loop());
     audits = new TaskQueue(environment.loop());
-    verified = readVerified(VerifiedContents.FILE);
+    verified = readVerified();
     Rpc rpc = environment.rpc();
     rpc.register(
         ReconcileProtocol.PASS,
         (_, request) ->
             passes.pollTask(request.body().passId(), state -> runPass(request.body(), state)));
-    rpc.register(
-        ReconcileProtocol.HOME_PASS,
-        (_, request) ->
-            passes.pollTask(request.body().passId(), state -> runHomePass(request.body(), state)));
     rpc.register(
         ReconcileProtocol.AUDIT,
         (_, request) ->
@@ -79,12 +59,6 @@ final class ReplicaReconciler implements AutoCloseable {
                 request.body().taskId(),
                 state ->
                     new LogAudit(environment, request.body().batches(), state).auditBatches()));
-    rpc.register(
-        ReconcileProtocol.HOME_DIGEST,
-        (_, request) ->
-            runLookup(
-                request.body().requiredCoverage(),
-                snapshot -> computeHomeDigest(snapshot, request.body())));
     rpc.register(ReconcileProtocol.UNION, (_, request) -> uniteBatch(request));
     rpc.register(
         ReconcileProtocol.FIND_ABSENT,
@@ -115,9 +89,10 @@ final class ReplicaReconciler implements AutoCloseable {
     lookupExecutor.shutdown();
   }
 
-  private VerifiedContents readVerified(StateFile<VerifiedContents> file) throws IOException {
+  private VerifiedContents readVerified() throws IOException {
     try {
-      return Objects.requireNonNullElse(file.read(environment.disk()), VerifiedContents.EMPTY);
+      return Objects.requireNonNullElse(
+          VerifiedContents.FILE.read(environment.disk()), VerifiedContents.EMPTY);
     } catch (CorruptFileException | UnreadableFileException e) {
       LOGGER.warn("Every hour will be reconciled again", e);
       return VerifiedContents.EMPTY;
@@ -139,29 +114,6 @@ final class ReplicaReconciler implements AutoCloseable {
         CompletableFuture.runAsync(
             () -> loop.execute(Futures.callDeferred(task, result)), lookupExecutor));
     return result;
-  }
-
-  private static ReconcileProtocol.Digests computeHomeDigest(
-      StoreSnapshot snapshot, ReconcileProtocol.HomeDigestRequest request) {
-    TimeRange hour = VerifiedContents.getHourRange(request.hourStartMs());
-    DigestAccumulator sum = new DigestAccumulator();
-    snapshot.visitHashes(
-        new ExportRequest(
-            hour.fromMs(),
-            hour.toMs(),
-            null,
-            HashRange.FULL,
-            advertiser ->
-                request.homeRange().contains(HomePlacement.hashAdvertiser(advertiser))
-                    && !request.exclusions().contains(advertiser)),
-        rows ->
-            sum.addDigests(
-                List.of(
-                    new HourDigest(
-                        hour.fromMs(),
-                        rows.getRowCount(),
-                        Arrays.stream(rows.getBodyHashes(), 0, rows.getRowCount()).sum()))));
-    return new ReconcileProtocol.Digests(snapshot.getCoverage(), sum.getDigests());
   }
 
   private <T> CompletableFuture<Message<T>> readSnapshot(Function<StoreSnapshot, T> reader) {
@@ -204,24 +156,5 @@ final class ReplicaReconciler implements AutoCloseable {
     verified =
         new ReplicaPass(environment, replica, request, verified, state).verifyRange(schedule);
     VerifiedContents.FILE.write(environment.disk(), verified);
-  }
-
-  /** A home replica that answers no report is left to a later run. */
-  private void runHomePass(ReconcileProtocol.PassRequest request, TaskState state)
-      throws IOException, InterruptedException {
-    Optional<ShardStore> store =
-        Futures.await(CompletableFuture.supplyAsync(home::findAnsweringStore, environment.loop()));
-    if (store.isEmpty()) {
-      return;
-    }
-    try {
-      VerifiedContents.HOME_FILE.write(
-          environment.disk(),
-          new HomePass(environment, store.get(), request, state)
-              .verifyRange(readVerified(VerifiedContents.HOME_FILE), homeSchedule));
-    } catch (CorruptStoreException _) {
-      // The node discards the store, and its successor starts unverified.
-      VerifiedContents.HOME_FILE.write(environment.disk(), VerifiedContents.EMPTY);
-    }
   }
 }

@@ -24,9 +24,6 @@ record VerifiedContents(Set<HourDigest> hours, Set<String> rollupFiles) {
   static final StateFile<VerifiedContents> FILE =
       new StateFile<>("reconciled", 1, VerifiedContents.class);
 
-  static final StateFile<VerifiedContents> HOME_FILE =
-      new StateFile<>("reconciled-home", 1, VerifiedContents.class);
-
   private static final long HOUR_MS = Duration.ofHours(1).toMillis();
 
   boolean containsRange(StoreSnapshot snapshot, TimeRange range) {

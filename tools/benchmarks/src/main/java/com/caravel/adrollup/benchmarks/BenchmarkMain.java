@@ -3,7 +3,6 @@ package com.caravel.adrollup.benchmarks;
 import com.caravel.adrollup.benchmarks.compare.CompareCommand;
 import com.caravel.adrollup.benchmarks.kafka.CompareKafkaCommand;
 import com.caravel.adrollup.benchmarks.run.RunCommand;
-import com.caravel.adrollup.benchmarks.scale.PlacementCommand;
 import com.caravel.adrollup.benchmarks.scale.ScaleCommand;
 import com.caravel.adrollup.benchmarks.scenario.ScenarioCommand;
 import com.caravel.adrollup.benchmarks.shardday.ShardDayCommand;
@@ -25,7 +24,6 @@ import picocli.CommandLine.Command;
       ShardDayCommand.class,
       ReplayCommand.class,
       ScaleCommand.class,
-      PlacementCommand.class,
       ScenarioCommand.class,
       CompareCommand.class,
       CompareKafkaCommand.class,

@@ -2,7 +2,6 @@ package com.caravel.adrollup.server.backup;
 
 import com.caravel.adrollup.backup.ArchiveCleaner;
 import com.caravel.adrollup.model.topology.NodeRole;
-import com.caravel.adrollup.replica.HomeReplica;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.server.metrics.MetricSink;
 import com.caravel.adrollup.server.node.Feature;
@@ -20,8 +19,7 @@ public final class ArchiveFeature implements Feature {
       return;
     }
     Replica replica = node.getComponent(Replica.class);
-    ArchiveCleaner cleaner =
-        new ArchiveCleaner(node.getEnvironment(), replica, node.getComponent(HomeReplica.class));
+    ArchiveCleaner cleaner = new ArchiveCleaner(node.getEnvironment(), replica);
     cleaner.start();
     node.addResource(cleaner);
     node.addStatusSection(STATUS_SECTION, () -> getStatus(replica));

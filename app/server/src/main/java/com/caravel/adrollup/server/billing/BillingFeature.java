@@ -14,7 +14,6 @@ import com.caravel.adrollup.reconcile.ReconcileSettings;
 import com.caravel.adrollup.reconcile.Reconciler;
 import com.caravel.adrollup.reconcile.RunStatus;
 import com.caravel.adrollup.reconcile.StatementGate;
-import com.caravel.adrollup.replica.HomeReplica;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.http.Exchange;
@@ -43,8 +42,7 @@ public final class BillingFeature implements Feature {
     NodeEnvironment environment = node.getEnvironment();
     Replica replica = node.getComponent(Replica.class);
     DocumentStore documents = node.getComponent(DocumentStore.class);
-    Reconciler reconciler =
-        new Reconciler(environment, replica, node.getComponent(HomeReplica.class), documents);
+    Reconciler reconciler = new Reconciler(environment, replica, documents);
     reconciler.start();
     node.addResource(reconciler);
     node.getRouter()

@@ -5,7 +5,6 @@ import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.query.QueryService;
 import com.caravel.adrollup.query.QuerySettings;
 import com.caravel.adrollup.query.QueryStatus;
-import com.caravel.adrollup.replica.HomeReplica;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.replica.ReplicaStatus;
 import com.caravel.adrollup.server.metrics.MetricSink;
@@ -40,7 +39,6 @@ public final class QueryFeature implements Feature {
     QueryService service =
         new QueryService(node.getEnvironment(), node.getComponent(Replica.class)::pinSnapshot);
     ResponseMemory responseMemory = new ResponseMemory(Runtime.getRuntime().maxMemory() / 4);
-    service.serveHomeReplica(node.getComponent(HomeReplica.class)::pinSnapshot);
     node.addComponent(QueryService.class, service);
     node.addComponent(ResponseMemory.class, responseMemory);
     new QueryRoutes(service, responseMemory).addRoutes(node.getRouter());

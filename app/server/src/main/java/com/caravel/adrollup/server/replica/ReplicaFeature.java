@@ -5,13 +5,10 @@ import com.caravel.adrollup.mirror.Mirror;
 import com.caravel.adrollup.mirror.MirrorSettings;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.settings.Setting;
-import com.caravel.adrollup.model.topology.HomePlacement;
 import com.caravel.adrollup.model.topology.NodeRole;
-import com.caravel.adrollup.replica.HomeReplica;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.replica.ReplicaSettings;
 import com.caravel.adrollup.replica.ReplicaStatus;
-import com.caravel.adrollup.server.metrics.MetricSink;
 import com.caravel.adrollup.server.node.Feature;
 import com.caravel.adrollup.server.node.NodeContext;
 import com.caravel.adrollup.store.StoreSettings;
@@ -40,11 +37,7 @@ public final class ReplicaFeature implements Feature {
   @Override
   public List<Setting<?>> getSettings() {
     return Stream.of(
-            MirrorSettings.ALL,
-            ReplicaSettings.ALL,
-            StoreSettings.ALL,
-            ArchiveSettings.ALL,
-            List.<Setting<?>>of(HomePlacement.MIN_SHARDS))
+            MirrorSettings.ALL, ReplicaSettings.ALL, StoreSettings.ALL, ArchiveSettings.ALL)
         .flatMap(List::stream)
         .toList();
   }
@@ -61,10 +54,7 @@ public final class ReplicaFeature implements Feature {
     environment.loop().haltOnFailure(replica.start());
     node.addComponent(Mirror.class, mirror);
     node.addComponent(Replica.class, replica);
-    HomeReplica home = new HomeReplica(environment, replica);
-    home.start();
-    node.addComponent(HomeReplica.class, home);
-    node.getMetrics().addSource(sink -> addHomeMetrics(home.getStatus(), sink));
+    ObsoleteFiles.startDeletion(environment);
     node.addStatusSection(MIRROR_SECTION, mirror::getStatus);
     node.addStatusSection(REPLICA_SECTION, () -> removeEventBodies(replica.getStatus()));
     node.addReadinessCheck(() -> findNotReadyReason(replica.getStatus()));
@@ -74,19 +64,6 @@ public final class ReplicaFeature implements Feature {
                 ReplicaMetrics.collectMetrics(
                     sink, replica.getStatus(), mirror.getStatus(), environment));
     node.addResource(() -> flushStore(replica, environment.loop()));
-  }
-
-  private static void addHomeMetrics(HomeReplica.Status status, MetricSink sink) {
-    sink.addFlag(
-        "adrollup_home_answering",
-        "Whether the node's home replica answers queries.",
-        status.answering());
-    sink.addGauge(
-        "adrollup_home_stored_events", "Events in the node's home replica.", status.eventCount());
-    sink.addGauge(
-        "adrollup_home_excluded_advertisers",
-        "Advertisers that the node's home replica leaves to the shards.",
-        status.excludedAdvertiserCount());
   }
 
   private static Optional<String> findNotReadyReason(ReplicaStatus status) {

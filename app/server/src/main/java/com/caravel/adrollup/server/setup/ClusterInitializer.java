@@ -105,7 +105,8 @@ public final class ClusterInitializer {
     if (settings.equals(current.settings())) {
       return current;
     }
-    settings.validate(Features.getAllSettings());
+    // The current settings can have keys of an earlier release.
+    new Settings(changes).validate(Features.getAllSettings());
     Topology next = directory.signTopology(current.withSettings(settings));
     directory.writeTopology(next);
     return next;

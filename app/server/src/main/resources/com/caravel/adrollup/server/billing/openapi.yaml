@@ -145,6 +145,6 @@ components:
           items:
             type: object
             properties:
-              kind: {enum: [raw_rows, rollup, replica, site_log, home_replica]}
+              kind: {enum: [raw_rows, rollup, replica, site_log]}
               node: {type: string}
               detail: {type: string}

@@ -33,7 +33,6 @@ final class RunningQuery<T> {
   private final long startTimeMs;
   private @Nullable ClusterSession session;
   private long topologyVersion;
-  private boolean readsHome;
   private Timer timeoutTimer = () -> {};
 
   RunningQuery(
@@ -60,11 +59,7 @@ final class RunningQuery<T> {
                 .getMillis(
                     background
                         ? QuerySettings.BACKGROUND_QUERY_TIMEOUT
-                        : QuerySettings.QUERY_TIMEOUT),
-            false);
-    // A recount must not depend on a derived copy, and a failed wait for a watermark must not
-    // repeat.
-    readsHome = kind.allowsHome() && !query.rawOnly() && options.minWatermarkMs() == null;
+                        : QuerySettings.QUERY_TIMEOUT));
     startTimeMs = environment.clock().getMonotonicMs();
   }
 
@@ -107,9 +102,7 @@ final class RunningQuery<T> {
     var _ =
         Futures.invokeSafely(
                 () -> {
-                  ClusterSession homeSession = readsHome ? sessions.openHomeSession(options) : null;
-                  readsHome = homeSession != null;
-                  session = homeSession == null ? sessions.openSession(options) : homeSession;
+                  session = sessions.openSession(options);
                   return body.apply(
                       new QueryAttempt(environment, query, session, this::getElapsedMs));
                 })
@@ -131,11 +124,7 @@ final class RunningQuery<T> {
     boolean topologyChanged =
         environment.topology().version() != topologyVersion
             && SessionErrors.hasCategory(cause, ErrorCategory.UNAVAILABLE);
-    if (readsHome && !result.isDone()) {
-      readsHome = false;
-      closeSession();
-      startAttempt(attemptNumber);
-    } else if ((SessionErrors.isSessionLost(cause) || topologyChanged)
+    if ((SessionErrors.isSessionLost(cause) || topologyChanged)
         && attemptNumber < MAX_ATTEMPTS
         && !result.isDone()) {
       closeSession();

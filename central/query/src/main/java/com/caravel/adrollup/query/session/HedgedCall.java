@@ -32,7 +32,6 @@ final class HedgedCall<R> {
   private final Function<ReplicaSession, CompletableFuture<R>> call;
   private final CompletableFuture<Winner<R>> winner;
   private final List<Shard> shards;
-  private final boolean home;
   private final List<ReplicaSession> attempts = new ArrayList<>();
   private final Map<String, Throwable> failuresByNode = new TreeMap<>();
   private Timer timer = () -> {};
@@ -47,7 +46,6 @@ final class HedgedCall<R> {
       CompletableFuture<Winner<R>> winner) {
     this.manager = manager;
     this.shards = shards;
-    this.home = options.home();
     this.candidates = new ArrayDeque<>(candidates);
     this.sessionFactory = node -> manager.createReplicaSession(node, shards, options);
     this.call = call;
@@ -56,9 +54,7 @@ final class HedgedCall<R> {
 
   void start() {
     var _ = winner.whenComplete((_, _) -> stopAttempts());
-    if (candidates.isEmpty()) {
-      winner.completeExceptionally(SessionErrors.createHomeError("is unhealthy, stale or busy"));
-    } else if (!winner.isDone()) {
+    if (!winner.isDone()) {
       scheduleHedgeCheck();
       startAttempt();
     }
@@ -113,7 +109,7 @@ final class HedgedCall<R> {
   }
 
   private void checkHedge() {
-    if (winner.isDone() || (candidates.isEmpty() && !home)) {
+    if (winner.isDone() || candidates.isEmpty()) {
       return;
     }
     scheduleHedgeCheck();
@@ -122,11 +118,7 @@ final class HedgedCall<R> {
             && isSlow(attempts.getFirst())
             && manager.getSelector().tryAcquireHedge())) {
       manager.countHedge();
-      if (home) {
-        winner.completeExceptionally(SessionErrors.createHomeError("is slow"));
-      } else {
-        startAttempt();
-      }
+      startAttempt();
     }
   }
 

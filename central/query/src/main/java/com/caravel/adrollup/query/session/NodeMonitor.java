@@ -42,7 +42,6 @@ final class NodeMonitor {
   private CompletableFuture<?> lastProbe = CompletableFuture.completedFuture(null);
   private @Nullable Map<String, Long> watermarkMsByGroup;
   private final Map<Long, Integer> sessionCountByFlow = new HashMap<>();
-  private @Nullable List<Long> homeExclusions;
   private long loadMs;
   private long probeSentMs = NEVER_MS;
   private long stateReceivedMs = NEVER_MS;
@@ -83,11 +82,6 @@ final class NodeMonitor {
 
   boolean isStateObsolete() {
     return getAgeMs(probeSentMs) > MAX_STATE_AGE_MS;
-  }
-
-  /** Returns whether the node's home replica answers, and has not excluded {@code advertiser}. */
-  boolean isHomeOf(long advertiser) {
-    return homeExclusions != null && !homeExclusions.contains(advertiser);
   }
 
   void recordCallResponse() {
@@ -186,7 +180,6 @@ final class NodeMonitor {
   private void recordResponse(ProbeResponse response, List<ReplicaSession> probedSessions) {
     watermarkMsByGroup = response.watermarkMsByGroup();
     loadMs = response.loadMs();
-    homeExclusions = response.homeExclusions();
     stateReceivedMs = environment.clock().getMonotonicMs();
     responseReceivedMs = stateReceivedMs;
     response.busyFlows().forEach(busyFlowListener::accept);

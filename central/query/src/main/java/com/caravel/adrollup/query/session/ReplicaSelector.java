@@ -1,6 +1,5 @@
 package com.caravel.adrollup.query.session;
 
-import com.caravel.adrollup.model.topology.HomePlacement;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.query.admission.AdmissionController;
@@ -11,7 +10,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaSelector {
   private static final long MAX_LAG_MS = 1_500;
   private static final long MAX_EXTRA_LOAD_MS = 20;
-  private static final long MAX_EXTRA_HOME_LOAD_MS = 100;
   private static final long REFRESH_WAIT_MS = 20;
 
   /** Hedges of slow calls on responsive nodes add at most this share of calls. */
@@ -32,14 +29,7 @@ final class ReplicaSelector {
 
   private static final double MAX_HEDGE_BURST = 10;
 
-  private record Candidate(NodeMonitor node, boolean unhealthy, long lagMs, long extraLoadMs) {
-    boolean isUsableHome(NodeMonitor home) {
-      return node.equals(home)
-          && !unhealthy
-          && lagMs <= MAX_LAG_MS
-          && extraLoadMs <= MAX_EXTRA_HOME_LOAD_MS;
-    }
-  }
+  private record Candidate(NodeMonitor node, boolean unhealthy, long lagMs, long extraLoadMs) {}
 
   private static final Comparator<Candidate> PREFERENCE_ORDER =
       Comparator.comparing(Candidate::unhealthy)
@@ -71,7 +61,6 @@ final class ReplicaSelector {
 
   /**
    * Returns the replicas of {@code shard}, best first. After an idle period it probes them first.
-   * For a home session it returns the home node, or none if that is unhealthy, stale or busy.
    */
   CompletableFuture<List<NodeMonitor>> rankReplicas(
       Shard shard, SessionOptions options, int rotation) {
@@ -92,20 +81,12 @@ final class ReplicaSelector {
     if (!refreshed.isDone()) {
       environment.loop().schedule(REFRESH_WAIT_MS, () -> refreshed.complete(null));
     }
-    NodeMonitor home = options.home() ? getHome(shard, Objects.requireNonNull(advertiser)) : null;
     return refreshed.handle(
         (_, _) ->
             describeReplicas(replicas, advertiser).stream()
-                .filter(candidate -> home == null || candidate.isUsableHome(home))
                 .sorted(PREFERENCE_ORDER)
                 .map(Candidate::node)
                 .toList());
-  }
-
-  /** Returns false if the last probe showed that the home node, in shard, refuses advertiser. */
-  boolean mayUseHome(Shard shard, long advertiser) {
-    NodeMonitor home = getHome(shard, advertiser);
-    return home.isStateObsolete() || home.isHomeOf(advertiser);
   }
 
   /** Takes one hedge from the budget, if it has one. */
@@ -115,10 +96,6 @@ final class ReplicaSelector {
     }
     hedgeBudget--;
     return true;
-  }
-
-  private NodeMonitor getHome(Shard shard, long advertiser) {
-    return getMonitor(HomePlacement.getNode(shard, advertiser));
   }
 
   private NodeMonitor getMonitor(String nodeName) {

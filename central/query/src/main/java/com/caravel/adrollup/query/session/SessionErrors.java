@@ -53,11 +53,6 @@ public final class SessionErrors {
     };
   }
 
-  /** Returns the error after which a coordinator asks the shards. No client sees it. */
-  static ServiceException createHomeError(String reason) {
-    return ServiceException.invalidRequest("home_refused", "The home node " + reason);
-  }
-
   static ServiceException createSessionLostError(String nodeName, String reason) {
     return ServiceException.unavailable(
         SESSION_LOST,

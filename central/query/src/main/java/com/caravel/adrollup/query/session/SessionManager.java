@@ -2,7 +2,6 @@ package com.caravel.adrollup.query.session;
 
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.topology.HashRange;
-import com.caravel.adrollup.model.topology.HomePlacement;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.query.admission.AdmissionController;
@@ -11,7 +10,6 @@ import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Opens this node's sessions and serves those of other nodes. Confined to the event loop. */
 public final class SessionManager {
@@ -39,24 +37,6 @@ public final class SessionManager {
   /** Opens a session over the whole hash space. The caller must close it. */
   public ClusterSession openSession(SessionOptions options) {
     return new ClusterSession(this, selectShards(environment.topology()), options);
-  }
-
-  /**
-   * Like {@link #openSession} on the advertiser's home node, or null if that is known to refuse.
-   */
-  public @Nullable ClusterSession openHomeSession(SessionOptions options) {
-    Long advertiser = options.advertiser();
-    if (advertiser == null || !HomePlacement.isEnabled(environment.topology())) {
-      return null;
-    }
-    return HomePlacement.findShard(environment.topology(), advertiser)
-        .filter(shard -> selector.mayUseHome(shard, advertiser))
-        .map(shard -> new ClusterSession(this, List.of(shard), options.withHome()))
-        .orElse(null);
-  }
-
-  public void setHomeSupplier(Supplier<@Nullable StoreSnapshot> homeSupplier) {
-    server.setHomeSupplier(homeSupplier);
   }
 
   /** Returns the number of sessions that this node serves. */
@@ -107,8 +87,7 @@ public final class SessionManager {
             options.minWatermarkMs(),
             options.background(),
             true,
-            options.timeoutMs(),
-            false));
+            options.timeoutMs()));
   }
 
   /** Returns shards that cover the hash space exactly once, or refuses the query. */

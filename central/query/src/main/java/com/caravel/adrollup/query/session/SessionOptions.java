@@ -10,17 +10,10 @@ import org.jspecify.annotations.Nullable;
  * @param background whether no client waits for the result
  * @param multipleCalls keeps the snapshots pinned after the first call
  * @param timeoutMs the maximum lifetime of the session
- * @param home whether the session reads the advertiser's home replica instead of the shards
  */
 public record SessionOptions(
     @Nullable Long advertiser,
     @Nullable Long minWatermarkMs,
     boolean background,
     boolean multipleCalls,
-    long timeoutMs,
-    boolean home) {
-  SessionOptions withHome() {
-    return new SessionOptions(
-        advertiser, minWatermarkMs, background, multipleCalls, timeoutMs, true);
-  }
-}
+    long timeoutMs) {}

@@ -80,14 +80,12 @@ final class ShardProtocol {
    * @param watermarkMsByGroup null while the replica may not answer queries
    * @param loadMs the estimated delay that its present tasks add to a small query
    * @param activities one for each of the request's {@code sessionIds}
-   * @param homeExclusions the advertisers that its home replica lacks; null if none may answer
    * @param busyFlows the flow keys of the advertisers that have recently had concurrent sessions
    */
   record ProbeResponse(
       @Nullable Map<String, Long> watermarkMsByGroup,
       long loadMs,
       List<Activity> activities,
-      @Nullable List<Long> homeExclusions,
       List<Long> busyFlows) {}
 
   /** What a node is doing for a session. */

@@ -2,7 +2,6 @@ package com.caravel.adrollup.query.session;
 
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.topology.HashRange;
-import com.caravel.adrollup.model.topology.HomePlacement;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.query.admission.AdmissionController;
 import com.caravel.adrollup.query.admission.AdmissionQueue;
@@ -31,7 +30,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Serves {@link ShardProtocol} on a central node. Confined to the event loop. */
 final class ShardServer {
@@ -45,7 +43,6 @@ final class ShardServer {
   private final BiFunction<List<Shard>, SessionOptions, ClusterSession> subtreeFactory;
   private final Map<String, ShardOperation<?, ?>> operationsByName = new HashMap<>();
   private final Map<Long, ShardSession> sessionsById = new LinkedHashMap<>();
-  private Supplier<@Nullable StoreSnapshot> homeSupplier = () -> null;
   private final Map<Long, Integer> sessionCountByFlow = new HashMap<>();
   private final BusyFlows busyFlows;
   private boolean expiryScheduled;
@@ -82,10 +79,6 @@ final class ShardServer {
 
   void registerOperation(ShardOperation<?, ?> operation) {
     operationsByName.put(operation.getName(), operation);
-  }
-
-  void setHomeSupplier(Supplier<@Nullable StoreSnapshot> supplier) {
-    homeSupplier = supplier;
   }
 
   /** Runs a call of this node's own coordinator, without encoding. */
@@ -186,16 +179,14 @@ final class ShardServer {
               ? Activity.NONE
               : session.renewLease(environment.clock().getMonotonicMs()));
     }
-    try (StoreSnapshot snapshot = snapshotSupplier.get();
-        StoreSnapshot home = homeSupplier.get()) {
+    try (StoreSnapshot snapshot = snapshotSupplier.get()) {
       return new ProbeResponse(
           snapshot.getWatermarksMs(),
           admission.estimateLoadMs(),
           activities,
-          home == null ? null : List.copyOf(home.getRetention().purgedAdvertisers()),
           busyFlows.listFlows());
     } catch (ServiceException | CorruptStoreException e) {
-      return new ProbeResponse(null, admission.estimateLoadMs(), activities, null, List.of());
+      return new ProbeResponse(null, admission.estimateLoadMs(), activities, List.of());
     }
   }
 
@@ -225,11 +216,6 @@ final class ShardServer {
   }
 
   private SessionSource createSource(CallRequest request) {
-    if (request.options().home()) {
-      long advertiser = Objects.requireNonNull(request.options().advertiser());
-      return new SnapshotSource(
-          environment, () -> pinHomeSnapshot(advertiser), admission, request.options());
-    }
     if (request.shards().size() > 1) {
       return new SubtreeSource(subtreeFactory.apply(request.shards(), request.options()));
     }
@@ -245,21 +231,6 @@ final class ShardServer {
           ShardProtocol.RETRY_AFTER_MS);
     }
     return new SnapshotSource(environment, snapshotSupplier, admission, request.options());
-  }
-
-  private StoreSnapshot pinHomeSnapshot(long advertiser) {
-    String nodeName = environment.nodeName();
-    HashRange range =
-        HomePlacement.getRange(environment.topology().getShardOfNode(nodeName), nodeName);
-    StoreSnapshot snapshot =
-        range.contains(HomePlacement.hashAdvertiser(advertiser)) ? homeSupplier.get() : null;
-    if (snapshot != null) {
-      if (!snapshot.getRetention().isPurged(advertiser)) {
-        return snapshot;
-      }
-      snapshot.close();
-    }
-    throw SessionErrors.createHomeError("has no current copy of advertiser=" + advertiser);
   }
 
   private ShardSession getSession(long sessionId, long snapshotId) {

@@ -119,9 +119,6 @@ final class SnapshotSource implements SessionSource {
     if (cancellation.isCancelled()) {
       throw new CancellationException();
     }
-    if (options.home() && queryClass == QueryClass.LARGE) {
-      throw SessionErrors.createHomeError("leaves large scans to the shards, which share the work");
-    }
     // Refusing a later round would discard the work of the earlier ones.
     if (!admitted) {
       admission.checkCapacity(queryClass, options.advertiser());

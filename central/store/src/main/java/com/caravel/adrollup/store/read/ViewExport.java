@@ -185,7 +185,6 @@ final class ViewExport implements RowExport {
       }
     }
     runsByAdvertiser.keySet().removeAll(retention.purgedAdvertisers());
-    runsByAdvertiser.keySet().removeIf(advertiser -> !request.advertiserFilter().test(advertiser));
     return true;
   }
 

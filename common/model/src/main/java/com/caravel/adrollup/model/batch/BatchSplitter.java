@@ -1,9 +1,7 @@
 package com.caravel.adrollup.model.batch;
 
 import com.caravel.adrollup.model.topology.HashRange;
-import com.caravel.adrollup.model.topology.HomePlacement;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -32,27 +30,7 @@ public final class BatchSplitter {
    * a shard is being split, and need not cover the hash space.
    */
   public static List<EventBatch> split(EventBatch batch, List<HashRange> ranges) {
-    return splitByPosition(
-        batch, Arrays.stream(getRoutingHashes(batch)).map(hash -> hash >>> 32).toArray(), ranges);
-  }
-
-  /** Like {@link #split} by {@link HomePlacement#hashAdvertiser}, without omittedAdvertisers. */
-  public static List<EventBatch> splitByAdvertiser(
-      EventBatch batch, List<HashRange> ranges, Collection<Long> omittedAdvertisers) {
-    long[] omitted = omittedAdvertisers.stream().mapToLong(Long::longValue).sorted().toArray();
-    long[] advertisers = batch.getAdvertisers();
-    long[] positions = new long[advertisers.length];
-    for (int row = 0; row < positions.length; row++) {
-      positions[row] =
-          Arrays.binarySearch(omitted, advertisers[row]) >= 0
-              ? HashRange.SPACE_SIZE
-              : HomePlacement.hashAdvertiser(advertisers[row]) >>> 32;
-    }
-    return splitByPosition(batch, positions, ranges);
-  }
-
-  private static List<EventBatch> splitByPosition(
-      EventBatch batch, long[] positions, List<HashRange> ranges) {
+    long[] positions = Arrays.stream(getRoutingHashes(batch)).map(hash -> hash >>> 32).toArray();
     RowSelector selector = new RowSelector(batch);
     EventBatch[] parts = new EventBatch[ranges.size()];
     List<Integer> rangeIndexes =

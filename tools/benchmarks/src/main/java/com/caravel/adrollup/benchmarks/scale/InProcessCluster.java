@@ -4,10 +4,8 @@ import com.caravel.adrollup.benchmarks.load.ClosedLoop;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.settings.Settings;
-import com.caravel.adrollup.model.topology.HomePlacement;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.query.QueryService;
-import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.Futures;
@@ -18,7 +16,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -32,7 +29,6 @@ import java.util.stream.Stream;
  */
 final class InProcessCluster implements AutoCloseable {
   private final Path directory;
-  private final int shardCount;
   private final List<SingleThreadLoop> loops;
   private final List<OpenStore> openStores = new ArrayList<>();
 
@@ -44,15 +40,10 @@ final class InProcessCluster implements AutoCloseable {
 
   InProcessCluster(Path directory, int shardCount) {
     this.directory = directory;
-    this.shardCount = shardCount;
     loops =
         Stream.generate(SingleThreadLoop::new)
             .limit((long) Topology.REPLICATION_FACTOR * shardCount)
             .toList();
-  }
-
-  int getShardCount() {
-    return shardCount;
   }
 
   double[] getCpuSecondsByNode() {
@@ -63,17 +54,7 @@ final class InProcessCluster implements AutoCloseable {
   List<ShardStore> loadStores(
       List<EventBatch> batches, Function<EventBatch, List<EventBatch>> splitter)
       throws IOException, InterruptedException {
-    return loadStores(batches, splitter, Set.of());
-  }
-
-  List<ShardStore> loadStores(
-      List<EventBatch> batches,
-      Function<EventBatch, List<EventBatch>> splitter,
-      Set<Long> excludedAdvertisers)
-      throws IOException, InterruptedException {
     List<OpenStore> stores = openStores(splitter.apply(batches.getFirst()).size());
-    Retention retention = new Retention(Long.MIN_VALUE, Long.MIN_VALUE, excludedAdvertisers);
-    callAll(stores, (store, _) -> store.applyRetention(retention));
     ClosedLoop.executeAll(
         batches.size(),
         Runtime.getRuntime().availableProcessors(),
@@ -87,19 +68,10 @@ final class InProcessCluster implements AutoCloseable {
     return stores.stream().map(OpenStore::store).toList();
   }
 
-  /**
-   * Starts, on the nodes from firstShardIndex onward, query services that see only shards.
-   *
-   * @param homes one store for each node, or none
-   */
-  List<QueryService> startServices(
-      int firstShardIndex, List<ShardStore> shards, List<ShardStore> homes) throws IOException {
-    int minShardCount = homes.isEmpty() ? Integer.MAX_VALUE : 0;
-    InMemoryNetwork network =
-        new InMemoryNetwork(
-            shards.size(),
-            Settings.DEFAULTS.with(
-                HomePlacement.MIN_SHARDS.key(), Integer.toString(minShardCount)));
+  /** Starts, on the nodes from firstShardIndex onward, query services that see only shards. */
+  List<QueryService> startServices(int firstShardIndex, List<ShardStore> shards)
+      throws IOException {
+    InMemoryNetwork network = new InMemoryNetwork(shards.size(), Settings.DEFAULTS);
     List<QueryService> services = new ArrayList<>();
     for (int index = 0; index < Topology.REPLICATION_FACTOR * shards.size(); index++) {
       EventLoop loop = loops.get(Topology.REPLICATION_FACTOR * firstShardIndex + index);
@@ -107,9 +79,6 @@ final class InProcessCluster implements AutoCloseable {
           new QueryService(
               network.createEnvironment(index, loop, Files.createTempDirectory(directory, "node-")),
               shards.get(index / Topology.REPLICATION_FACTOR)::pinSnapshot);
-      if (!homes.isEmpty()) {
-        service.serveHomeReplica(homes.get(index)::pinSnapshot);
-      }
       services.add(service);
     }
     return services;

@@ -59,7 +59,7 @@ final class IndependentClusters {
           ResultTable.summarizeIncrease(beforeFolds, nodes.getCpuSecondsByNode()).getAverage();
       List<QueryService> services = new ArrayList<>();
       for (int index = 0; index < clusterCount; index++) {
-        services.addAll(nodes.startServices(index, List.of(stores.get(index)), List.of()));
+        services.addAll(nodes.startServices(index, List.of(stores.get(index))));
       }
       TimedLoop scans = new TimedLoop(2 * nodeCount, index -> runScan(services, index));
       scans.runFor(scanDuration.dividedBy(4));

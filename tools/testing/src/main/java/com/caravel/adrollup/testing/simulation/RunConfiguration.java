@@ -5,7 +5,6 @@ import com.caravel.adrollup.mirror.MirrorSettings;
 import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.settings.Setting;
 import com.caravel.adrollup.model.settings.Settings;
-import com.caravel.adrollup.model.topology.HomePlacement;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.replica.ReplicaSettings;
 import com.caravel.adrollup.simulation.Simulation;
@@ -35,7 +34,6 @@ public record RunConfiguration(
             sites,
             random.nextInt(3) == 0 ? 2 : 1,
             drawSettings(random)
-                .with(HomePlacement.MIN_SHARDS.key(), seed % 2 == 0 ? "2" : "100")
                 .with(MirrorSettings.STRIPE_MIN_SHARDS.key(), seed % 3 == 0 ? "2" : "100"));
     List<Fault> faults = new ArrayList<>(availableFaults);
     Collections.shuffle(faults, random);

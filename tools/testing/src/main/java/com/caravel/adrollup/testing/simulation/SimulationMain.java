@@ -43,7 +43,7 @@ public final class SimulationMain implements Callable<Integer> {
   @Option(
       names = "--tiers",
       description =
-          "Turns home replicas and the archive on, and splits shards, purges and expires rows. Overrides --topology-changes.")
+          "Turns the archive on, and splits shards, purges and expires rows. Overrides --topology-changes.")
   boolean usesTiers;
 
   private final AtomicLong startedCount = new AtomicLong();

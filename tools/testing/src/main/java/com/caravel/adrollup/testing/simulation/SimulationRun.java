@@ -51,11 +51,10 @@ public final class SimulationRun {
       long answerCount,
       long partialAnswerCount,
       long rollupAnswerCount,
-      long homeAnswerCount,
       long archiveObjectCount,
       long taskCount,
       long messageBytes) {
-    static final Result ZERO = new Result(0, 0, 0, 0, 0, 0, 0, 0, 0);
+    static final Result ZERO = new Result(0, 0, 0, 0, 0, 0, 0, 0);
 
     Result add(Result other) {
       return new Result(
@@ -64,7 +63,6 @@ public final class SimulationRun {
           answerCount + other.answerCount,
           partialAnswerCount + other.partialAnswerCount,
           rollupAnswerCount + other.rollupAnswerCount,
-          homeAnswerCount + other.homeAnswerCount,
           archiveObjectCount + other.archiveObjectCount,
           taskCount + other.taskCount,
           messageBytes + other.messageBytes);
@@ -196,7 +194,6 @@ public final class SimulationRun {
         queryClient.getAnswerCount(),
         queryClient.getPartialAnswerCount(),
         queryClient.getRollupAnswerCount(),
-        queryClient.getHomeAnswerCount(),
         cluster.getArchive().getObjects().size(),
         simulation.getScheduler().getTaskCount(),
         simulation.getNetwork().getByteCount());

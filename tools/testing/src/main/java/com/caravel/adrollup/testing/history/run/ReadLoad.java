@@ -76,9 +76,7 @@ final class ReadLoad {
         random.nextInt(20) == 0 ? nowMs : null);
   }
 
-  /**
-   * Returns a query that a home replica may answer, for the advertiser of a block at a watermark.
-   */
+  /** Returns a query for the advertiser of a block at a watermark. */
   private Query createAdvertiserQuery() {
     long nowMs = System.currentTimeMillis();
     long advertiser =

@@ -39,7 +39,6 @@ public final class QueryClient {
   private final Simulation simulation;
   private final AnswerChecker checker;
   private final History history;
-  private long homeAnswerCount;
   private long answerCount;
   private long partialAnswerCount;
   private long rollupAnswerCount;
@@ -67,7 +66,7 @@ public final class QueryClient {
     return sendQuery(node, builder.build());
   }
 
-  /** Asks for whole days of one advertiser, which a home replica may be able to answer. */
+  /** Asks for whole days of one advertiser. */
   public CompletableFuture<Report> sendAdvertiserQuery(SimulatedNode node) {
     RandomGenerator random = simulation.getRandom();
     long fromMs = Simulation.START_TIME_MS - Duration.ofDays(random.nextInt(4) % 3).toMillis();
@@ -93,10 +92,6 @@ public final class QueryClient {
 
   public long getPartialAnswerCount() {
     return partialAnswerCount;
-  }
-
-  public long getHomeAnswerCount() {
-    return homeAnswerCount;
   }
 
   public long getRollupAnswerCount() {
@@ -165,8 +160,6 @@ public final class QueryClient {
           report, sentAtMs - cluster.getTopology().settings().getMillis(CommonSettings.MAX_LAG));
     }
     answerCount++;
-    homeAnswerCount +=
-        report.stats().storesScanned() < simulation.getTopology().shards().size() ? 1 : 0;
     partialAnswerCount += report.completeness().status() == Completeness.Status.PARTIAL ? 1 : 0;
     rollupAnswerCount += report.stats().rollupRowsScanned() > 0 ? 1 : 0;
   }

@@ -3,7 +3,6 @@ package com.caravel.adrollup.testing.simulation.cluster;
 import com.caravel.adrollup.engine.ShardEngine;
 import com.caravel.adrollup.mirror.Mirror;
 import com.caravel.adrollup.query.QueryService;
-import com.caravel.adrollup.replica.HomeReplica;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.transport.EventLoop;
@@ -18,7 +17,6 @@ public final class CentralProcess {
   private static final long SCRUB_INTERVAL_MS = 7_000;
 
   private final Replica replica;
-  private final HomeReplica home;
   private final QueryService queryService;
   private @Nullable ShardStore store;
 
@@ -30,9 +28,6 @@ public final class CentralProcess {
             environment,
             replica::pinSnapshot,
             new ShardEngine(environment.loop(), QUERY_MEMORY_BYTES));
-    home = new HomeReplica(environment, replica);
-    home.start();
-    queryService.serveHomeReplica(home::pinSnapshot);
     environment
         .loop()
         .haltOnFailure(
@@ -47,10 +42,6 @@ public final class CentralProcess {
 
   public Replica getReplica() {
     return replica;
-  }
-
-  public HomeReplica getHome() {
-    return home;
   }
 
   public QueryService getQueryService() {

@@ -6,7 +6,6 @@ import com.caravel.adrollup.control.change.UpdateSettings;
 import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.settings.Settings;
-import com.caravel.adrollup.model.topology.HomePlacement;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.simulation.Simulation;
@@ -23,8 +22,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /**
- * A simulation run with home replicas and an archive, in which shard splits, purges and expiry meet
- * random faults and frequent reports of single advertisers.
+ * A simulation run with an archive, in which shard splits, purges and expiry meet random faults and
+ * frequent reports of single advertisers.
  */
 public final class TierRun {
   private static final int QUERY_INTERVAL_MS = 150;
@@ -44,11 +43,10 @@ public final class TierRun {
   private static RunConfiguration drawConfiguration(long seed) {
     RunConfiguration base = TopologyRun.drawConfiguration(seed);
     SplittableRandom random = new SplittableRandom(seed).split();
-    // Events are up to two days old. With 1d the older day is archived and homes keep today.
+    // Events are up to two days old. With 1d the older day is archived.
     Settings settings =
         base.topology()
             .settings()
-            .with(HomePlacement.MIN_SHARDS.key(), "2")
             .with(CommonSettings.MAX_LATENESS.key(), "1h")
             .with(ArchiveSettings.URL.key(), "/archive")
             .with(ArchiveSettings.AFTER.key(), random.nextInt(4) == 0 ? "3d" : "1d");

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.cli.local.LocalCluster;
 import com.caravel.adrollup.model.settings.Settings;
-import com.caravel.adrollup.model.topology.HomePlacement;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Topology;
@@ -19,7 +18,6 @@ import org.junit.jupiter.api.Test;
 /** Set the property simulation.shards to 328 to measure a cluster of 1,002 nodes. */
 class IdleTrafficTest {
   private static final int WARM_UP_MS = 20_000;
-  private static final long COPY_MS_PER_SHARD = 20;
   private static final int MEASURED_SECONDS = 20;
 
   @Test
@@ -36,12 +34,6 @@ class IdleTrafficTest {
         .getNodes(NodeRole.SITE)
         .forEach(node -> simulation.await(run.getIngestClient().sendNewBatch(node)));
     simulation.runFor(WARM_UP_MS);
-    // New home replicas visit every shard once.
-    if (HomePlacement.isEnabled(topology)) {
-      simulation.runFor(COPY_MS_PER_SHARD * topology.shards().size());
-      assertThat(run.getCluster().getNodes(NodeRole.CENTRAL))
-          .allMatch(node -> node.getCentral().getHome().getStatus().answering());
-    }
 
     Map<String, Long> startBytesByNode =
         topology.nodes().stream()

@@ -9,11 +9,11 @@ import org.junit.jupiter.api.Test;
 
 class TierRunTest {
   @Test
-  void keepsInvariantsWithHomeReplicasAndAnArchive() {
+  void keepsInvariantsWithAnArchive() {
     List<Result> results =
         LongStream.rangeClosed(1, 12).parallel().mapToObj(TierRun::runSeed).toList();
 
     assertThat(results)
-        .anyMatch(result -> result.homeAnswerCount() > 0 && result.archiveObjectCount() > 0);
+        .anyMatch(result -> result.rollupAnswerCount() > 0 && result.archiveObjectCount() > 0);
   }
 }
