@@ -4,6 +4,7 @@ import com.caravel.adrollup.model.batch.BatchCodec;
 import com.caravel.adrollup.model.batch.BatchCompression;
 import com.caravel.adrollup.model.batch.CorruptBatchException;
 import com.caravel.adrollup.model.batch.EventBatch;
+import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -22,7 +23,7 @@ final class BatchTarget implements FuzzTarget {
     EventBatch batch;
     try {
       batch = BatchCodec.decode(ByteBuffer.wrap(Samples.repairChecksum(input)));
-    } catch (CorruptBatchException e) {
+    } catch (CorruptBatchException | UnsupportedFormatException e) {
       return false;
     }
     ByteBuffer encoded = BatchCodec.encode(batch);

@@ -5,12 +5,20 @@ import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventIds;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.event.Tuples;
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Writes and reads the uncompressed body that {@link BatchCodec} specifies. */
 final class BatchBodyCodec {
+  private static final byte SAVED_TIME_TAG = 1;
+  private static final byte REASON_TAG = 2;
+
   private BatchBodyCodec() {}
 
   /** Writes batch to target. The body is never longer than the batch's estimated heap size. */
@@ -31,7 +39,31 @@ final class BatchBodyCodec {
     writer.writeSlices(batch.getIdBytes(), batch.getIdOffsets(), rowCount);
   }
 
-  static EventBatch readBody(ByteBuffer body, int rowCount) {
+  /** Appends the optional columns in which batch has values, and returns whether it has any. */
+  static boolean writeOptionalColumns(EventBatch batch, ByteBuffer target) {
+    int rowCount = batch.getRowCount();
+    int startPosition = target.position();
+    ColumnWriter writer = new ColumnWriter(target);
+    if (Arrays.stream(batch.getSavedTimesMs(), 0, rowCount)
+        .anyMatch(timeMs -> timeMs != Event.UNKNOWN_SAVE_TIME)) {
+      target.put(SAVED_TIME_TAG);
+      writer.writeLongs(batch.getSavedTimesMs(), rowCount);
+    }
+    if (batch.hasReasons()) {
+      ByteArrayOutputStream reasons = new ByteArrayOutputStream();
+      int[] offsets = new int[rowCount + 1];
+      for (int row = 0; row < rowCount; row++) {
+        reasons.writeBytes(batch.getReason(row).getBytes(StandardCharsets.UTF_8));
+        offsets[row + 1] = reasons.size();
+      }
+      target.put(REASON_TAG);
+      writer.writeSlices(reasons.toByteArray(), offsets, rowCount);
+    }
+    return target.position() > startPosition;
+  }
+
+  /** Reads a body whose rows were saved at savedAtMs, unless it has their own times. */
+  static EventBatch readBody(ByteBuffer body, int rowCount, long savedAtMs) {
     ColumnReader reader = new ColumnReader(body);
     BatchColumns columns = new BatchColumns(rowCount);
     reader.readLongs(columns.eventTimesMs);
@@ -47,7 +79,14 @@ final class BatchBodyCodec {
       tables.add(tuples);
     }
     readIds(reader, columns);
-    reader.checkFullyRead();
+    Arrays.fill(columns.savedTimesMs, savedAtMs);
+    for (int tag = reader.readTag(0, REASON_TAG); tag != 0; tag = reader.readTag(tag, REASON_TAG)) {
+      if (tag == SAVED_TIME_TAG) {
+        reader.readLongs(columns.savedTimesMs);
+      } else {
+        readReasons(reader, columns);
+      }
+    }
     return new EventBatch(rowCount, columns, tables);
   }
 
@@ -89,6 +128,22 @@ final class BatchBodyCodec {
     for (int row = 0; row < columns.getRowCapacity(); row++) {
       if (!EventIds.isWellFormed(columns.idBytes, offsets[row], offsets[row + 1])) {
         throw new CorruptBatchException("the id of row=%d is malformed".formatted(row));
+      }
+    }
+  }
+
+  private static void readReasons(ColumnReader reader, BatchColumns columns) {
+    int[] offsets = new int[columns.getRowCapacity() + 1];
+    ByteBuffer bytes =
+        ByteBuffer.wrap(reader.readSlices("reasonLength", offsets, Event.MAX_REASON_BYTES));
+    CharsetDecoder decoder = StandardCharsets.UTF_8.newDecoder();
+    for (int row = 0; row < columns.getRowCapacity(); row++) {
+      try {
+        columns.setReason(
+            row,
+            decoder.decode(bytes.slice(offsets[row], offsets[row + 1] - offsets[row])).toString());
+      } catch (CharacterCodingException e) {
+        throw new CorruptBatchException("the reason of row=%d is not UTF-8".formatted(row), e);
       }
     }
   }

@@ -4,8 +4,9 @@ import static com.caravel.adrollup.model.batch.CorruptBatchException.checkRange;
 
 import com.caravel.adrollup.model.Checksums;
 import com.caravel.adrollup.model.ObjectPool;
+import com.caravel.adrollup.model.error.UnsupportedFormatException;
+import com.caravel.adrollup.model.event.Event;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 
 /**
  * The disk and wire format of an {@link EventBatch}. Thread-safe. Integers are big-endian.
@@ -16,19 +17,26 @@ import java.util.Arrays;
  * body     integers: event time, cost, revenue, revision, 2 * type code + void flag
  *          per dimension group: int32 tuple count; slices: tuples; integers: codes
  *          slices: encoded ids
+ *          from version 2, optional columns by ascending int8 tag:
+ *            1 integers: time of saving; 2 slices: reason in UTF-8
+ * trailer  from version 2, uncompressed: int64 time of saving, for a body without that column
  * integers int64 minimum; int8 plane count; then for each plane p, from the least significant,
  *          byte p of (value - minimum) for every value
  * slices   integers: lengths; then the concatenated bytes
  * </pre>
  *
- * Byte planes turn the nearly constant high bytes of a column into runs for the compressor.
+ * Byte planes turn the nearly constant high bytes of a column into runs for the compressor. A batch
+ * that needs nothing of version 2 is written as version 1. A new dimension takes a new tag, and a
+ * new event type a new code, each with a higher version.
  */
 public final class BatchCodec {
   /** The limit of {@link EventBatch#estimateHeapBytes} for a batch that is encoded. */
   public static final int MAX_BATCH_BYTES = 256 << 20;
 
   private static final int MAGIC = 0x41524542;
-  private static final byte VERSION = 1;
+  private static final byte BASE_VERSION = 1;
+  private static final byte VERSION = 2;
+  private static final int TRAILER_BYTES = Long.BYTES;
   private static final int CHECKSUM_OFFSET = 4;
   private static final int VERSION_OFFSET = 8;
   private static final int COMPRESSION_OFFSET = 9;
@@ -64,14 +72,16 @@ public final class BatchCodec {
     buffers.ensureCapacity((int) maxBodyLength);
     ByteBuffer body = ByteBuffer.wrap(buffers.body);
     BatchBodyCodec.writeBody(batch, body);
+    byte version = BatchBodyCodec.writeOptionalColumns(batch, body) ? VERSION : BASE_VERSION;
     int compressedLength =
         compression.compress(buffers.body, body.position(), buffers.output, HEADER_BYTES);
     ByteBuffer encoded =
-        ByteBuffer.wrap(Arrays.copyOf(buffers.output, HEADER_BYTES + compressedLength));
+        ByteBuffer.allocate(HEADER_BYTES + compressedLength + getTrailerLength(version))
+            .put(0, buffers.output, 0, HEADER_BYTES + compressedLength);
     releaseBuffers(buffers);
     encoded
         .putInt(0, MAGIC)
-        .put(VERSION_OFFSET, VERSION)
+        .put(VERSION_OFFSET, version)
         .put(COMPRESSION_OFFSET, compression.getCode());
     encoded
         .putInt(ROW_COUNT_OFFSET, batch.getRowCount())
@@ -80,10 +90,26 @@ public final class BatchCodec {
   }
 
   /**
+   * Returns a copy of a valid batch whose rows have the time of saving savedAtMs. They must have
+   * none yet.
+   */
+  public static ByteBuffer addSavedTime(ByteBuffer encoded, long savedAtMs) {
+    ByteBuffer input = encoded.slice();
+    int length = input.limit() - getTrailerLength(input.get(VERSION_OFFSET));
+    ByteBuffer output =
+        ByteBuffer.allocate(length + TRAILER_BYTES)
+            .put(0, input, 0, length)
+            .put(VERSION_OFFSET, VERSION)
+            .putLong(length, savedAtMs);
+    return output.putInt(CHECKSUM_OFFSET, computeChecksum(output));
+  }
+
+  /**
    * Decodes the remaining bytes of encoded, without changing its position. The result shares no
    * memory with it.
    *
    * @throws CorruptBatchException if the bytes are not exactly one valid batch
+   * @throws UnsupportedFormatException if they are an intact batch of a later version
    */
   public static EventBatch decode(ByteBuffer encoded) {
     ByteBuffer input =
@@ -91,11 +117,16 @@ public final class BatchCodec {
             ? encoded.slice()
             : ByteBuffer.allocate(encoded.remaining()).put(encoded.slice()).flip();
     int rowCount = readRowCount(input);
-    int actualChecksum = computeChecksum(input);
-    if (actualChecksum != input.getInt(CHECKSUM_OFFSET)) {
-      throw new CorruptBatchException(
-          "checksum=%08x; expected %08x".formatted(actualChecksum, input.getInt(CHECKSUM_OFFSET)));
+    verifyChecksum(input);
+    if (input.get(VERSION_OFFSET) > VERSION) {
+      throw new UnsupportedFormatException("An event batch", input.get(VERSION_OFFSET), VERSION);
     }
+    int bodyEnd =
+        checkRange(
+            "bodyEnd",
+            input.limit() - getTrailerLength(input.get(VERSION_OFFSET)),
+            HEADER_BYTES,
+            input.limit());
     int bodyLength = checkRange("bodyLength", input.getInt(BODY_LENGTH_OFFSET), 0, MAX_BATCH_BYTES);
     checkRange(
         "rowCount",
@@ -108,10 +139,14 @@ public final class BatchCodec {
         compression.decompress(
             input.array(),
             input.arrayOffset() + HEADER_BYTES,
-            input.limit() - HEADER_BYTES,
+            bodyEnd - HEADER_BYTES,
             buffers.reserveBody(compression == BatchCompression.NONE ? 0 : bodyLength),
             bodyLength);
-    EventBatch batch = BatchBodyCodec.readBody(body, rowCount);
+    EventBatch batch =
+        BatchBodyCodec.readBody(
+            body,
+            rowCount,
+            bodyEnd < input.limit() ? input.getLong(bodyEnd) : Event.UNKNOWN_SAVE_TIME);
     releaseBuffers(buffers);
     return batch;
   }
@@ -124,8 +159,20 @@ public final class BatchCodec {
       throw new CorruptBatchException(
           "magic=%08x; expected %08x".formatted(input.getInt(0), MAGIC));
     }
-    checkRange("version", input.get(VERSION_OFFSET), VERSION, VERSION);
+    checkRange("version", input.get(VERSION_OFFSET), BASE_VERSION, Byte.MAX_VALUE);
     return input.getInt(ROW_COUNT_OFFSET);
+  }
+
+  private static int getTrailerLength(byte version) {
+    return version == BASE_VERSION ? 0 : TRAILER_BYTES;
+  }
+
+  private static void verifyChecksum(ByteBuffer input) {
+    int actualChecksum = computeChecksum(input);
+    if (actualChecksum != input.getInt(CHECKSUM_OFFSET)) {
+      throw new CorruptBatchException(
+          "checksum=%08x; expected %08x".formatted(actualChecksum, input.getInt(CHECKSUM_OFFSET)));
+    }
   }
 
   private static int computeChecksum(ByteBuffer encoded) {

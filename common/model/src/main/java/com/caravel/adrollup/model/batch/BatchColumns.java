@@ -1,13 +1,16 @@
 package com.caravel.adrollup.model.batch;
 
 import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.model.event.Event;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** The stored columns of a batch. {@link EventBatch} documents each of them. */
 final class BatchColumns {
   /** The size of one row over all columns, without its id bytes. */
   static final int FIXED_ROW_BYTES =
-      3 * Long.BYTES + (2 + DimensionGroup.COUNT) * Integer.BYTES + 2;
+      4 * Long.BYTES + (2 + DimensionGroup.COUNT) * Integer.BYTES + 2;
 
   final long[] eventTimesMs;
   final byte[] typeCodes;
@@ -15,9 +18,16 @@ final class BatchColumns {
   final long[] revenueMicros;
   final int[] revisions;
   final boolean[] voidFlags;
+  final long[] savedTimesMs;
   final int[][] codesByGroup = new int[DimensionGroup.COUNT][];
   final int[] idOffsets;
   byte[] idBytes = {};
+
+  /** Null until a row has a reason. */
+  private String @Nullable [] reasons;
+
+  /** The UTF-8 size of all reasons. */
+  private long reasonByteCount;
 
   BatchColumns(int rowCapacity) {
     eventTimesMs = new long[rowCapacity];
@@ -26,6 +36,7 @@ final class BatchColumns {
     revenueMicros = new long[rowCapacity];
     revisions = new int[rowCapacity];
     voidFlags = new boolean[rowCapacity];
+    savedTimesMs = new long[rowCapacity];
     Arrays.setAll(codesByGroup, groupIndex -> new int[rowCapacity]);
     idOffsets = new int[rowCapacity + 1];
   }
@@ -48,6 +59,45 @@ final class BatchColumns {
     }
     System.arraycopy(idOffsets, 0, copy.idOffsets, 0, rowCount + 1);
     copy.idBytes = Arrays.copyOf(idBytes, idOffsets[rowCount]);
+    System.arraycopy(savedTimesMs, 0, copy.savedTimesMs, 0, rowCount);
+    for (int row = 0; hasReasons() && row < rowCount; row++) {
+      copy.setReason(row, getReason(row));
+    }
     return copy;
+  }
+
+  boolean hasReasons() {
+    return reasons != null;
+  }
+
+  long getReasonByteCount() {
+    return reasonByteCount;
+  }
+
+  String getReason(int row) {
+    return reasons == null ? "" : reasons[row];
+  }
+
+  /** Sets the reason of a row that has none. */
+  void setReason(int row, String reason) {
+    if (reason.isEmpty()) {
+      return;
+    }
+    int byteCount = reason.getBytes(StandardCharsets.UTF_8).length;
+    if (byteCount > Event.MAX_REASON_BYTES) {
+      throw new IllegalArgumentException(
+          "reason has %d bytes; the limit is %d".formatted(byteCount, Event.MAX_REASON_BYTES));
+    }
+    if (reasons == null) {
+      reasons = new String[getRowCapacity()];
+      Arrays.fill(reasons, "");
+    }
+    reasons[row] = reason;
+    reasonByteCount += byteCount;
+  }
+
+  void clearReasons() {
+    reasons = null;
+    reasonByteCount = 0;
   }
 }

@@ -66,8 +66,11 @@ final class ColumnReader {
     return Arrays.copyOfRange(bytes, start, start + (int) byteCount);
   }
 
-  void checkFullyRead() {
-    checkRange("trailingByteCount", source.remaining(), 0, 0);
+  /** Returns the tag of the next optional column, which must exceed lastTag, or 0 at the end. */
+  int readTag(int lastTag, int maxTag) {
+    return source.hasRemaining()
+        ? checkRange("columnTag", bytes[consumeBytes(1)], lastTag + 1, maxTag)
+        : 0;
   }
 
   /** Advances past byteCount bytes, and returns the offset of the first. */

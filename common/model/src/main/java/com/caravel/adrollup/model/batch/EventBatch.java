@@ -70,6 +70,20 @@ public final class EventBatch {
     return columns.voidFlags;
   }
 
+  /** Returns each row's {@link Event#savedAtMs}. */
+  public long[] getSavedTimesMs() {
+    return columns.savedTimesMs;
+  }
+
+  /** Returns whether any row has a reason. */
+  public boolean hasReasons() {
+    return columns.hasReasons();
+  }
+
+  public String getReason(int row) {
+    return columns.getReason(row);
+  }
+
   /** Returns the concatenated ids, each in the form of {@link EventIds}. */
   public byte[] getIdBytes() {
     return columns.idBytes;
@@ -131,7 +145,8 @@ public final class EventBatch {
     long byteCount =
         512
             + rowCount * (BatchColumns.FIXED_ROW_BYTES + 2L * Long.BYTES)
-            + columns.idOffsets[rowCount];
+            + columns.idOffsets[rowCount]
+            + columns.getReasonByteCount();
     for (TupleTable tuples : tuplesByGroup) {
       byteCount += tuples.getByteCount() + (long) Integer.BYTES * tuples.getTupleCount();
     }
@@ -181,7 +196,9 @@ public final class EventBatch {
         columns.costMicros[row],
         columns.revenueMicros[row],
         columns.revisions[row],
-        columns.voidFlags[row]);
+        columns.voidFlags[row],
+        getReason(row),
+        columns.savedTimesMs[row]);
   }
 
   public List<Event> toEvents() {

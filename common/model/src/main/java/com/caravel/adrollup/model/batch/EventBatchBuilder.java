@@ -27,6 +27,8 @@ public final class EventBatchBuilder {
   /** The parts of the unfinished row that are set: one bit per group index, and ID_BIT. */
   private int assignedPartBits;
 
+  private long savedAtMs;
+
   public EventBatchBuilder() {
     Arrays.setAll(dictionaries, groupIndex -> new TupleDictionary());
   }
@@ -38,6 +40,8 @@ public final class EventBatchBuilder {
       byte[] tuple = Tuples.encode(event, group);
       setTuple(group, tuple, 0, tuple.length);
     }
+    setReason(event.reason());
+    setSavedAtMs(event.savedAtMs());
     finishRow(
         event.eventTimeMs(),
         event.type().getCode(),
@@ -56,6 +60,8 @@ public final class EventBatchBuilder {
       int code = source.getCodes(group)[row];
       setTuple(group, tuples.getBytes(), tuples.getStart(code), tuples.getEnd(code));
     }
+    setReason(source.getReason(row));
+    setSavedAtMs(source.getSavedTimesMs()[row]);
     finishRow(
         source.getEventTimesMs()[row],
         source.getTypeCodes()[row],
@@ -107,6 +113,16 @@ public final class EventBatchBuilder {
     assignedPartBits |= 1 << group.getIndex();
   }
 
+  /** Sets the unfinished row's reason, of at most {@link Event#MAX_REASON_BYTES}. Optional. */
+  public void setReason(String reason) {
+    columns.setReason(rowCount, reason);
+  }
+
+  /** Sets the unfinished row's time of saving. Optional. */
+  public void setSavedAtMs(long savedAtMs) {
+    this.savedAtMs = savedAtMs;
+  }
+
   /** Completes the row whose id and four tuples have been set. */
   public void finishRow(
       long eventTimeMs,
@@ -130,6 +146,8 @@ public final class EventBatchBuilder {
     columns.revenueMicros[rowCount] = revenueMicros;
     columns.revisions[rowCount] = revision;
     columns.voidFlags[rowCount] = isVoid;
+    columns.savedTimesMs[rowCount] = savedAtMs;
+    savedAtMs = Event.UNKNOWN_SAVE_TIME;
     assignedPartBits = 0;
     if (++rowCount == columns.getRowCapacity()) {
       columns = columns.copyRows(rowCount, 2 * rowCount);
@@ -142,7 +160,10 @@ public final class EventBatchBuilder {
 
   /** Returns an upper bound of the size of the rows and tuples added so far, before encoding. */
   public long getByteCount() {
-    long byteCount = (long) rowCount * BatchColumns.FIXED_ROW_BYTES + columns.idOffsets[rowCount];
+    long byteCount =
+        (long) rowCount * BatchColumns.FIXED_ROW_BYTES
+            + columns.idOffsets[rowCount]
+            + columns.getReasonByteCount();
     for (TupleDictionary dictionary : dictionaries) {
       byteCount += dictionary.getByteCount();
     }
@@ -160,6 +181,8 @@ public final class EventBatchBuilder {
 
   /** Removes all rows and tuples. */
   public void clear() {
+    columns.clearReasons();
+    savedAtMs = Event.UNKNOWN_SAVE_TIME;
     rowCount = 0;
     assignedPartBits = 0;
     for (TupleDictionary dictionary : dictionaries) {

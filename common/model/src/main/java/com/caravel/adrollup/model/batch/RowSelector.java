@@ -31,6 +31,8 @@ final class RowSelector {
       columns.revenueMicros[row] = source.getRevenueMicros()[sourceRow];
       columns.revisions[row] = source.getRevisions()[sourceRow];
       columns.voidFlags[row] = source.getVoidFlags()[sourceRow];
+      columns.savedTimesMs[row] = source.getSavedTimesMs()[sourceRow];
+      columns.setReason(row, source.getReason(sourceRow));
     }
     columns.idBytes =
         gatherSlices(source.getIdBytes(), source.getIdOffsets(), rowIndexes, columns.idOffsets);

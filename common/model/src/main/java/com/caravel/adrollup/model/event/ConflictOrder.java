@@ -15,13 +15,15 @@ public final class ConflictOrder {
       Comparator.comparing(text -> text.getBytes(UTF_8), Arrays::compareUnsigned);
 
   /**
-   * Sorts the winner first: the highest revision, then a void body, then the lowest cost, then the
-   * lowest in the remaining fields in schema order. Identity fields are not compared.
+   * Sorts the winner first: the highest revision, then a void body, then the first saved, then the
+   * lowest cost, then the lowest in the remaining fields in schema order. Identity fields are not
+   * compared.
    */
   public static final Comparator<Event> WINNER_FIRST =
       Comparator.comparingInt(Event::revision)
           .thenComparing(Event::isVoid)
           .reversed()
+          .thenComparingLong(Event::savedAtMs)
           .thenComparingLong(Event::costMicros)
           .thenComparingLong(Event::campaign)
           .thenComparingLong(Event::adGroup)
@@ -34,7 +36,8 @@ public final class ConflictOrder {
           .thenComparing(Event::os, CODE_POINT_ORDER)
           .thenComparing(Event::browser, CODE_POINT_ORDER)
           .thenComparing(Event::adFormat, CODE_POINT_ORDER)
-          .thenComparingLong(Event::revenueMicros);
+          .thenComparingLong(Event::revenueMicros)
+          .thenComparing(Event::reason, CODE_POINT_ORDER);
 
   private ConflictOrder() {}
 

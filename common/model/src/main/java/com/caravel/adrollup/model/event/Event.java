@@ -1,12 +1,18 @@
 package com.caravel.adrollup.model.event;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.Objects;
 
 /**
  * One event as an object, for tests, tools and rare paths. Hot paths use columnar batches.
  *
  * <p>Its identity is (advertiser, type, eventTimeMs, eventId). Its JSON form is that of the ingest
  * API.
+ *
+ * @param reason why this revision was made, or the empty string
+ * @param savedAtMs when a site saved this copy, or {@link #UNKNOWN_SAVE_TIME}. All other fields are
+ *     the event's body
  */
 public record Event(
     String eventId,
@@ -27,8 +33,63 @@ public record Event(
     long costMicros,
     long revenueMicros,
     int revision,
-    @JsonProperty("void") boolean isVoid) {
+    @JsonProperty("void") boolean isVoid,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) String reason,
+    @JsonProperty("saved_at") @JsonInclude(JsonInclude.Include.NON_DEFAULT) long savedAtMs) {
   public static final int MAX_REVISION = 65_535;
+  public static final int MAX_REASON_BYTES = 256;
+
+  /** The time of saving of a copy that has none. It counts as the earliest. */
+  public static final long UNKNOWN_SAVE_TIME = 0;
+
+  public Event {
+    reason = Objects.requireNonNullElse(reason, "");
+  }
+
+  /** Creates an event without a reason or a time of saving. */
+  public Event(
+      String eventId,
+      long eventTimeMs,
+      EventType type,
+      long advertiser,
+      long campaign,
+      long adGroup,
+      long creative,
+      String publisher,
+      String placement,
+      String country,
+      String region,
+      String device,
+      String os,
+      String browser,
+      String adFormat,
+      long costMicros,
+      long revenueMicros,
+      int revision,
+      boolean isVoid) {
+    this(
+        eventId,
+        eventTimeMs,
+        type,
+        advertiser,
+        campaign,
+        adGroup,
+        creative,
+        publisher,
+        placement,
+        country,
+        region,
+        device,
+        os,
+        browser,
+        adFormat,
+        costMicros,
+        revenueMicros,
+        revision,
+        isVoid,
+        "",
+        UNKNOWN_SAVE_TIME);
+  }
 
   /** Returns a builder for the given identity, with default values in all other fields. */
   public static EventBuilder builder(
@@ -52,7 +113,18 @@ public record Event(
         .setCostMicros(costMicros)
         .setRevenueMicros(revenueMicros)
         .setRevision(revision)
-        .setVoid(isVoid);
+        .setVoid(isVoid)
+        .setReason(reason)
+        .setSavedAtMs(savedAtMs);
+  }
+
+  /** Returns this event without its time of saving, as its sender wrote it. */
+  public Event getBody() {
+    return withSavedAtMs(UNKNOWN_SAVE_TIME);
+  }
+
+  public Event withSavedAtMs(long newSavedAtMs) {
+    return newSavedAtMs == savedAtMs ? this : toBuilder().setSavedAtMs(newSavedAtMs).build();
   }
 
   /** Returns the value of dimension: a Long if it is numeric, and otherwise a String. */

@@ -21,6 +21,8 @@ public final class EventBuilder {
   private long revenueMicros;
   private int revision;
   private boolean isVoid;
+  private String reason = "";
+  private long savedAtMs;
 
   EventBuilder(String eventId, long eventTimeMs, EventType type, long advertiser) {
     this.eventId = eventId;
@@ -124,6 +126,16 @@ public final class EventBuilder {
     return this;
   }
 
+  public EventBuilder setReason(String reason) {
+    this.reason = reason;
+    return this;
+  }
+
+  public EventBuilder setSavedAtMs(long savedAtMs) {
+    this.savedAtMs = savedAtMs;
+    return this;
+  }
+
   public Event build() {
     return new Event(
         eventId,
@@ -144,6 +156,8 @@ public final class EventBuilder {
         costMicros,
         revenueMicros,
         revision,
-        isVoid);
+        isVoid,
+        reason,
+        savedAtMs);
   }
 }

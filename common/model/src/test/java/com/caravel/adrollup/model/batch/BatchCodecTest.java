@@ -3,6 +3,8 @@ package com.caravel.adrollup.model.batch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.caravel.adrollup.model.Checksums;
+import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
 import java.nio.ByteBuffer;
@@ -80,10 +82,31 @@ class BatchCodecTest {
       try {
         assertThat(BatchCodec.decode(corrupt.putInt(4, (int) checksum.getValue())).toEvents())
             .hasSize(4);
-      } catch (CorruptBatchException e) {
+      } catch (CorruptBatchException | UnsupportedFormatException e) {
         refusalCount++;
       }
     }
     assertThat(refusalCount).isGreaterThan(50);
+  }
+
+  @Test
+  void addsTimeOfSavingToEitherVersion() {
+    for (String reason : List.of("", "Refund")) {
+      Event event = Event.builder("a", 5, EventType.CLICK, 7).setReason(reason).build();
+      ByteBuffer encoded = BatchCodec.encode(EventBatch.of(List.of(event)));
+
+      assertThat((int) encoded.get(8)).isEqualTo(reason.isEmpty() ? 1 : 2);
+      assertThat(BatchCodec.decode(BatchCodec.addSavedTime(encoded, 42)).toEvents())
+          .containsExactly(event.withSavedAtMs(42));
+    }
+  }
+
+  @Test
+  void laterVersionIsNotCorruption() {
+    ByteBuffer encoded = BatchCodec.encode(EventBatch.of(List.of())).put(8, (byte) 3);
+    encoded.putInt(4, Checksums.computeChecksum(encoded.duplicate().position(8)));
+
+    assertThatThrownBy(() -> BatchCodec.decode(encoded))
+        .isInstanceOf(UnsupportedFormatException.class);
   }
 }

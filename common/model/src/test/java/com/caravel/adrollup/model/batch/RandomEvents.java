@@ -51,6 +51,8 @@ final class RandomEvents {
         random.nextBoolean() ? Long.MIN_VALUE : Long.MAX_VALUE,
         random.nextLong() >> random.nextInt(64),
         random.nextInt(Event.MAX_REVISION + 1),
-        random.nextBoolean());
+        random.nextBoolean(),
+        "é".repeat(random.nextInt(3) * Event.MAX_REASON_BYTES / 4),
+        random.nextBoolean() ? 0 : random.nextLong(1L << 41));
   }
 }
