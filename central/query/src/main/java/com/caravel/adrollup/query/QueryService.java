@@ -14,6 +14,7 @@ import com.caravel.adrollup.query.report.ReportComposer;
 import com.caravel.adrollup.query.result.Report;
 import com.caravel.adrollup.query.session.SessionManager;
 import com.caravel.adrollup.query.session.ShardOperation;
+import com.caravel.adrollup.query.session.ShardRequest;
 import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.NodeEnvironment;
@@ -68,6 +69,21 @@ public final class QueryService {
     QueryKind kind =
         ReportComposer.needsMultipleCalls(query) ? QueryKind.MULTIPLE_CALLS : QueryKind.SINGLE_CALL;
     return runQuery(query, kind, attempt -> composer.composeReport(query, attempt));
+  }
+
+  /**
+   * Works like {@link #execute}, but reads only snapshots on which {@code check} has succeeded. If
+   * it fails with an UNAVAILABLE error, the shard's next replica is tried.
+   */
+  public <P> CompletableFuture<Report> executeAfterCheck(
+      ReportQuery query, ShardOperation<P, ?> check, P parameters) {
+    return runQuery(
+        query,
+        QueryKind.MULTIPLE_CALLS,
+        attempt ->
+            check
+                .gatherResult(new ShardRequest<>(query, parameters), attempt.getSession())
+                .thenCompose(_ -> composer.composeReport(query, attempt)));
   }
 
   /**

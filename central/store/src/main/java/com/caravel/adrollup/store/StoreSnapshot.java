@@ -58,6 +58,12 @@ public interface StoreSnapshot extends ScanSource, AutoCloseable {
   List<RollupSet> listRollupSets(long dayStartMs, Set<String> skippedFiles);
 
   /**
+   * Returns the names of the files of {@link #listRollupSets} that may overlap [fromMs, toMs).
+   * Reads no file.
+   */
+  Set<String> listRollupFiles(long fromMs, long toMs);
+
+  /**
    * Opens a cursor over the winning bodies that request selects, void ones included. Call it on a
    * worker.
    */

@@ -15,6 +15,7 @@ import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.query.QueryService;
 import com.caravel.adrollup.query.result.Completeness;
 import com.caravel.adrollup.query.result.Report;
+import com.caravel.adrollup.reconcile.ReconciledView;
 import com.caravel.adrollup.reconcile.StatementGate;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
@@ -59,22 +60,24 @@ public final class StatementService {
    * @throws ServiceException UNAVAILABLE until the period is closed and reconciled
    */
   public String createStatement(StatementPeriod period) throws IOException, InterruptedException {
-    long requestTimeMs = environment.clock().getWallTimeMs();
+
     if (period.previous() != null) {
       period.checkFollows(getStatement(period.previous()).period());
     }
     TimeRange range = new TimeRange(period.from().epochMs(), period.to().epochMs());
-    CompletenessRequirement closed = new CompletenessRequirement(false, true, requestTimeMs);
-    Report report = queryTotals(range, period.advertiser(), closed);
-    gate.checkReconciled(range);
-    // Reconciliation may have repaired what the first query read.
-    if (!toRows(report).equals(toRows(queryTotals(range, period.advertiser(), closed)))) {
-      throw StatementGate.createError("its totals changed during reconciliation");
+    StatementPeriod first = period;
+    while (first.previous() != null) {
+      first = getStatement(first.previous()).period();
     }
+    ReconciledView view =
+        gate.openView(List.of(new TimeRange(first.from().epochMs(), range.toMs())));
+    view.checkAudited(List.of());
+    Report report =
+        view.executeQuery(createQuery(range, period.advertiser(), CompletenessRequirement.NONE));
     List<StatementRow> adjustments =
         period.previous() == null
             ? List.of()
-            : computeAdjustments(period.previous(), requestTimeMs).rows();
+            : computeAdjustments(period.previous(), null, view::executeQuery).rows();
     byte[] content =
         Json.toBytes(
             new Statement(
@@ -120,6 +123,16 @@ public final class StatementService {
   /** Returns the present totals of the chain that ends with id, minus everything that it bills. */
   public Adjustments computeAdjustments(String id, @Nullable Long minWatermarkMs)
       throws IOException, InterruptedException {
+    return computeAdjustments(id, minWatermarkMs, query -> Futures.await(queries.execute(query)));
+  }
+
+  private interface QueryExecutor {
+    Report executeQuery(ReportQuery query) throws InterruptedException;
+  }
+
+  private Adjustments computeAdjustments(
+      String id, @Nullable Long minWatermarkMs, QueryExecutor executor)
+      throws IOException, InterruptedException {
     List<StatementRow> billed = new ArrayList<>();
     Statement statement = getStatement(id);
     long toMs = statement.period().to().epochMs();
@@ -134,10 +147,11 @@ public final class StatementService {
     }
     // A chain has no gaps, so one query covers it from its first statement.
     Report current =
-        queryTotals(
-            new TimeRange(statement.period().from().epochMs(), toMs),
-            statement.period().advertiser(),
-            new CompletenessRequirement(false, false, minWatermarkMs));
+        executor.executeQuery(
+            createQuery(
+                new TimeRange(statement.period().from().epochMs(), toMs),
+                statement.period().advertiser(),
+                new CompletenessRequirement(false, false, minWatermarkMs)));
     // A purge is no refund. The store may not have applied it yet, but this node's topology is at
     // least as new as that of each replica that answered.
     Set<Long> purgedAdvertisers = environment.settings().get(RetentionSettings.PURGED_ADVERTISERS);
@@ -148,19 +162,14 @@ public final class StatementService {
         current.completeness());
   }
 
-  private Report queryTotals(
-      TimeRange range, @Nullable Long advertiser, CompletenessRequirement requirement)
-      throws InterruptedException {
-    return Futures.await(
-        queries.execute(
-            ReportQuery.builder(range.fromMs(), range.toMs())
-                .advertiser(advertiser)
-                .groupBy(
-                    List.of(
-                        new DimensionKey(Dimension.ADVERTISER),
-                        new DimensionKey(Dimension.CAMPAIGN)))
-                .options(new ReportOptions(requirement, false, null, false))
-                .build()));
+  private static ReportQuery createQuery(
+      TimeRange range, @Nullable Long advertiser, CompletenessRequirement requirement) {
+    return ReportQuery.builder(range.fromMs(), range.toMs())
+        .advertiser(advertiser)
+        .groupBy(
+            List.of(new DimensionKey(Dimension.ADVERTISER), new DimensionKey(Dimension.CAMPAIGN)))
+        .options(new ReportOptions(requirement, false, null, false))
+        .build();
   }
 
   private static List<StatementRow> toRows(Report report) {

@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
@@ -44,6 +45,10 @@ public final class DocumentStore implements AutoCloseable {
   private final NodeEnvironment environment;
   private final LocalDocuments documents;
   private final CountDownLatch closed = new CountDownLatch(1);
+
+  /** The peers that missed a straggler timeout, and have not answered since. */
+  private final Set<String> unresponsivePeers = ConcurrentHashMap.newKeySet();
+
   private volatile boolean caughtUp;
 
   /** Opens the documents on disk and serves them to peers. */
@@ -240,6 +245,12 @@ public final class DocumentStore implements AutoCloseable {
     List<PeerResponse<R>> responses = new CopyOnWriteArrayList<>();
     CountDownLatch allEnded = new CountDownLatch(peers.size());
     CountDownLatch decided = new CountDownLatch(1);
+    // A paused peer delays one read, not each of a sequence.
+    Set<String> awaitedPeers = new HashSet<>(peers);
+    if (caughtUp) {
+      awaitedPeers.removeAll(unresponsivePeers);
+    }
+    CountDownLatch awaitedEnded = new CountDownLatch(awaitedPeers.size());
     for (String peer : peers) {
       var _ =
           environment
@@ -249,6 +260,10 @@ public final class DocumentStore implements AutoCloseable {
                   (response, failure) -> {
                     if (failure == null) {
                       responses.add(new PeerResponse<>(peer, response.body()));
+                      unresponsivePeers.remove(peer);
+                    }
+                    if (awaitedPeers.contains(peer)) {
+                      awaitedEnded.countDown();
                     }
                     allEnded.countDown();
                     if (responses.size() >= requiredCount || allEnded.getCount() == 0) {
@@ -261,7 +276,10 @@ public final class DocumentStore implements AutoCloseable {
           "%d other central nodes answered, but %d must"
               .formatted(responses.size(), requiredCount));
     }
-    var _ = allEnded.await(stragglerTimeoutMs, TimeUnit.MILLISECONDS);
+    if (stragglerTimeoutMs > 0 && !awaitedEnded.await(stragglerTimeoutMs, TimeUnit.MILLISECONDS)) {
+      unresponsivePeers.addAll(peers);
+      responses.forEach(response -> unresponsivePeers.remove(response.nodeName()));
+    }
     return List.copyOf(responses);
   }
 

@@ -1,14 +1,14 @@
 package com.caravel.adrollup.reconcile;
 
 import com.caravel.adrollup.metadata.DocumentStore;
-import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.OffsetRange;
 import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.model.topology.SiteGroup;
+import com.caravel.adrollup.query.result.Timestamp;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -18,27 +18,32 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Divides the unaudited log batches among central nodes, and records those that they audit. */
-record AuditCoordinator(NodeEnvironment environment, DocumentStore documents, RunState run) {
+record AuditCoordinator(
+    NodeEnvironment environment, ReplicaClient client, DocumentStore documents, RunState run) {
   private static final Logger LOGGER = LoggerFactory.getLogger(AuditCoordinator.class);
-  private static final String DOCUMENT_KIND = "log-audit";
-  private static final String DOCUMENT_NAME = "cursor";
+
   private static final int SHARDS_PER_NODE = 4;
 
-  private record Cursor(long version, Coverage audited) {}
-
   /**
-   * Audits the retained batches in folded. Unless full is set, it skips those of earlier audits.
+   * Audits the retained batches in folded, and reports those that it cannot read as errors. Unless
+   * full is set, it skips those of earlier audits.
    */
   void auditLogs(Coverage folded, boolean full) throws IOException, InterruptedException {
-    byte[] document = documents.getDocument(DOCUMENT_KIND, DOCUMENT_NAME);
-    Cursor cursor =
-        document == null
-            ? new Cursor(0, Coverage.EMPTY)
-            : Json.fromBytes(ByteBuffer.wrap(document), Cursor.class);
-    Coverage skipped = full ? Coverage.EMPTY : cursor.audited();
-    SiteLogs logs = new SiteLogs(environment, run::addError);
-    logs.fetchInventories();
-    Coverage batches = logs.getRetainedCoverage().intersection(folded).difference(skipped);
+    Coverage selected =
+        full ? folded : AuditProgress.read(documents).selectPending(folded, environment.topology());
+    SiteLogs logs = new SiteLogs(environment, client.silenceTimeoutMs());
+    if (full) {
+      for (SiteGroup group : logs.findUnreachableGroups(_ -> true)) {
+        run.addError(
+            "The log of group=%s cannot be audited: fewer than two of its nodes answer"
+                .formatted(group.name()));
+      }
+    }
+    if (selected.isEmpty()) {
+      return;
+    }
+    logs.locateBatches(selected);
+    Coverage batches = logs.getRetainedCoverage().intersection(selected);
     List<String> nodeNames = selectNodes();
     Queue<Coverage> results = new ConcurrentLinkedQueue<>();
     run.runInParallel(
@@ -46,11 +51,31 @@ record AuditCoordinator(NodeEnvironment environment, DocumentStore documents, Ru
         name ->
             results.add(
                 auditSlice(name, selectSlice(batches, nodeNames.indexOf(name), nodeNames.size()))));
-    Cursor next =
-        new Cursor(
-            cursor.version() + 1,
-            logs.removeDeleted(results.stream().reduce(skipped, Coverage::union)));
-    documents.putDocument(DOCUMENT_KIND, DOCUMENT_NAME, next.version(), Json.toBytes(next));
+    Coverage audited = results.stream().reduce(Coverage.EMPTY, Coverage::union);
+    reportUnaudited(batches.difference(audited), "their audit failed");
+
+    // Reading the progress again keeps the results of a concurrent run.
+    AuditProgress progress = AuditProgress.read(documents);
+    Coverage missing = progress.selectPending(selected.difference(batches), environment.topology());
+    Coverage unreachable = logs.selectUnreachable(missing);
+    Coverage deleted = missing.difference(unreachable);
+    reportUnaudited(unreachable, "the site nodes that have them do not answer");
+    if (!progress.migrating()) {
+      reportUnaudited(deleted, "their site has deleted them");
+    }
+    progress
+        .addResults(
+            audited,
+            deleted,
+            unreachable.isEmpty(),
+            new Timestamp(environment.clock().getWallTimeMs()))
+        .write(documents);
+  }
+
+  private void reportUnaudited(Coverage batches, String reason) {
+    if (!batches.isEmpty()) {
+      run.addError("The log batches %s were not audited: %s".formatted(batches, reason));
+    }
   }
 
   /**
@@ -91,22 +116,21 @@ record AuditCoordinator(NodeEnvironment environment, DocumentStore documents, Ru
     }
     long taskId = environment.random().nextLong();
     TaskStatus result =
-        ReconcileProtocol.runTask(
-            environment,
+        client.runTask(
             nodeName,
             ReconcileProtocol.AUDIT,
-            new ReconcileProtocol.AuditRequest(taskId, slice),
+            new ReconcileProtocol.AuditRequest(taskId, slice, client.silenceTimeoutMs()),
             status -> run.recordAuditStatus(taskId, status));
     if (result.error() == null) {
-      return result.audited();
+      return result.batches();
     }
     if (nodeName.equals(environment.nodeName())) {
       run.addError(result.error());
-      return result.audited();
+      return result.batches();
     }
     LOGGER.warn("The log audit continues without node={}: {}", nodeName, result.error());
     return result
-        .audited()
-        .union(auditSlice(environment.nodeName(), slice.difference(result.audited())));
+        .batches()
+        .union(auditSlice(environment.nodeName(), slice.difference(result.batches())));
   }
 }

@@ -8,7 +8,6 @@ import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.transport.Endpoint;
 import com.caravel.adrollup.transport.Message;
-import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
@@ -19,21 +18,18 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.LongStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A log audit's calls to the replicas. It skips one that has failed, while two of its shard remain.
  */
 final class AuditedReplicas {
-  private static final Logger LOGGER = LoggerFactory.getLogger(AuditedReplicas.class);
 
-  private final NodeEnvironment environment;
+  private final ReplicaClient client;
   private final TaskState state;
   private final Set<String> failedReplicas = ConcurrentHashMap.newKeySet();
 
-  AuditedReplicas(NodeEnvironment environment, TaskState state) {
-    this.environment = environment;
+  AuditedReplicas(ReplicaClient client, TaskState state) {
+    this.client = client;
     this.state = state;
   }
 
@@ -57,7 +53,7 @@ final class AuditedReplicas {
    * changes.
    */
   void uniteEvents(EventBatch events, Coverage sources) {
-    for (Shard shard : environment.topology().getActiveShards()) {
+    for (Shard shard : client.environment().topology().getActiveShards()) {
       EventBatch part = BatchSplitter.selectRange(events, shard.range());
       if (part.getRowCount() > 0) {
         callShard(
@@ -101,9 +97,9 @@ final class AuditedReplicas {
   private <Q, R> Optional<R> callReplica(
       String replica, Endpoint<Q, R> endpoint, Message<Q> request) {
     try {
-      return Optional.of(ReconcileProtocol.callReplica(environment, replica, endpoint, request));
+      return Optional.of(client.callReplica(replica, endpoint, request));
     } catch (ServiceException | CompletionException | InterruptedException e) {
-      LOGGER.warn("The log audit skips replica={}: {}", replica, e.getMessage());
+      state.addOmission(new Omission(replica, "the log audit skipped it: " + e.getMessage()));
       failedReplicas.add(replica);
       return Optional.empty();
     }

@@ -23,23 +23,29 @@ final class LogAudit {
   private final SiteLogs logs;
   private final AuditedReplicas replicas;
 
-  LogAudit(NodeEnvironment environment, Coverage assigned, TaskState state) {
-    this.environment = environment;
+  LogAudit(ReplicaClient client, Coverage assigned, TaskState state) {
+    environment = client.environment();
     this.assigned = assigned;
     this.state = state;
-    logs = new SiteLogs(environment, state::setError);
-    replicas = new AuditedReplicas(environment, state);
+    logs = new SiteLogs(environment, client.silenceTimeoutMs());
+    replicas = new AuditedReplicas(client, state);
   }
 
-  /** Audits those of the assigned batches that the sites retain. */
+  /** Audits the assigned batches, and sets an error if it cannot read them all. */
   void auditBatches() throws InterruptedException {
-    logs.fetchInventories();
     // After the failure of a node, its peers supply the rest of its ranges.
-    int nodeCount;
+    Coverage remaining = assigned;
+    int failureCount;
     do {
-      nodeCount = logs.getNodeCount();
-      auditWindows(logs.openReader(assigned.difference(state.getStatus().audited())));
-    } while (logs.getNodeCount() < nodeCount);
+      logs.locateBatches(remaining);
+      failureCount = logs.getFailureCount();
+      auditWindows(logs.openReader(remaining));
+      remaining = assigned.difference(state.getStatus().batches());
+    } while (logs.getFailureCount() > failureCount);
+    if (!remaining.isEmpty()) {
+      state.setError(
+          "node=%s cannot read the log batches %s".formatted(environment.nodeName(), remaining));
+    }
   }
 
   private void auditWindows(LogMerger reader) throws InterruptedException {
@@ -51,10 +57,10 @@ final class LogAudit {
           absentHashes.isEmpty()
               ? Coverage.EMPTY
               : uniteAbsentEvents(window.findBatches(absentHashes), absentHashes);
-      state.addAudited(window.getCoverage().difference(unresolved));
+      state.addBatches(window.getCoverage().difference(unresolved));
       state.addRows(window.getEventCount());
       state.setProgress(
-          (double) state.getStatus().audited().getBatchCount() / assigned.getBatchCount());
+          (double) state.getStatus().batches().getBatchCount() / assigned.getBatchCount());
     }
   }
 

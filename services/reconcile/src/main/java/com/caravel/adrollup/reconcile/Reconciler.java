@@ -45,6 +45,7 @@ public final class Reconciler implements AutoCloseable {
   private final NodeEnvironment environment;
   private final Replica replica;
   private final DocumentStore documents;
+  private final FailureDetector detector;
   private final ReplicaReconciler replicaReconciler;
   private final CountDownLatch closed = new CountDownLatch(1);
   private volatile @Nullable RunState localRun;
@@ -57,7 +58,8 @@ public final class Reconciler implements AutoCloseable {
     this.environment = environment;
     this.replica = replica;
     this.documents = documents;
-    replicaReconciler = new ReplicaReconciler(environment, replica);
+    detector = new FailureDetector(environment);
+    replicaReconciler = new ReplicaReconciler(environment, replica, detector);
   }
 
   /** Starts the schedules. */
@@ -78,7 +80,7 @@ public final class Reconciler implements AutoCloseable {
   }
 
   /** Starts a run, unless this node is coordinating one, in which case it returns null. */
-  public synchronized @Nullable RunStatus startRun(TimeRange range, boolean scheduled, boolean full)
+  public synchronized @Nullable RunStatus startRun(TimeRange range, RunKind kind)
       throws IOException, InterruptedException {
     RunState current = localRun;
     if (current != null && current.getStatus().finishedAt() == null) {
@@ -87,11 +89,10 @@ public final class Reconciler implements AutoCloseable {
     RunState run = new RunState(environment);
     publishStatus(run);
     localRun = run;
+    var client = new ReplicaClient(environment, detector, kind.getSilenceTimeoutMs());
     Thread worker =
         THREAD_FACTORY.newThread(
-            () ->
-                new ReconciliationRun(environment, replica, documents, run)
-                    .reconcileRange(range, scheduled, full));
+            new ReconciliationRun(client, replica, documents, run, range, kind)::reconcileRange);
     worker.start();
     Thread.ofVirtual().name("reconcile-status").start(() -> publishUntilFinished(worker));
     return run.getStatus();
@@ -140,6 +141,18 @@ public final class Reconciler implements AutoCloseable {
     replicaReconciler.close();
   }
 
+  FailureDetector getFailureDetector() {
+    return detector;
+  }
+
+  VerifiedContents getVerifiedContents() {
+    return replicaReconciler.getVerifiedContents();
+  }
+
+  AuditProgress readAuditProgress() throws IOException, InterruptedException {
+    return AuditProgress.read(documents);
+  }
+
   private void recordOutcome(RunStatus run) {
     if (run.finishedAt() != null) {
       lastFinishedRun = run;
@@ -157,7 +170,7 @@ public final class Reconciler implements AutoCloseable {
                 run ->
                     run.finishedAt() != null
                         && Math.abs(nowMs - run.startedAt().epochMs()) >= intervalMs)
-        && startRun(ALL_TIME, true, false) != null;
+        && startRun(ALL_TIME, RunKind.SCHEDULED) != null;
   }
 
   /**

@@ -4,41 +4,42 @@ import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.model.topology.Shard;
-import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.store.StoreSnapshot;
-import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
 
-/** Coordinates one run: the log audits, then passes on all replicas until one finds nothing. */
+/**
+ * Coordinates one run: the log audit, passes on all replicas until one finds nothing, and the audit
+ * of the batches that the replicas folded meanwhile.
+ */
 record ReconciliationRun(
-    NodeEnvironment environment, Replica replica, DocumentStore documents, RunState state) {
+    ReplicaClient client,
+    Replica replica,
+    DocumentStore documents,
+    RunState state,
+    TimeRange range,
+    RunKind kind) {
   private static final int MAX_PASS_COUNT = 3;
 
-  void reconcileRange(TimeRange range, boolean scheduled, boolean full) {
-    state.runTask(
-        audit -> audit.auditLogs(getFoldedCoverage(), full),
-        new AuditCoordinator(environment, documents, state));
-    Topology topology = environment.topology();
-    var firstPass =
-        new ReconcileProtocol.PassRequest(
-            environment.random().nextLong(),
-            range,
-            scheduled,
-            full,
-            state.getStatus().errors().isEmpty(),
-            false);
-    AtomicInteger cleanShardCount = new AtomicInteger();
-    state.runInParallel(
-        topology.getActiveShards(),
-        shard -> cleanShardCount.addAndGet(reconcileShard(shard, firstPass) ? 1 : 0));
-    boolean clean = cleanShardCount.get() == topology.getActiveShards().size();
-    state.finishRun(clean);
+  private record ShardResult(boolean clean, Coverage sourceBatches) {}
+
+  void reconcileRange() {
+    AuditCoordinator auditor = new AuditCoordinator(client.environment(), client, documents, state);
+    state.runTask(audit -> audit.auditLogs(getFoldedCoverage(), kind == RunKind.FULL), auditor);
+    List<Shard> shards = client.environment().topology().getActiveShards();
+    Queue<ShardResult> results = new ConcurrentLinkedQueue<>();
+    state.runInParallel(shards, shard -> results.add(reconcileShard(shard)));
+    Coverage sourceBatches =
+        results.stream().map(ShardResult::sourceBatches).reduce(Coverage.EMPTY, Coverage::union);
+    state.runTask(audit -> audit.auditLogs(sourceBatches, false), auditor);
+    state.finishRun(results.stream().filter(ShardResult::clean).count() == shards.size());
   }
 
   private Coverage getFoldedCoverage() {
@@ -47,50 +48,48 @@ record ReconciliationRun(
     }
   }
 
-  /** Returns whether the last pass found no difference. */
-  private boolean reconcileShard(Shard shard, ReconcileProtocol.PassRequest template) {
+  private ShardResult reconcileShard(Shard shard) {
     Set<String> verifiedReplicas = new HashSet<>();
-    for (int passIndex = 0; passIndex < MAX_PASS_COUNT; passIndex++) {
-      Map<String, TaskStatus> results = new ConcurrentHashMap<>();
-      boolean full = template.full() && passIndex == 0;
+    for (int passNumber = 1; ; passNumber++) {
+      RunKind passKind = kind == RunKind.FULL && passNumber > 1 ? RunKind.INCREMENTAL : kind;
+      Map<String, TaskStatus> results = new ConcurrentSkipListMap<>();
       state.runInParallel(
           shard.replicas(),
           name ->
               results.put(
                   name,
-                  runPass(
-                      name,
-                      new ReconcileProtocol.PassRequest(
-                          environment.random().nextLong(),
-                          template.range(),
-                          template.scheduled(),
-                          full,
-                          template.logsAudited(),
-                          verifiedReplicas.containsAll(shard.getPeers(name))))));
-      StatementGate.checkQuorum(
-          shard, name -> Objects.requireNonNull(results.get(name)).error() == null);
-      if (results.values().stream().allMatch(result -> result.differences().isEmpty())) {
-        return true;
-      }
+                  runPass(name, passKind, verifiedReplicas.containsAll(shard.getPeers(name)))));
+      boolean clean = results.values().stream().allMatch(result -> result.differences().isEmpty());
       results.forEach(
           (name, result) -> {
-            if (result.error() == null
-                && result.differences().stream()
-                    .noneMatch(difference -> difference.kind() == Difference.Kind.RAW_ROWS)) {
+            boolean hasWrongRows =
+                result.differences().stream()
+                    .anyMatch(difference -> difference.kind() == Difference.Kind.RAW_ROWS);
+            if (result.error() != null) {
+              state.addOmission(new Omission(name, "its pass failed: " + result.error()));
+            } else if (!hasWrongRows) {
               verifiedReplicas.add(name);
             }
           });
+      StatementGate.checkQuorum(
+          shard, name -> Objects.requireNonNull(results.get(name)).error() == null);
+      if (clean || passNumber == MAX_PASS_COUNT) {
+        return new ShardResult(
+            clean,
+            results.values().stream()
+                .map(TaskStatus::batches)
+                .reduce(Coverage.EMPTY, Coverage::union));
+      }
     }
-    return false;
   }
 
-  private TaskStatus runPass(String replicaName, ReconcileProtocol.PassRequest request)
+  private TaskStatus runPass(String replicaName, RunKind passKind, boolean peersAreVerified)
       throws InterruptedException {
-    return ReconcileProtocol.runTask(
-        environment,
+    return client.runTask(
         replicaName,
         ReconcileProtocol.PASS,
-        request,
+        new ReconcileProtocol.PassRequest(
+            client.environment().random().nextLong(), range, passKind, peersAreVerified),
         status -> state.recordPassStatus(replicaName, status));
   }
 }

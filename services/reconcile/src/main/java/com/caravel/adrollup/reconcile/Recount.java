@@ -53,13 +53,15 @@ final class Recount {
   boolean verifyRollups(StoreSnapshot snapshot, long dayStartMs) {
     RollupVerifier verifier = new RollupVerifier(environment.random());
     Set<String> wrongFiles = new HashSet<>();
-    for (RollupSet set :
-        VerifiedContents.listRollupSets(
-            snapshot,
-            dayStartMs,
-            request.range(),
-            request.full() ? Set.of() : previous.rollupFiles())) {
-      verifiedRollupFiles.add(set.fileName());
+    Set<String> files = VerifiedContents.listRollupFiles(snapshot, dayStartMs, request.range());
+    Set<String> skippedFiles =
+        new HashSet<>(VerifiedContents.listRollupFiles(snapshot, dayStartMs, Reconciler.ALL_TIME));
+    skippedFiles.removeAll(files);
+    if (!request.isFull()) {
+      skippedFiles.addAll(previous.rollupFiles());
+    }
+    verifiedRollupFiles.addAll(files);
+    for (RollupSet set : snapshot.listRollupSets(dayStartMs, skippedFiles)) {
       List<RollupSet.Cells> wrongRollups = verifier.findWrongRollups(set);
       if (!wrongRollups.isEmpty()) {
         wrongFiles.add(set.fileName());
@@ -97,7 +99,7 @@ final class Recount {
     List<List<HourDigest>> spans = new ArrayList<>();
     int start = 0;
     for (int end = 0; end <= hours.size(); end++) {
-      if (end == hours.size() || (!request.full() && previous.hours().contains(hours.get(end)))) {
+      if (end == hours.size() || (!request.isFull() && previous.hours().contains(hours.get(end)))) {
         if (start < end) {
           spans.add(hours.subList(start, end));
         }

@@ -24,7 +24,7 @@ final class RecountSchedule {
       NodeEnvironment environment,
       ReconcileProtocol.PassRequest request,
       Map<Long, List<HourDigest>> hoursByDay) {
-    return request.scheduled()
+    return request.kind() == RunKind.SCHEDULED
         ? selectDays(
             hoursByDay,
             environment.clock().getWallTimeMs(),

@@ -28,6 +28,7 @@ import java.util.stream.Stream;
  */
 record ReplicaComparison(
     NodeEnvironment environment,
+    ReplicaClient client,
     Replica replica,
     TimeRange range,
     Consumer<Difference> differenceListener) {
@@ -56,8 +57,7 @@ record ReplicaComparison(
 
   private ReconcileProtocol.Digests fetchDigests(String nodeName, Coverage requiredCoverage)
       throws InterruptedException {
-    return ReconcileProtocol.callReplica(
-        environment,
+    return client.callReplica(
         nodeName,
         ReconcileProtocol.DIGESTS,
         Message.of(new ReconcileProtocol.DigestRequest(range, requiredCoverage)));
@@ -74,8 +74,7 @@ record ReplicaComparison(
           batch != null;
           batch = export.readBatch(BATCH_ROW_COUNT)) {
         missingCount +=
-            ReconcileProtocol.callReplica(
-                environment,
+            client.callReplica(
                 peer,
                 ReconcileProtocol.UNION,
                 new Message<>(

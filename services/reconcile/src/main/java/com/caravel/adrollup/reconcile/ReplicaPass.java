@@ -1,5 +1,6 @@
 package com.caravel.adrollup.reconcile;
 
+import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.replica.Replica;
@@ -13,15 +14,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** One replica's check of its raw rows, its rollups and its peers. It uses one thread. */
 final class ReplicaPass {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaPass.class);
+
   private static final long DAY_MS = Duration.ofDays(1).toMillis();
 
   private final NodeEnvironment environment;
+  private final ReplicaClient client;
   private final Replica replica;
   private final ReconcileProtocol.PassRequest request;
   private final VerifiedContents previous;
@@ -29,12 +29,13 @@ final class ReplicaPass {
   private final Recount recount;
 
   ReplicaPass(
-      NodeEnvironment environment,
+      ReplicaClient client,
       Replica replica,
       ReconcileProtocol.PassRequest request,
       VerifiedContents previous,
       TaskState state) {
-    this.environment = environment;
+    this.client = client;
+    environment = client.environment();
     this.replica = replica;
     this.request = request;
     this.previous = previous;
@@ -60,11 +61,17 @@ final class ReplicaPass {
     if (state.getStatus().differences().stream()
         .noneMatch(difference -> difference.kind() == Difference.Kind.RAW_ROWS)) {
       retainHoursSharedWithPeers(recountedHours);
-      if (request.logsAudited()) {
-        verifiedHours.addAll(recountedHours);
-      }
+      verifiedHours.addAll(recountedHours);
     }
-    return new VerifiedContents(verifiedHours, recount.listVerifiedFiles(replica.getStore()));
+    try (StoreSnapshot snapshot = replica.pinSnapshot()) {
+      Coverage sourceBatches =
+          previous.hours().containsAll(verifiedHours)
+              ? previous.getSourceBatches(snapshot)
+              : snapshot.getCoverage();
+      state.addBatches(sourceBatches);
+      return new VerifiedContents(
+          verifiedHours, recount.listVerifiedFiles(replica.getStore()), sourceBatches);
+    }
   }
 
   /** Returns the day's hours whose raw rows pass their checks. */
@@ -96,7 +103,7 @@ final class ReplicaPass {
 
   private void retainHoursSharedWithPeers(Set<HourDigest> hours) throws InterruptedException {
     ReplicaComparison comparison =
-        new ReplicaComparison(environment, replica, request.range(), state::addDifference);
+        new ReplicaComparison(environment, client, replica, request.range(), state::addDifference);
     boolean compared = false;
     for (String peer :
         environment
@@ -107,7 +114,11 @@ final class ReplicaPass {
         hours.retainAll(comparison.compareWithPeer(peer));
         compared = true;
       } catch (ServiceException | CompletionException e) {
-        LOGGER.warn("Cannot compare with replica={}: {}", peer, Futures.unwrap(e).toString());
+        state.addOmission(
+            new Omission(
+                peer,
+                "it was not compared with replica=%s: %s"
+                    .formatted(environment.nodeName(), e.getMessage())));
       }
     }
     if (!compared) {

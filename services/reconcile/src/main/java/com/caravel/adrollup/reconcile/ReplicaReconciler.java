@@ -3,34 +3,28 @@ package com.caravel.adrollup.reconcile;
 import com.caravel.adrollup.model.batch.BatchCodec;
 import com.caravel.adrollup.model.batch.BatchSplitter;
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.store.StoreSnapshot;
-import com.caravel.adrollup.transport.CorruptFileException;
-import com.caravel.adrollup.transport.EventLoop;
-import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.Rpc;
-import com.caravel.adrollup.transport.UnreadableFileException;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A replica's side of {@link ReconcileProtocol}. Its passes run one after another. */
 final class ReplicaReconciler implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaReconciler.class);
 
   private final NodeEnvironment environment;
   private final Replica replica;
+  private final FailureDetector detector;
   private final RecountSchedule schedule = new RecountSchedule();
   private final TaskQueue passes;
   private final TaskQueue audits;
@@ -41,12 +35,14 @@ final class ReplicaReconciler implements AutoCloseable {
 
   private volatile VerifiedContents verified;
 
-  ReplicaReconciler(NodeEnvironment environment, Replica replica) throws IOException {
+  ReplicaReconciler(NodeEnvironment environment, Replica replica, FailureDetector detector)
+      throws IOException {
     this.environment = environment;
     this.replica = replica;
+    this.detector = detector;
     passes = new TaskQueue(environment.loop());
     audits = new TaskQueue(environment.loop());
-    verified = readVerified();
+    verified = VerifiedContents.read(environment.disk());
     Rpc rpc = environment.rpc();
     rpc.register(
         ReconcileProtocol.PASS,
@@ -55,10 +51,7 @@ final class ReplicaReconciler implements AutoCloseable {
     rpc.register(
         ReconcileProtocol.AUDIT,
         (_, request) ->
-            audits.pollTask(
-                request.body().taskId(),
-                state ->
-                    new LogAudit(environment, request.body().batches(), state).auditBatches()));
+            audits.pollTask(request.body().taskId(), state -> runAudit(request.body(), state)));
     rpc.register(ReconcileProtocol.UNION, (_, request) -> uniteBatch(request));
     rpc.register(
         ReconcileProtocol.FIND_ABSENT,
@@ -67,8 +60,8 @@ final class ReplicaReconciler implements AutoCloseable {
                 request.body().requiredCoverage(),
                 snapshot -> snapshot.findAbsentBodies(ProbeCodec.decodeProbes(request.payload()))));
     rpc.register(
-        ReconcileProtocol.IS_RECONCILED,
-        (_, request) -> readSnapshot(snapshot -> verified.containsRange(snapshot, request.body())));
+        ReconcileProtocol.CHECK,
+        (_, request) -> readSnapshot(snapshot -> checkRanges(snapshot, request.body().ranges())));
     rpc.register(
         ReconcileProtocol.DIGESTS,
         (_, request) ->
@@ -89,14 +82,8 @@ final class ReplicaReconciler implements AutoCloseable {
     lookupExecutor.shutdown();
   }
 
-  private VerifiedContents readVerified() throws IOException {
-    try {
-      return Objects.requireNonNullElse(
-          VerifiedContents.FILE.read(environment.disk()), VerifiedContents.EMPTY);
-    } catch (CorruptFileException | UnreadableFileException e) {
-      LOGGER.warn("Every hour will be reconciled again", e);
-      return VerifiedContents.EMPTY;
-    }
+  VerifiedContents getVerifiedContents() {
+    return verified;
   }
 
   private <T> CompletableFuture<Message<T>> runLookup(
@@ -108,12 +95,7 @@ final class ReplicaReconciler implements AutoCloseable {
             return Message.of(lookup.apply(snapshot));
           }
         };
-    CompletableFuture<Message<T>> result = new CompletableFuture<>();
-    EventLoop loop = environment.loop();
-    loop.haltOnFailure(
-        CompletableFuture.runAsync(
-            () -> loop.execute(Futures.callDeferred(task, result)), lookupExecutor));
-    return result;
+    return SnapshotOperation.runTask(environment.loop(), lookupExecutor, task);
   }
 
   private <T> CompletableFuture<Message<T>> readSnapshot(Function<StoreSnapshot, T> reader) {
@@ -153,8 +135,23 @@ final class ReplicaReconciler implements AutoCloseable {
 
   private void runPass(ReconcileProtocol.PassRequest request, TaskState state)
       throws IOException, InterruptedException {
-    verified =
-        new ReplicaPass(environment, replica, request, verified, state).verifyRange(schedule);
+    var client = new ReplicaClient(environment, detector, request.kind().getSilenceTimeoutMs());
+    verified = new ReplicaPass(client, replica, request, verified, state).verifyRange(schedule);
     VerifiedContents.FILE.write(environment.disk(), verified);
+  }
+
+  private void runAudit(ReconcileProtocol.AuditRequest request, TaskState state)
+      throws InterruptedException {
+    var client = new ReplicaClient(environment, detector, request.silenceTimeoutMs());
+    new LogAudit(client, request.batches(), state).auditBatches();
+  }
+
+  private ReconcileProtocol.CheckResponse checkRanges(
+      StoreSnapshot snapshot, List<TimeRange> ranges) {
+    VerifiedContents contents = verified;
+    return new ReconcileProtocol.CheckResponse(
+        ranges.stream().allMatch(range -> contents.containsRange(snapshot, range)),
+        contents.getSourceBatches(snapshot),
+        snapshot.getWatermarksMs());
   }
 }

@@ -74,11 +74,25 @@ final class RunState {
   }
 
   synchronized void addError(String error) {
-    LOGGER.warn("Reconciliation is incomplete: {}", error);
-    errors.add(error);
+    if (errors.add(error)) {
+      LOGGER.warn("Reconciliation is incomplete: {}", error);
+    }
+  }
+
+  /** Records an error, unless the replica is unavailable because this run has it rebuilt. */
+  synchronized void addOmission(Omission omission) {
+    if (differences.stream()
+        .noneMatch(
+            difference ->
+                difference.kind() == Difference.Kind.RAW_ROWS
+                    && difference.node().equals(omission.replica()))) {
+      addError(
+          "replica=%s is not fully checked: %s".formatted(omission.replica(), omission.reason()));
+    }
   }
 
   synchronized void recordAuditStatus(long taskId, TaskStatus status) {
+    status.omissions().forEach(this::addOmission);
     TaskStatus previous = auditsByTaskId.put(taskId, status);
     status.differences().stream()
         .skip(previous == null ? 0 : previous.differences().size())
@@ -90,6 +104,7 @@ final class RunState {
     progressByReplica.merge(replica, status.progress(), Math::max);
     if (status.finished()) {
       rowCount += status.rowCount();
+      status.omissions().forEach(this::addOmission);
       status.differences().forEach(this::addDifference);
     }
   }

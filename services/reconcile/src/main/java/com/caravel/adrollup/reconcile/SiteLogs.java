@@ -3,89 +3,149 @@ package com.caravel.adrollup.reconcile;
 import com.caravel.adrollup.log.Inventory;
 import com.caravel.adrollup.log.LogClient;
 import com.caravel.adrollup.model.coverage.Coverage;
-import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.function.Consumer;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The batches that the site nodes retain, and readers of them. Not thread-safe; methods block. */
 final class SiteLogs {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SiteLogs.class);
+
+  /** Any two nodes of a group hold every acknowledged batch. */
+  private static final int QUORUM = 2;
+
+  /** Allows for a new connection over a slow link. */
+  private static final long MIN_TIMEOUT_MS = 2_000;
+
+  private record Response(String siteNode, @Nullable Inventory inventory) {}
+
   private final NodeEnvironment environment;
-  private final Consumer<String> errorListener;
+  private final List<SiteGroup> groups;
+  private final long timeoutMs;
   private final LogClient logClient;
 
-  /** The batches of each site node that has not failed. */
-  private final Map<String, Coverage> storedByNode = new TreeMap<>();
+  /** The inventories of the nodes that have not failed, the first to answer first. */
+  private final Map<String, Inventory> inventoriesByNode = new LinkedHashMap<>();
 
-  private final Set<String> groupsWithFailures = new HashSet<>();
+  private final Set<String> requestedNodes = new HashSet<>();
+  private final BlockingQueue<Response> responses = new LinkedBlockingQueue<>();
+  private int responseCount;
 
-  SiteLogs(NodeEnvironment environment, Consumer<String> errorListener) {
+  SiteLogs(NodeEnvironment environment, long timeoutMs) {
     this.environment = environment;
-    this.errorListener = errorListener;
+    this.timeoutMs = Math.max(timeoutMs, MIN_TIMEOUT_MS);
+    groups = environment.topology().getReportedGroups();
     logClient = new LogClient(environment.rpc());
   }
 
-  void fetchInventories() throws InterruptedException {
-    Map<String, CompletableFuture<Inventory>> requests = new TreeMap<>();
-    for (SiteGroup group : environment.topology().getReportedGroups()) {
-      for (String node : group.nodes()) {
-        requests.put(
-            node,
-            Futures.composeOn(
-                environment.loop(),
-                () -> logClient.getInventory(node, ReconcileProtocol.TIMEOUT_MS)));
+  /**
+   * Waits until the inventories contain batches, or until every node of their groups has answered
+   * or failed.
+   */
+  void locateBatches(Coverage batches) throws InterruptedException {
+    fetchInventories(
+        group -> !batches.filterByGroup(group).isEmpty(),
+        () -> getRetainedCoverage().containsAll(batches));
+  }
+
+  /**
+   * Returns the groups whose names groupFilter accepts, and of which fewer than two nodes answer.
+   */
+  List<SiteGroup> findUnreachableGroups(Predicate<String> groupFilter) throws InterruptedException {
+    Predicate<SiteGroup> isUnreachable =
+        group -> groupFilter.test(group.name()) && listInventories(group).size() < QUORUM;
+    fetchInventories(groupFilter, () -> groups.stream().noneMatch(isUnreachable));
+    return groups.stream().filter(isUnreachable).toList();
+  }
+
+  Coverage getRetainedCoverage() {
+    return inventoriesByNode.values().stream()
+        .map(Inventory::stored)
+        .reduce(Coverage.EMPTY, Coverage::union);
+  }
+
+  /**
+   * Returns the part of located batches that only a node which did not answer can have. What is
+   * neither retained nor unreachable is deleted.
+   */
+  Coverage selectUnreachable(Coverage batches) {
+    Coverage missing = batches.difference(getRetainedCoverage());
+    Coverage unreachable = Coverage.EMPTY;
+    for (SiteGroup group : groups) {
+      List<Inventory> inventories = listInventories(group);
+      Coverage groupBatches = missing.filterByGroup(group.name());
+      if (inventories.size() < QUORUM) {
+        unreachable = unreachable.union(groupBatches);
+      } else if (inventories.size() < group.nodes().size()) {
+        unreachable =
+            unreachable.union(
+                inventories.stream()
+                    .map(Inventory::released)
+                    .reduce(groupBatches, Coverage::difference));
       }
     }
-    for (var request : requests.entrySet()) {
-      try {
-        storedByNode.put(request.getKey(), Futures.await(request.getValue()).stored());
-      } catch (ServiceException | CompletionException e) {
-        recordFailure(request.getKey(), e);
-      }
-    }
+    return unreachable;
   }
 
-  int getNodeCount() {
-    return storedByNode.size();
-  }
-
-  /** Returns the part of batches that a site may still have. */
-  Coverage removeDeleted(Coverage batches) {
-    return groupsWithFailures.stream()
-        .map(batches::filterByGroup)
-        .reduce(batches.intersection(getRetainedCoverage()), Coverage::union);
-  }
-
+  /** Opens a reader of the retained part of batches. A node whose read fails is not used again. */
   LogMerger openReader(Coverage batches) {
     LogMerger reader = new LogMerger(environment.loop(), logClient, this::recordFailure);
     Coverage unassigned = batches;
-    for (var stored : storedByNode.entrySet()) {
-      reader.addRanges(stored.getKey(), unassigned.intersection(stored.getValue()));
-      unassigned = unassigned.difference(stored.getValue());
+    for (var entry : inventoriesByNode.entrySet()) {
+      reader.addRanges(entry.getKey(), unassigned.intersection(entry.getValue().stored()));
+      unassigned = unassigned.difference(entry.getValue().stored());
     }
     return reader;
   }
 
-  Coverage getRetainedCoverage() {
-    return storedByNode.values().stream().reduce(Coverage.EMPTY, Coverage::union);
+  int getFailureCount() {
+    return responseCount - inventoriesByNode.size();
   }
 
-  /**
-   * Any two nodes of a group hold every acknowledged batch, so only a second failure is an error.
-   */
-  private void recordFailure(String siteNode, RuntimeException failure) {
-    storedByNode.remove(siteNode);
-    String group = environment.topology().getGroupOfNode(siteNode).name();
-    if (!groupsWithFailures.add(group)) {
-      errorListener.accept(
-          "The log of group=%s cannot be audited: %s".formatted(group, failure.getMessage()));
+  private void fetchInventories(Predicate<String> groupFilter, BooleanSupplier isSufficient)
+      throws InterruptedException {
+    groups.stream()
+        .filter(group -> groupFilter.test(group.name()))
+        .flatMap(group -> group.nodes().stream())
+        .forEach(this::requestInventory);
+    while (responseCount < requestedNodes.size() && !isSufficient.getAsBoolean()) {
+      Response response = responses.take();
+      responseCount++;
+      if (response.inventory() != null) {
+        inventoriesByNode.put(response.siteNode(), response.inventory());
+      }
     }
+  }
+
+  private void requestInventory(String siteNode) {
+    if (requestedNodes.add(siteNode)) {
+      var _ =
+          Futures.composeOn(environment.loop(), () -> logClient.getInventory(siteNode, timeoutMs))
+              .whenComplete((inventory, _) -> responses.add(new Response(siteNode, inventory)));
+    }
+  }
+
+  private List<Inventory> listInventories(SiteGroup group) {
+    return group.nodes().stream()
+        .flatMap(node -> Stream.ofNullable(inventoriesByNode.get(node)))
+        .toList();
+  }
+
+  private void recordFailure(String siteNode, RuntimeException failure) {
+    LOGGER.warn("The log audit continues without node={}: {}", siteNode, failure.getMessage());
+    inventoriesByNode.remove(siteNode);
   }
 }

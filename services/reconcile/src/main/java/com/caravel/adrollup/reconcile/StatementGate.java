@@ -1,67 +1,122 @@
 package com.caravel.adrollup.reconcile;
 
+import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.query.CompletenessRequirement;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.model.topology.Shard;
-import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.model.topology.SiteGroup;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.query.QueryService;
+import com.caravel.adrollup.query.QuerySettings;
+import com.caravel.adrollup.query.result.Completeness;
+import com.caravel.adrollup.query.result.SnapshotWatermarks;
+import com.caravel.adrollup.transport.Empty;
+import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.Lane;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.WorkerPool;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executors;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
-/** Decides whether a period is reconciled, and starts its reconciliation if it is not. */
-public record StatementGate(NodeEnvironment environment, Reconciler reconciler) {
+/**
+ * Decides whether periods are closed and reconciled, and starts their reconciliation if necessary.
+ * Thread-safe; methods block.
+ */
+public final class StatementGate {
   public static final String NOT_RECONCILED = "not_reconciled";
+
+  /**
+   * The time for which a statement, and a run that it starts, wait for a node that answers nothing.
+   */
+  static final long SILENCE_TIMEOUT_MS = 1_000;
 
   private static final int QUORUM = 2;
   private static final long TIMEOUT_MS = 5_000;
   private static final long RETRY_AFTER_MS = 1_000;
+  private static final long WATERMARK_POLL_INTERVAL_MS = 50;
+
+  /** The wait for a group's watermark after which the gate tests whether the group is cut off. */
+  private static final long CUT_OFF_DELAY_MS = 3_000;
+
+  /** Exceeds the time by which an accepted event can be ahead of a central node's clock. */
+  private static final long FUTURE_MARGIN_MS = Duration.ofHours(2).toMillis();
+
+  private final NodeEnvironment environment;
+  private final Reconciler reconciler;
+  private final QueryService queries;
+  private final SnapshotOperation<SnapshotCheck, Empty> checkOperation;
+
+  public StatementGate(NodeEnvironment environment, Reconciler reconciler, QueryService queries) {
+    this.environment = environment;
+    this.reconciler = reconciler;
+    this.queries = queries;
+    EventLoop loop = environment.loop();
+    checkOperation =
+        new SnapshotOperation<>(
+            "check_reconciled",
+            SnapshotCheck.class,
+            Empty.class,
+            loop,
+            task ->
+                loop.haltOnFailure(loop.offload(WorkerPool.DISK, Executors.callable(task, true))),
+            (check, snapshot) -> check.checkSnapshot(snapshot, reconciler.getVerifiedContents()));
+    queries.registerOperation(checkOperation);
+  }
 
   /**
-   * Throws unless every replica that answers, and at least two of each shard, has reconciled range.
+   * Waits for the events that the reachable sites have acknowledged, and opens a view of ranges.
+   *
+   * @throws ServiceException UNAVAILABLE unless ranges are closed; every replica that answers, and
+   *     at least two of each shard, has verified them; and all readable log batches behind them are
+   *     audited
    */
-  public void checkReconciled(TimeRange range) throws IOException, InterruptedException {
-    List<Shard> shards = environment.topology().getActiveShards();
-    Map<String, Boolean> answers = new ConcurrentHashMap<>();
-    Futures.await(
-        Futures.collectAll(
-            shards.stream()
-                .flatMap(shard -> shard.replicas().stream())
-                .map(
-                    name ->
-                        environment
-                            .rpc()
-                            .call(
-                                name,
-                                Lane.CONTROL,
-                                ReconcileProtocol.IS_RECONCILED,
-                                Message.of(range),
-                                TIMEOUT_MS)
-                            .thenAccept(response -> answers.put(name, response.body()))
-                            .handle((_, _) -> name))
-                .toList()));
-    shards.forEach(shard -> checkQuorum(shard, answers::containsKey));
-    if (!answers.containsValue(false)) {
-      return;
+  public ReconciledView openView(List<TimeRange> ranges) throws IOException, InterruptedException {
+    TimeRange span =
+        new TimeRange(
+            ranges.stream().mapToLong(TimeRange::fromMs).min().orElseThrow(),
+            ranges.stream().mapToLong(TimeRange::toMs).max().orElseThrow());
+    long requestTimeMs = environment.clock().getWallTimeMs();
+    Topology topology = environment.topology();
+    SnapshotWatermarks watermarks = awaitReachableGroups(topology, requestTimeMs);
+    Completeness.compute(topology, topology, List.of(watermarks), requestTimeMs, span.toMs())
+        .checkRequirement(new CompletenessRequirement(false, true, null), span.toMs());
+    List<SiteGroup> cutOffGroups =
+        selectLagging(topology.getReportedGroups(), watermarks, requestTimeMs);
+
+    Collection<ReconcileProtocol.CheckResponse> responses =
+        pollReplicas(topology, List.of(span)).values();
+    if (!responses.stream().allMatch(ReconcileProtocol.CheckResponse::verified)) {
+      throw startReconciliation(span);
     }
-    List<RunStatus> runs = reconciler.listRuns();
-    Optional<RunStatus> running = runs.stream().filter(run -> run.finishedAt() == null).findFirst();
-    if (running.isPresent()) {
-      throw createError(
-          "a run has audited %,d log events and is %.0f%% complete"
-              .formatted(running.get().logEventCount(), 100 * running.get().progress()));
-    }
-    reconciler.startRun(range, false, false);
-    throw createError(
-        "a run has been started"
-            + (runs.isEmpty() || runs.getFirst().errors().isEmpty()
-                ? ""
-                : "; the last one failed: " + runs.getFirst().errors().getFirst()));
+    Coverage batches =
+        responses.stream()
+            .map(ReconcileProtocol.CheckResponse::sourceBatches)
+            .reduce(Coverage.EMPTY, Coverage::union);
+    return new ReconciledView(
+        query ->
+            queries.executeAfterCheck(
+                query,
+                checkOperation,
+                new SnapshotCheck(
+                    new TimeRange(query.fromMs(), query.toMs()),
+                    batches,
+                    watermarks.watermarkMsByGroup())),
+        listUnauditedRanges(span, batches, cutOffGroups),
+        listSites(cutOffGroups));
   }
 
   public static ServiceException createError(String reason) {
@@ -75,5 +130,166 @@ public record StatementGate(NodeEnvironment environment, Reconciler reconciler) 
       throw createError(
           "the replicas %s of shard=%d are unavailable".formatted(unavailable, shard.id()));
     }
+  }
+
+  /** Returns watermarks of at least minWatermarkMs for all groups but those that are cut off. */
+  private SnapshotWatermarks awaitReachableGroups(Topology topology, long minWatermarkMs)
+      throws InterruptedException {
+    List<SiteGroup> groups = new ArrayList<>(topology.getReportedGroups());
+    SnapshotWatermarks watermarks =
+        awaitWatermarks(topology, groups, minWatermarkMs, CUT_OFF_DELAY_MS);
+    if (selectLagging(groups, watermarks, minWatermarkMs).isEmpty()) {
+      return watermarks;
+    }
+    groups.removeAll(
+        new SiteLogs(environment, SILENCE_TIMEOUT_MS).findUnreachableGroups(_ -> true));
+    watermarks =
+        awaitWatermarks(
+            topology,
+            groups,
+            minWatermarkMs,
+            environment.settings().getMillis(QuerySettings.WATERMARK_WAIT));
+    List<SiteGroup> lagging = selectLagging(groups, watermarks, minWatermarkMs);
+    if (!lagging.isEmpty()) {
+      throw Completeness.createWatermarkError(minWatermarkMs, listSites(lagging));
+    }
+    return watermarks;
+  }
+
+  /**
+   * Returns the watermarks as soon as groups have reached minWatermarkMs, or else after timeoutMs.
+   */
+  private SnapshotWatermarks awaitWatermarks(
+      Topology topology, List<SiteGroup> groups, long minWatermarkMs, long timeoutMs)
+      throws InterruptedException {
+    long deadlineMs = environment.clock().getMonotonicMs() + timeoutMs;
+    while (true) {
+      SnapshotWatermarks watermarks = fetchWatermarks(topology);
+      if (selectLagging(groups, watermarks, minWatermarkMs).isEmpty()
+          || environment.clock().getMonotonicMs() >= deadlineMs) {
+        return watermarks;
+      }
+      Thread.sleep(WATERMARK_POLL_INTERVAL_MS);
+    }
+  }
+
+  /** Returns, for each group, the watermark that two replicas of every shard have reached. */
+  private SnapshotWatermarks fetchWatermarks(Topology topology) throws InterruptedException {
+    Map<String, ReconcileProtocol.CheckResponse> responses = pollReplicas(topology, List.of());
+    Map<String, Long> watermarkMsByGroup = new HashMap<>();
+    for (SiteGroup group : topology.getReportedGroups()) {
+      for (Shard shard : topology.getActiveShards()) {
+        long[] watermarksMs =
+            shard.replicas().stream()
+                .flatMap(name -> Stream.ofNullable(responses.get(name)))
+                .mapToLong(
+                    response ->
+                        response
+                            .watermarkMsByGroup()
+                            .getOrDefault(group.name(), SnapshotWatermarks.NO_WATERMARK))
+                .sorted()
+                .toArray();
+        watermarkMsByGroup.merge(
+            group.name(), watermarksMs[watermarksMs.length - QUORUM], Math::min);
+      }
+    }
+    watermarkMsByGroup
+        .values()
+        .removeIf(watermarkMs -> watermarkMs == SnapshotWatermarks.NO_WATERMARK);
+    return new SnapshotWatermarks(environment.clock().getWallTimeMs(), watermarkMsByGroup);
+  }
+
+  /** Returns the responses by replica, or throws unless two replicas of each shard answer. */
+  private Map<String, ReconcileProtocol.CheckResponse> pollReplicas(
+      Topology topology, List<TimeRange> ranges) throws InterruptedException {
+    var request = Message.of(new ReconcileProtocol.CheckRequest(ranges));
+    Map<String, CompletableFuture<Message<ReconcileProtocol.CheckResponse>>> calls =
+        new HashMap<>();
+    for (Shard shard : topology.getActiveShards()) {
+      for (String name : shard.replicas()) {
+        calls.put(
+            name,
+            environment
+                .rpc()
+                .call(name, Lane.CONTROL, ReconcileProtocol.CHECK, request, TIMEOUT_MS));
+      }
+    }
+    Map<String, ReconcileProtocol.CheckResponse> responses = new HashMap<>();
+    for (var call : calls.entrySet()) {
+      try {
+        responses.put(
+            call.getKey(),
+            reconciler
+                .getFailureDetector()
+                .awaitResponse(call.getKey(), call.getValue(), SILENCE_TIMEOUT_MS)
+                .body());
+      } catch (ServiceException | CompletionException _) {
+        // The replica counts toward no quorum, and SnapshotCheck keeps its unverified rows unread.
+      }
+    }
+    topology.getActiveShards().forEach(shard -> checkQuorum(shard, responses::containsKey));
+    return responses;
+  }
+
+  /**
+   * Returns the unreadable batches that may have events of range, or throws if an audit can still
+   * read some of batches.
+   */
+  private List<UnauditedRange> listUnauditedRanges(
+      TimeRange range, Coverage batches, List<SiteGroup> cutOffGroups)
+      throws IOException, InterruptedException {
+    AuditProgress progress = reconciler.readAuditProgress();
+    Coverage pending = progress.selectPending(batches, environment.topology());
+    SiteLogs logs = new SiteLogs(environment, SILENCE_TIMEOUT_MS);
+    logs.locateBatches(pending);
+    if (!logs.selectUnreachable(pending).equals(pending)
+        || !cutOffGroups.containsAll(
+            logs.findUnreachableGroups(group -> !pending.filterByGroup(group).isEmpty()))) {
+      throw startReconciliation(range);
+    }
+    // A backfill can have any earlier time, so only a later period is certain to be unaffected.
+    return Stream.concat(
+            progress.deleted().stream()
+                .filter(
+                    deleted ->
+                        range.fromMs()
+                            < Objects.requireNonNull(deleted.detectedAt()).epochMs()
+                                + FUTURE_MARGIN_MS),
+            UnauditedRange.splitByGroup(pending, UnauditedRange.Reason.UNREACHABLE, null).stream())
+        .toList();
+  }
+
+  /**
+   * Starts a run unless a node that answers is coordinating one, and returns the error for the
+   * client.
+   */
+  private ServiceException startReconciliation(TimeRange range)
+      throws IOException, InterruptedException {
+    Set<String> liveNodes = pollReplicas(environment.topology(), List.of()).keySet();
+    List<RunStatus> runs = reconciler.listRuns();
+    for (RunStatus run : runs) {
+      if (run.finishedAt() == null && liveNodes.contains(run.coordinator())) {
+        return createError(
+            "a run has audited %,d log events and is %.0f%% complete"
+                .formatted(run.logEventCount(), 100 * run.progress()));
+      }
+    }
+    reconciler.startRun(range, RunKind.STATEMENT);
+    return createError(
+        "a run has been started"
+            + (runs.isEmpty() || runs.getFirst().errors().isEmpty()
+                ? ""
+                : "; the last one failed: " + runs.getFirst().errors().getFirst()));
+  }
+
+  private static List<SiteGroup> selectLagging(
+      List<SiteGroup> groups, SnapshotWatermarks watermarks, long minWatermarkMs) {
+    return groups.stream()
+        .filter(group -> watermarks.getWatermarkMs(group) < minWatermarkMs)
+        .toList();
+  }
+
+  private static List<String> listSites(List<SiteGroup> groups) {
+    return groups.stream().map(SiteGroup::site).distinct().toList();
   }
 }

@@ -8,10 +8,11 @@ import org.jspecify.annotations.Nullable;
 /** Collects a {@link TaskStatus}. Thread-safe. */
 final class TaskState {
   private final List<Difference> differences = new ArrayList<>();
+  private final List<Omission> omissions = new ArrayList<>();
   private boolean finished;
   private double progress;
   private long rowCount;
-  private Coverage audited = Coverage.EMPTY;
+  private Coverage batches = Coverage.EMPTY;
   private @Nullable String error;
 
   synchronized void addDifference(Difference difference) {
@@ -22,8 +23,12 @@ final class TaskState {
     rowCount += count;
   }
 
-  synchronized void addAudited(Coverage batches) {
-    audited = audited.union(batches);
+  synchronized void addBatches(Coverage checked) {
+    batches = batches.union(checked);
+  }
+
+  synchronized void addOmission(Omission omission) {
+    omissions.add(omission);
   }
 
   synchronized void setProgress(double progress) {
@@ -39,6 +44,13 @@ final class TaskState {
   }
 
   synchronized TaskStatus getStatus() {
-    return new TaskStatus(finished, progress, rowCount, audited, List.copyOf(differences), error);
+    return new TaskStatus(
+        finished,
+        progress,
+        rowCount,
+        batches,
+        List.copyOf(differences),
+        List.copyOf(omissions),
+        error);
   }
 }

@@ -1,36 +1,67 @@
 package com.caravel.adrollup.reconcile;
 
+import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.store.HourDigest;
-import com.caravel.adrollup.store.RollupSet;
 import com.caravel.adrollup.store.StoreSnapshot;
+import com.caravel.adrollup.transport.CorruptFileException;
+import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.StateFile;
+import com.caravel.adrollup.transport.UnreadableFileException;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What a replica's passes have found correct. A late event changes its hour's digest, and
  * compaction writes a new rollup file, so neither stays verified.
+ *
+ * @param sourceBatches contains the log batches from which hours were folded, so that hours are
+ *     reconciled once these are audited; null in a file of release 0.1.0
  */
-record VerifiedContents(Set<HourDigest> hours, Set<String> rollupFiles) {
-  static final VerifiedContents EMPTY = new VerifiedContents(Set.of(), Set.of());
+record VerifiedContents(
+    Set<HourDigest> hours, Set<String> rollupFiles, @Nullable Coverage sourceBatches) {
   static final StateFile<VerifiedContents> FILE =
-      new StateFile<>("reconciled", 1, VerifiedContents.class);
+      new StateFile<>("verified", 1, VerifiedContents.class);
 
+  private static final StateFile<VerifiedContents> RELEASE_0_1_FILE =
+      new StateFile<>("reconciled", 1, VerifiedContents.class);
+  private static final VerifiedContents EMPTY =
+      new VerifiedContents(Set.of(), Set.of(), Coverage.EMPTY);
+  private static final Logger LOGGER = LoggerFactory.getLogger(VerifiedContents.class);
   private static final long HOUR_MS = Duration.ofHours(1).toMillis();
+  private static final long DAY_MS = Duration.ofDays(1).toMillis();
+
+  static VerifiedContents read(Disk disk) throws IOException {
+    try {
+      return Objects.requireNonNullElse(
+          (disk.exists(FILE.path()) ? FILE : RELEASE_0_1_FILE).read(disk), EMPTY);
+    } catch (CorruptFileException | UnreadableFileException e) {
+      LOGGER.warn("Every hour will be reconciled again", e);
+      return EMPTY;
+    }
+  }
+
+  Coverage getSourceBatches(StoreSnapshot snapshot) {
+    return Objects.requireNonNullElse(sourceBatches, snapshot.getCoverage());
+  }
 
   boolean containsRange(StoreSnapshot snapshot, TimeRange range) {
     List<HourDigest> storedHours = listHours(snapshot, range);
     return hours.containsAll(storedHours)
         && groupByDay(storedHours).keySet().stream()
-            .allMatch(day -> listRollupSets(snapshot, day, range, rollupFiles).isEmpty());
+            .allMatch(day -> rollupFiles.containsAll(listRollupFiles(snapshot, day, range)));
   }
 
   /** Returns a mutable copy of hours, without those in range that are not among currentHours. */
@@ -52,22 +83,10 @@ record VerifiedContents(Set<HourDigest> hours, Set<String> rollupFiles) {
     return hour.hourStartMs() < range.toMs() && hour.hourStartMs() + HOUR_MS > range.fromMs();
   }
 
-  /** Returns all rollups of the day's files that may overlap range, except skippedFiles. */
-  static List<RollupSet> listRollupSets(
-      StoreSnapshot snapshot, long dayStartMs, TimeRange range, Set<String> skippedFiles) {
-    List<RollupSet> sets = snapshot.listRollupSets(dayStartMs, skippedFiles);
-    Set<String> overlappingFiles =
-        sets.stream()
-            .filter(
-                set ->
-                    set.rawScans().stream()
-                        .anyMatch(
-                            scan ->
-                                scan.getMinTimeMs() < range.toMs()
-                                    && scan.getMaxTimeMs() >= range.fromMs()))
-            .map(RollupSet::fileName)
-            .collect(Collectors.toSet());
-    return sets.stream().filter(set -> overlappingFiles.contains(set.fileName())).toList();
+  /** Returns the names of the day's rollup files that may overlap range. */
+  static Set<String> listRollupFiles(StoreSnapshot snapshot, long dayStartMs, TimeRange range) {
+    return snapshot.listRollupFiles(
+        Math.max(dayStartMs, range.fromMs()), Math.min(dayStartMs + DAY_MS, range.toMs()));
   }
 
   static Map<Long, List<HourDigest>> groupByDay(List<HourDigest> hours) {

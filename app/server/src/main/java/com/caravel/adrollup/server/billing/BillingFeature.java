@@ -12,6 +12,7 @@ import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.query.QueryService;
 import com.caravel.adrollup.reconcile.ReconcileSettings;
 import com.caravel.adrollup.reconcile.Reconciler;
+import com.caravel.adrollup.reconcile.RunKind;
 import com.caravel.adrollup.reconcile.RunStatus;
 import com.caravel.adrollup.reconcile.StatementGate;
 import com.caravel.adrollup.replica.Replica;
@@ -68,12 +69,11 @@ public final class BillingFeature implements Feature {
                     reconciler.getLastSuccessTimeMs() / 1000.0);
               }
             });
+    StatementGate gate =
+        new StatementGate(environment, reconciler, node.getComponent(QueryService.class));
+    node.addComponent(StatementGate.class, gate);
     StatementService statements =
-        new StatementService(
-            environment,
-            node.getComponent(QueryService.class),
-            documents,
-            new StatementGate(environment, reconciler));
+        new StatementService(environment, node.getComponent(QueryService.class), documents, gate);
     new StatementRoutes(statements).addRoutes(node.getRouter());
   }
 
@@ -86,7 +86,9 @@ public final class BillingFeature implements Feature {
       ReportQuery selection = ReportQueryParser.parseSelection(request, List.of("full"));
       range = new TimeRange(selection.fromMs(), selection.toMs());
     }
-    RunStatus run = reconciler.startRun(range, false, request.getField("full").asFlag());
+    RunStatus run =
+        reconciler.startRun(
+            range, request.getField("full").asFlag() ? RunKind.FULL : RunKind.INCREMENTAL);
     if (run == null) {
       throw ServiceException.unavailable(
           "reconciliation_running", "This node is already coordinating a run", RETRY_AFTER_MS);

@@ -6,10 +6,13 @@ import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.reconcile.ReconcileSettings;
+import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.server.TestCluster;
 import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.setup.ClusterInitializer;
+import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.store.StoreSettings;
+import com.caravel.adrollup.transport.Futures;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -18,7 +21,9 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A running cluster, with the requests that the billing and backup tests share. */
@@ -81,12 +86,31 @@ public final class BillingCluster implements AutoCloseable {
 
   /** Runs a reconciliation on central-1, which must have no errors. */
   JsonNode reconcile(boolean full) throws Exception {
+    JsonNode run = runReconciliation(full);
+    assertThat(run.get("errors")).isEmpty();
+    return run;
+  }
+
+  /** Runs a reconciliation on central-1, and returns its final status. */
+  JsonNode runReconciliation(boolean full) throws Exception {
     fetchJson("central-1", "/v1/reconciliation", Map.of("full", full));
     Callable<JsonNode> fetchRun =
         () -> fetchJson("central-1", "/v1/reconciliation", null).at("/runs/0");
     TestCluster.waitUntil(() -> fetchRun.call().hasNonNull("finished_at"));
-    assertThat(fetchRun.call().get("errors")).isEmpty();
+
     return fetchRun.call();
+  }
+
+  ShardStore getStore(String node) {
+    return nodes.getContext(node).getComponent(Replica.class).getStore();
+  }
+
+  /** Calls action on the node's event loop, and waits for its result. */
+  <T> void callStore(String node, Function<ShardStore, CompletableFuture<T>> action)
+      throws InterruptedException {
+    Futures.await(
+        Futures.composeOn(
+            nodes.getContext(node).getEnvironment().loop(), () -> action.apply(getStore(node))));
   }
 
   @Override

@@ -5,20 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.StreamId;
-import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.server.Features;
 import com.caravel.adrollup.server.TestCluster;
 import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.store.SnapshotDescriptor;
 import com.caravel.adrollup.store.version.Manifest;
 import com.caravel.adrollup.transport.Disk;
-import com.caravel.adrollup.transport.Futures;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -53,20 +50,21 @@ class ReconciliationTest {
   void repairsARowThatOnlyThePeersLack() throws Exception {
     EventBatch batch =
         EventBatch.of(List.of(BillingCluster.createEvent(-1, BillingCluster.MARCH_MS, 1)));
-    callFaultyNode(store -> store.fold(List.of(batch), Coverage.EMPTY, Map.of()));
+    cluster.callStore(FAULTY_NODE, store -> store.fold(List.of(batch), Coverage.EMPTY, Map.of()));
     assertRepaired("replica");
   }
 
   @Test
   void repairsARowThatACoverageClaims() throws Exception {
     compactFaultyNode();
-    Coverage coverage = getStore(FAULTY_NODE).getCoverage();
+    Coverage coverage = cluster.getStore(FAULTY_NODE).getCoverage();
     StreamId stream = coverage.getStreams().iterator().next();
-    callFaultyNode(
+    cluster.callStore(
+        FAULTY_NODE,
         store ->
             store.fold(
                 List.of(), coverage.with(stream, 0, coverage.getEndOffset(stream) + 1), Map.of()));
-    callFaultyNode(ShardStore::flush);
+    cluster.callStore(FAULTY_NODE, ShardStore::flush);
     cluster.nodes.stopNode(FAULTY_NODE);
     cluster.sendEvents(List.of(BillingCluster.createEvent(-2, BillingCluster.MARCH_MS, 1)));
     startFaultyNode();
@@ -128,8 +126,8 @@ class ReconciliationTest {
     waitUntilFolded();
     assertThat(cluster.reconcile(true).get("differences")).isEmpty();
     assertThat(cluster.reconcile(false).get("row_count").asLong()).isZero();
-    assertThat(getStore(FAULTY_NODE).getStatus().eventCount())
-        .isEqualTo(getStore("central-1").getStatus().eventCount())
+    assertThat(cluster.getStore(FAULTY_NODE).getStatus().eventCount())
+        .isEqualTo(cluster.getStore("central-1").getStatus().eventCount())
         .isBetween((long) EVENT_COUNT, EVENT_COUNT + 2L);
   }
 
@@ -150,7 +148,7 @@ class ReconciliationTest {
 
   private static Disk compactFaultyNode() throws Exception {
     waitUntilFolded();
-    callFaultyNode(ShardStore::compact);
+    cluster.callStore(FAULTY_NODE, ShardStore::compact);
     return cluster.nodes.getContext(FAULTY_NODE).getEnvironment().disk();
   }
 
@@ -160,20 +158,8 @@ class ReconciliationTest {
       TestCluster.waitUntil(
           () ->
               cluster.nodes.getContext(node).collectNotReadyReasons().isEmpty()
-                  && getStore(node).getCorruption() == null
-                  && getStore(node).getWatermarksMs().getOrDefault("east", 0L) > nowMs);
+                  && cluster.getStore(node).getCorruption() == null
+                  && cluster.getStore(node).getWatermarksMs().getOrDefault("east", 0L) > nowMs);
     }
-  }
-
-  private static <T> void callFaultyNode(Function<ShardStore, CompletableFuture<T>> action)
-      throws InterruptedException {
-    Futures.await(
-        Futures.composeOn(
-            cluster.nodes.getContext(FAULTY_NODE).getEnvironment().loop(),
-            () -> action.apply(getStore(FAULTY_NODE))));
-  }
-
-  private static ShardStore getStore(String node) {
-    return cluster.nodes.getContext(node).getComponent(Replica.class).getStore();
   }
 }

@@ -94,6 +94,11 @@ public final class PinnedSnapshot implements StoreSnapshot {
   }
 
   @Override
+  public Set<String> listRollupFiles(long fromMs, long toMs) {
+    return RollupSets.listRollupFiles(view, fromMs, toMs);
+  }
+
+  @Override
   public RowExport exportRows(ExportRequest request, @Nullable RowFilter filter) {
     return new ViewExport(view, request, filter);
   }

@@ -12,6 +12,7 @@ import com.caravel.adrollup.store.version.Partition;
 import com.caravel.adrollup.store.version.StoreView;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -37,6 +38,21 @@ final class RollupSets {
     // A purge removes an archived partition's raw rows before their rollups.
     sets.removeIf(set -> view.progress().retention().isPurged(set.advertiser()));
     return sets;
+  }
+
+  static Set<String> listRollupFiles(StoreView view, long fromMs, long toMs) {
+    Set<String> fileNames = new HashSet<>();
+    for (List<Partition> day : view.version().getDays(fromMs, toMs).values()) {
+      for (Partition partition : day) {
+        if (partition.rollups() != null
+            && !partition.hasExpired()
+            && partition.getMinTimeMs() < toMs
+            && partition.getMaxTimeMs() >= fromMs) {
+          fileNames.add(partition.rollups().getFile().getEntry().name());
+        }
+      }
+    }
+    return fileNames;
   }
 
   private static RollupSet createSet(

@@ -1,0 +1,91 @@
+package com.caravel.adrollup.reconcile;
+
+import com.caravel.adrollup.metadata.DocumentStore;
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.error.UnsupportedFormatException;
+import com.caravel.adrollup.model.topology.DataLoss;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.query.result.Timestamp;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The results of all log audits, stored as one replicated JSON document.
+ *
+ * @param deleted the batches that left their sites before an audit read them
+ * @param migrating whether audited comes from release 0.1.0, which removed deleted batches from it.
+ *     Until an audit has reached every site, deleted batches are added to it again.
+ */
+record AuditProgress(
+    int formatVersion,
+    long version,
+    Coverage audited,
+    List<UnauditedRange> deleted,
+    boolean migrating) {
+  private static final int FORMAT_VERSION = 1;
+  private static final String DOCUMENT_KIND = "log-audit";
+  private static final String DOCUMENT_NAME = "progress";
+  private static final String RELEASE_0_1_DOCUMENT_NAME = "cursor";
+
+  private record Release01Cursor(long version, Coverage audited) {}
+
+  static AuditProgress read(DocumentStore documents) throws IOException, InterruptedException {
+    byte[] content = documents.getDocument(DOCUMENT_KIND, DOCUMENT_NAME);
+    if (content != null) {
+      JsonNode document = Json.MAPPER.readTree(content);
+      int formatVersion = document.path("format_version").asInt();
+      if (formatVersion != FORMAT_VERSION) {
+        throw new UnsupportedFormatException(
+            "The log audit's document", formatVersion, FORMAT_VERSION);
+      }
+      return Json.MAPPER.treeToValue(document, AuditProgress.class);
+    }
+    byte[] cursor = documents.getDocument(DOCUMENT_KIND, RELEASE_0_1_DOCUMENT_NAME);
+    Coverage audited =
+        cursor == null
+            ? Coverage.EMPTY
+            : Json.fromBytes(ByteBuffer.wrap(cursor), Release01Cursor.class).audited();
+    return new AuditProgress(FORMAT_VERSION, 0, audited, List.of(), cursor != null);
+  }
+
+  void write(DocumentStore documents) throws IOException, InterruptedException {
+    documents.putDocument(DOCUMENT_KIND, DOCUMENT_NAME, version, Json.toBytes(this));
+  }
+
+  /** Returns the part of batches that is not audited, recorded as deleted, or declared lost. */
+  Coverage selectPending(Coverage batches, Topology topology) {
+    return Stream.concat(
+            deleted.stream().map(UnauditedRange::ranges),
+            topology.dataLosses().stream().map(DataLoss::ranges))
+        .reduce(batches.difference(audited), Coverage::difference);
+  }
+
+  /**
+   * Returns the next version.
+   *
+   * @param newlyDeleted pending batches that their sites no longer have
+   * @param complete whether no other batch remains pending
+   */
+  AuditProgress addResults(
+      Coverage newlyAudited, Coverage newlyDeleted, boolean complete, Timestamp now) {
+    Coverage allAudited = audited.union(newlyAudited);
+    if (migrating) {
+      return new AuditProgress(
+          FORMAT_VERSION, version + 1, allAudited.union(newlyDeleted), deleted, !complete);
+    }
+    List<UnauditedRange> allDeleted = new ArrayList<>();
+    for (UnauditedRange range : deleted) {
+      // A returning site node can still have batches that its peers have deleted.
+      Coverage remaining = range.ranges().difference(newlyAudited);
+      allDeleted.addAll(UnauditedRange.splitByGroup(remaining, range.reason(), range.detectedAt()));
+    }
+    allDeleted.addAll(
+        UnauditedRange.splitByGroup(newlyDeleted, UnauditedRange.Reason.DELETED, now));
+    return new AuditProgress(FORMAT_VERSION, version + 1, allAudited, allDeleted, false);
+  }
+}

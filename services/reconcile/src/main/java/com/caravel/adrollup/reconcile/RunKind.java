@@ -1,0 +1,17 @@
+package com.caravel.adrollup.reconcile;
+
+/** Why a reconciliation run was started. */
+public enum RunKind {
+  /** Postpones the recount of days that are open or still changing. */
+  SCHEDULED,
+  /** A statement waits, so the run soon continues without a node that answers nothing. */
+  STATEMENT,
+  /** An operator's run, which checks what has changed. */
+  INCREMENTAL,
+  /** An operator's run, which also repeats the checks that earlier runs completed. */
+  FULL;
+
+  long getSilenceTimeoutMs() {
+    return this == STATEMENT ? StatementGate.SILENCE_TIMEOUT_MS : ReconcileProtocol.TIMEOUT_MS;
+  }
+}

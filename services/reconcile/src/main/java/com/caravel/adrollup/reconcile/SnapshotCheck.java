@@ -1,0 +1,39 @@
+package com.caravel.adrollup.reconcile;
+
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.query.TimeRange;
+import com.caravel.adrollup.query.result.SnapshotWatermarks;
+import com.caravel.adrollup.store.StoreSnapshot;
+import com.caravel.adrollup.transport.Empty;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a snapshot must meet before a statement reads it. A replica that fails it refuses the query,
+ * which then goes to another replica.
+ *
+ * @param acceptedBatches the batches that are audited, or that the statement lists as unaudited
+ */
+record SnapshotCheck(
+    TimeRange range, Coverage acceptedBatches, Map<String, Long> minWatermarkMsByGroup)
+    implements SnapshotOperation.Read<Empty> {
+  Empty checkSnapshot(StoreSnapshot snapshot, VerifiedContents verified) {
+    minWatermarkMsByGroup.forEach(
+        (group, minWatermarkMs) -> {
+          if (snapshot.getWatermarksMs().getOrDefault(group, SnapshotWatermarks.NO_WATERMARK)
+              < minWatermarkMs) {
+            throw StatementGate.createError("the replica is behind on group=" + group);
+          }
+        });
+    if (!verified.containsRange(snapshot, range)
+        || !acceptedBatches.containsAll(verified.getSourceBatches(snapshot))) {
+      throw StatementGate.createError("the replica's rows have changed since they were verified");
+    }
+    return new Empty();
+  }
+
+  @Override
+  public Empty mergeResults(List<Empty> results) {
+    return new Empty();
+  }
+}
