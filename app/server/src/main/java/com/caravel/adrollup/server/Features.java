@@ -16,6 +16,7 @@ import com.caravel.adrollup.server.metadata.MetadataFeature;
 import com.caravel.adrollup.server.node.Feature;
 import com.caravel.adrollup.server.openapi.OpenApiFeature;
 import com.caravel.adrollup.server.query.QueryFeature;
+import com.caravel.adrollup.server.query.TimeZoneFeature;
 import com.caravel.adrollup.server.replica.ReplicaFeature;
 import com.caravel.adrollup.server.sitelog.SiteLogFeature;
 import com.caravel.adrollup.server.topology.TopologyFeature;
@@ -36,6 +37,7 @@ public final class Features {
           new TopologyFeature(),
           new MetadataFeature(),
           new DashboardFeature(),
+          new TimeZoneFeature(),
           new QueryFeature(),
           new BillingFeature(),
           new BackupFeature(),

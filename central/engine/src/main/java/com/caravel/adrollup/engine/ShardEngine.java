@@ -125,7 +125,7 @@ public final class ShardEngine {
       Cancellation cancellation,
       Priority priority) {
     CompletableFuture<PartialResult> report =
-        shardCount == 1
+        shardCount == 1 && !query.options().rowCount()
             ? CompletableFuture.completedFuture(GroupSelection.ofReport(maxRowCount))
                 .thenComposeAsync(selection -> fetcher.fetchGroups(0, selection), loop)
             : gatherer.gatherReport(

@@ -6,7 +6,12 @@ import com.caravel.adrollup.engine.scan.ScanSet;
 import com.caravel.adrollup.engine.scan.TimeIndex;
 import com.caravel.adrollup.engine.schedule.Job;
 import com.caravel.adrollup.engine.schedule.MemoryQuota;
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.query.Filter;
+import com.caravel.adrollup.model.query.QueryLimits;
 import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.model.query.ShiftedRange;
+import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.ScanRequest;
 import com.caravel.adrollup.store.ScanSource;
@@ -14,8 +19,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Asks a snapshot for the scans of a query. Thread-safe. */
 final class ShardPlanner {
@@ -59,17 +67,11 @@ final class ShardPlanner {
               BucketCache buckets = task == 0 ? firstBuckets : new BucketCache(query);
               scansByTask.set(
                   task,
-                  snapshot.planScans(
-                      new ScanRequest(
-                          query.advertiser(),
-                          startMs.applyAsLong(task),
-                          startMs.applyAsLong(task + 1),
-                          query.getRequiredDimensions(),
-                          query.getTimeGrains().isEmpty()
-                              ? ScanRequest.SINGLE_BUCKET
-                              : timeMs -> buckets.findBucket(timeMs).endMs(),
-                          query.rawOnly(),
-                          query.filter())));
+                  planScans(
+                      query,
+                      new TimeRange(startMs.applyAsLong(task), startMs.applyAsLong(task + 1)),
+                      buckets,
+                      snapshot));
               memory.reserve(BYTES_PER_SCAN * scansByTask.get(task).size());
             })
         .thenCompose(
@@ -93,5 +95,50 @@ final class ShardPlanner {
                 memory.close();
               }
             });
+  }
+
+  private static List<Scan> planScans(
+      ReportQuery query, TimeRange taskRange, BucketCache buckets, ScanSource snapshot) {
+    List<TimeRange> ranges =
+        query.shift() == null
+            ? List.of(taskRange)
+            : new ShiftedRange(query).listMatchedRanges(taskRange);
+    Set<Dimension> dimensions = query.getRequiredDimensions();
+    LongUnaryOperator bucketEnd =
+        query.getTimeGrains().isEmpty()
+            ? ScanRequest.SINGLE_BUCKET
+            : timeMs -> buckets.findBucket(timeMs).endMs();
+    // A rollup row adds the amounts of all event types.
+    boolean rawOnly = query.rawOnly() || query.readsEventType();
+    List<Scan> scans = new ArrayList<>();
+    for (Long advertiser : listAdvertisers(query)) {
+      for (TimeRange range : ranges) {
+        scans.addAll(
+            snapshot.planScans(
+                new ScanRequest(
+                    advertiser,
+                    range.fromMs(),
+                    range.toMs(),
+                    dimensions,
+                    bucketEnd,
+                    rawOnly,
+                    query.filter())));
+      }
+    }
+    return scans;
+  }
+
+  /** Returns the only advertisers that can match {@code query}, or a single null for all. */
+  private static List<? extends @Nullable Long> listAdvertisers(ReportQuery query) {
+    if (query.advertiser() == null) {
+      for (Filter conjunct : query.filter().getConjuncts()) {
+        if (conjunct instanceof Filter.IdIn ids
+            && ids.dimension() == Dimension.ADVERTISER
+            && ids.values().size() <= QueryLimits.MAX_ADVERTISERS) {
+          return ids.values();
+        }
+      }
+    }
+    return Collections.<@Nullable Long>singletonList(query.advertiser());
   }
 }

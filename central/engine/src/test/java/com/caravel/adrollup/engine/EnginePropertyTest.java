@@ -7,8 +7,10 @@ import com.caravel.adrollup.engine.aggregate.Resources;
 import com.caravel.adrollup.engine.aggregate.Tuning;
 import com.caravel.adrollup.engine.gather.ReportGatherer;
 import com.caravel.adrollup.engine.gather.ShardFetcher;
+import com.caravel.adrollup.engine.result.KeyColumn;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.PartialResultCodec;
+import com.caravel.adrollup.engine.result.TextColumn;
 import com.caravel.adrollup.engine.schedule.Cancellation;
 import com.caravel.adrollup.engine.schedule.Priority;
 import com.caravel.adrollup.model.Json;
@@ -344,15 +346,13 @@ class EnginePropertyTest {
       ObjectNode target = rows.addObject();
       for (int keyIndex = 0; keyIndex < query.groupBy().size(); keyIndex++) {
         GroupKey key = query.groupBy().get(keyIndex);
+        KeyColumn column = report.getKeyColumn(keyIndex);
         switch (key) {
           case TimeGrain grain when !grain.isCyclic() ->
               target.put(
                   key.getFieldName(),
-                  Instant.ofEpochMilli(report.getLongKey(keyIndex, row))
-                      .atZone(query.timeZone())
-                      .toOffsetDateTime()
-                      .toString());
-          case DimensionKey(Dimension dimension) when !dimension.isNumeric() ->
+                  query.timeZone().toOffsetTime(report.getLongKey(keyIndex, row)).toString());
+          case GroupKey _ when column instanceof TextColumn ->
               target.put(
                   key.getFieldName(),
                   new String(report.getTextKey(keyIndex, row), StandardCharsets.UTF_8));

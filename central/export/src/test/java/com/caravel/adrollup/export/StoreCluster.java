@@ -12,9 +12,14 @@ import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.query.QueryService;
 import com.caravel.adrollup.query.output.NdjsonRowWriter;
+import com.caravel.adrollup.query.output.ReportMetadata;
+import com.caravel.adrollup.query.output.ReportNames;
 import com.caravel.adrollup.query.output.RowWriter;
+import com.caravel.adrollup.query.result.Completeness;
 import com.caravel.adrollup.query.result.Report;
 import com.caravel.adrollup.query.result.ReportRow;
+import com.caravel.adrollup.query.result.ReportStats;
+import com.caravel.adrollup.query.result.ReportSummary;
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.store.FoldResult;
 import com.caravel.adrollup.store.ShardStore;
@@ -89,9 +94,26 @@ public final class StoreCluster {
     return ReportQueryParser.parseQuery(createRequest(fields));
   }
 
+  /** Returns the metadata of a partial answer whose rows are not marked. */
+  public static ReportMetadata createMetadata(ReportQuery query) throws IOException {
+    Completeness completeness =
+        new Completeness(Completeness.Status.PARTIAL, null, null, List.of(), List.of());
+    return ReportMetadata.of(
+        new Report(
+            query,
+            List.of(),
+            false,
+            0,
+            ReportSummary.EMPTY,
+            completeness,
+            new ReportStats(0, 0, 0, 0)),
+        ReportNames.NONE,
+        true);
+  }
+
   public static String formatRows(ReportQuery query, List<ReportRow> rows) throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
-    RowWriter writer = new NdjsonRowWriter(query, output);
+    RowWriter writer = new NdjsonRowWriter(createMetadata(query), output);
     writer.writeRows(rows);
     writer.finishOutput();
     return output.toString(StandardCharsets.UTF_8);

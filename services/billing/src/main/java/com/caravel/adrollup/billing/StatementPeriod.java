@@ -29,7 +29,7 @@ public record StatementPeriod(
     return new StatementPeriod(
         new Timestamp(selection.fromMs()),
         new Timestamp(selection.toMs()),
-        selection.timeZone().getId(),
+        selection.timeZone().id(),
         selection.advertiser(),
         previous.isPresent() ? previous.asText() : null);
   }

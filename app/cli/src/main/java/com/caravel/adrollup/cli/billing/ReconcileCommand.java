@@ -55,8 +55,8 @@ public final class ReconcileCommand implements Callable<Integer> {
         Json.MAPPER
             .createObjectNode()
             .put("full", full)
-            .put("from", TimeArguments.parseTime(command, from, "UTC").toString())
-            .put("to", TimeArguments.parseTime(command, to, "UTC").toString());
+            .put("from", TimeArguments.formatRequestTime(command, from))
+            .put("to", TimeArguments.formatRequestTime(command, to));
     RunStatus run;
     try (ApiClient client = connection.createCentralClient()) {
       run =

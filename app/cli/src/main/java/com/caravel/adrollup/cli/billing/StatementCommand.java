@@ -74,8 +74,8 @@ public final class StatementCommand {
     ObjectNode body =
         Json.MAPPER
             .createObjectNode()
-            .put("from", TimeArguments.parseTime(command, from, timeZone).toString())
-            .put("to", TimeArguments.parseTime(command, to, timeZone).toString())
+            .put("from", TimeArguments.formatRequestTime(command, from))
+            .put("to", TimeArguments.formatRequestTime(command, to))
             .put("time_zone", timeZone)
             .put("advertiser", advertiser)
             .put("previous", previous);

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.cli.export;
 
 import com.caravel.adrollup.cli.ConnectionOptions;
+import com.caravel.adrollup.cli.query.PartialOption;
 import com.caravel.adrollup.cli.query.ReportPrinter;
 import com.caravel.adrollup.cli.query.SelectionOptions;
 import com.caravel.adrollup.client.ApiClient;
@@ -48,6 +49,7 @@ public final class RawCommand implements Callable<Integer> {
   private @Nullable Integer limit;
 
   @Mixin private SelectionOptions selection;
+  @Mixin private PartialOption partial;
   @Mixin private ConnectionOptions connection;
 
   @Override
@@ -86,6 +88,7 @@ public final class RawCommand implements Callable<Integer> {
       if (!page.at("/completeness/status").asText().equals(lastStatus)) {
         lastStatus = page.at("/completeness/status").asText();
         ReportPrinter.printCompleteness(page.path("completeness"), errorOutput);
+        partial.checkStatus(lastStatus);
       }
       printItems(page.path(listName));
       remainingCount -= page.path(listName).size();

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.cli.export;
 
+import com.caravel.adrollup.cli.query.PartialOption;
 import com.caravel.adrollup.cli.query.ReportPrinter;
 import com.caravel.adrollup.client.ApiClient;
 import com.caravel.adrollup.client.ApiRequest;
@@ -15,6 +16,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -24,7 +26,8 @@ import picocli.CommandLine.Spec;
  * The options and steps for saving an asynchronous report. The file appears only when it is whole.
  */
 final class ReportDownload {
-  private static final List<String> FORMATS = List.of("csv", "ndjson", "parquet");
+  private static final List<String> FORMATS = List.of("csv", "ndjson", "parquet", "xlsx");
+  private static final List<String> FORMATS_WITH_COMPLETENESS = List.of("parquet", "xlsx");
   private static final long POLL_INTERVAL_MS = 500;
   private static final int MAX_ATTEMPTS = 3;
 
@@ -35,11 +38,14 @@ final class ReportDownload {
       names = "--output",
       required = true,
       paramLabel = "FILE",
-      description = "A file whose name ends in .csv, .ndjson or .parquet.")
+      description =
+          "A file whose name ends in .csv, .ndjson, .parquet or, for spreadsheets, .xlsx.")
   private Path outputFile;
 
   @Option(names = "--overwrite", description = "Replace the file if it exists.")
   private boolean overwrite;
+
+  @Mixin private PartialOption partial = new PartialOption();
 
   static String getReportPath(String reportId) {
     return "/v1/reports/" + URLEncoder.encode(reportId, StandardCharsets.UTF_8);
@@ -47,7 +53,7 @@ final class ReportDownload {
 
   void checkOptions() {
     if (!FORMATS.contains(getFormat())) {
-      throw createOutputError("does not end in .csv, .ndjson or .parquet");
+      throw createOutputError("does not end in .csv, .ndjson, .parquet or .xlsx");
     }
     if (!Files.isDirectory(outputFile.resolveSibling("."))) {
       throw createOutputError("is not in an existing directory");
@@ -61,11 +67,18 @@ final class ReportDownload {
   void downloadReport(ApiClient client, String reportId) throws IOException, InterruptedException {
     for (int attempt = 1; ; attempt++) {
       JsonNode status = waitUntilSucceeded(client, reportId);
+      if (!FORMATS_WITH_COMPLETENESS.contains(getFormat())) {
+        partial.checkStatus(status.at("/completeness/status").asText());
+      }
       try {
         saveFile(
             client,
-            "%s/download?format=%s&run_id=%s"
-                .formatted(getReportPath(reportId), getFormat(), status.path("run_id").asText()));
+            "%s/download?format=%s&run_id=%s&allow_partial=%b"
+                .formatted(
+                    getReportPath(reportId),
+                    getFormat(),
+                    status.path("run_id").asText(),
+                    partial.allowsPartial()));
         printSummary(status);
         return;
       } catch (IOException e) {
@@ -127,6 +140,7 @@ final class ReportDownload {
         outputFile,
         status.path("row_count"),
         status.path("truncated").asBoolean() ? " (truncated by the limit)" : "");
+    ReportPrinter.printSummary(status, output);
     ReportPrinter.printCompleteness(status.path("completeness"), output);
   }
 

@@ -30,6 +30,7 @@ public final class QueryCommand implements Callable<Integer> {
 
   @Spec private CommandSpec command;
   @Mixin private ReportRequestOptions report;
+  @Mixin private PartialOption partial;
   @Mixin private ConnectionOptions connection;
 
   @Option(
@@ -41,7 +42,10 @@ public final class QueryCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     ApiRequest request =
-        ApiRequest.of("POST", "/v1/query").withJsonBody(report.createRequest()).asIdempotent();
+        ApiRequest.of(
+                "POST", partial.allowsPartial() ? "/v1/query?allow_partial=true" : "/v1/query")
+            .withJsonBody(report.createRequest())
+            .asIdempotent();
     try (ApiClient client = connection.createCentralClient()) {
       switch (format) {
         case TABLE ->
@@ -57,9 +61,12 @@ public final class QueryCommand implements Callable<Integer> {
     return CommandLine.ExitCode.OK;
   }
 
-  private static void printCsv(HttpResponse<InputStream> response) throws IOException {
-    copyBody(response);
-    ReportPrinter.printCompletenessHeaders(response.headers());
+  private void printCsv(HttpResponse<InputStream> response) throws IOException {
+    try (var _ = response.body()) {
+      ReportPrinter.printCompletenessHeaders(response.headers());
+      partial.checkStatus(response.headers().firstValue("Adrollup-Status").orElse("partial"));
+      copyBody(response);
+    }
   }
 
   private static void copyBody(HttpResponse<InputStream> response) throws IOException {

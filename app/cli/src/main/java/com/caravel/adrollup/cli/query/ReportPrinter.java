@@ -1,9 +1,13 @@
 package com.caravel.adrollup.cli.query;
 
+import com.caravel.adrollup.model.Json;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.PrintWriter;
 import java.net.http.HttpHeaders;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /** Prints a report and its completeness for a person. */
 public final class ReportPrinter {
@@ -27,13 +31,45 @@ public final class ReportPrinter {
   }
 
   public static void printReport(JsonNode report, PrintWriter output) {
-    TextTable.printRows(report.path("rows"), output);
+    printRows(report.path("rows").valueStream(), output);
+    printSummary(report, output);
     output.printf(
-        "%nrows: %d%s, in %s ms%n",
+        "%nrows: %d%s%s, in %s ms%n",
         report.path("rows").size(),
+        report.has("row_count") ? " of " + report.get("row_count") : "",
         report.path("truncated").asBoolean() ? " (truncated by the limit)" : "",
         report.at("/stats/elapsed_ms"));
     printCompleteness(report.path("completeness"), output);
+  }
+
+  /** Prints the totals and the comparison of {@code report}, if it has them. */
+  public static void printSummary(JsonNode report, PrintWriter output) {
+    if (report.has("totals")) {
+      output.printf("%ntotals:%n");
+      printRows(Stream.of(report.get("totals")), output);
+    }
+    if (report.has("comparison")) {
+      output.printf(
+          "%nprevious: from %s to %s%n",
+          report.at("/comparison/from").asText(), report.at("/comparison/to").asText());
+    }
+    if (!report.at("/comparison/unmatched").isEmpty()) {
+      output.println("previous times without a counterpart, which are in no row:");
+      TextTable.printRows(report.at("/comparison/unmatched"), output);
+    }
+  }
+
+  /** Prints {@code rows} with a column for each previous value, as in CSV. */
+  private static void printRows(Stream<JsonNode> rows, PrintWriter output) {
+    ArrayNode flatRows = Json.MAPPER.createArrayNode();
+    rows.forEach(
+        row -> {
+          ObjectNode flatRow = flatRows.addObject().setAll((ObjectNode) row);
+          flatRow.remove("previous");
+          row.path("previous")
+              .forEachEntry((metric, value) -> flatRow.set("previous_" + metric, value));
+        });
+    TextTable.printRows(flatRows, output);
   }
 
   public static void printCompleteness(JsonNode completeness, PrintWriter output) {

@@ -21,13 +21,15 @@ public final class ReportRequestOptions {
       Pattern.compile("(\\w+) *(>=|<=|!=|=|>|<) *(-?\\d+(?:\\.\\d+)?)");
   private static final Pattern SORT_KEY = Pattern.compile("(\\w+)(?::(asc|desc))?");
 
+  private static final Pattern COMPARISON = Pattern.compile("previous_period|([^,]+),([^,]+)");
+
   @Mixin private SelectionOptions selection = new SelectionOptions();
 
   @Option(
       names = "--group-by",
       split = ",",
       paramLabel = "KEY",
-      description = "Dimensions, and hour, day, week or month.")
+      description = "Dimensions; hour, day, week, month or quarter; day_of_week; hour_of_day.")
   private List<String> groupBy = new ArrayList<>();
 
   @Option(
@@ -53,6 +55,27 @@ public final class ReportRequestOptions {
   @Option(names = "--limit", paramLabel = "N", description = "Maximum number of rows.")
   private @Nullable Integer limit;
 
+  @Option(names = "--offset", paramLabel = "N", description = "Number of rows to skip.")
+  private @Nullable Integer offset;
+
+  @Option(names = "--row-count", description = "Count the rows before --offset and --limit.")
+  private @Nullable Boolean rowCount;
+
+  @Option(names = "--totals", description = "Add the metrics of all matching events.")
+  private @Nullable Boolean totals;
+
+  @Option(
+      names = "--compare",
+      paramLabel = "previous_period|FROM,TO",
+      description = "Add each row's metrics in another range.")
+  private @Nullable String comparison;
+
+  @Option(names = "--names", description = "Add the catalog's name beside each id.")
+  private @Nullable Boolean names;
+
+  @Option(names = "--week-start", paramLabel = "DAY", description = "Default: monday.")
+  private @Nullable String weekStart;
+
   @Option(names = "--source", paramLabel = "raw", description = "Recount from raw rows.")
   private @Nullable String source;
 
@@ -65,7 +88,26 @@ public final class ReportRequestOptions {
     setField(request, "order_by", sortKeys.stream().map(this::parseSortKey).toList());
     setField(request, "limit", limit);
     setField(request, "source", source);
+    setField(request, "offset", offset);
+    setField(request, "row_count", rowCount);
+    setField(request, "totals", totals);
+    setField(request, "compare", comparison == null ? null : parseComparison(comparison));
+    setField(request, "names", names);
+    setField(request, "week_start", weekStart);
     return request;
+  }
+
+  private Object parseComparison(String text) {
+    Matcher match =
+        selection.matchOption(
+            "--compare", text, COMPARISON, "previous_period or 2026-01-01,2026-02-01");
+    return match.group(1) == null
+        ? text
+        : Map.of(
+            "from",
+            selection.formatTime(match.group(1)),
+            "to",
+            selection.formatTime(match.group(2)));
   }
 
   private Map<String, Object> parseCondition(String text) {

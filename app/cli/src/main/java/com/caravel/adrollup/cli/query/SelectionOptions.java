@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -47,9 +46,10 @@ public final class SelectionOptions {
 
   @Option(
       names = "--advertiser",
+      split = ",",
       paramLabel = "ID",
-      description = "Default: all advertisers, which needs the billing scope.")
-  private @Nullable Long advertiser;
+      description = "One or more. Default: all advertisers, which needs the billing scope.")
+  private List<Long> advertisers = new ArrayList<>();
 
   @Option(
       names = "--from",
@@ -64,7 +64,7 @@ public final class SelectionOptions {
       names = "--time-zone",
       paramLabel = "ZONE",
       description = "IANA zone of time buckets, and of times without an offset. Default: UTC.")
-  private @Nullable ZoneId timeZone;
+  private @Nullable String timeZone;
 
   @Option(
       names = "--filter",
@@ -72,6 +72,9 @@ public final class SelectionOptions {
       description =
           "DIMENSION=A,B (in), !=A,B (not in), ^=TEXT (starts with) or ~=TEXT (contains). A and B are quoted as in CSV. Repeatable.")
   private List<String> filters = new ArrayList<>();
+
+  @Option(names = "--ignore-case", description = "Match the strings of --filter in any case.")
+  private boolean ignoresCase;
 
   @Option(names = "--require-complete", description = "Fail unless the status is complete.")
   private @Nullable Boolean requireComplete;
@@ -88,8 +91,8 @@ public final class SelectionOptions {
   /** Returns the request body. The server validates names and values. */
   public ObjectNode createRequest() throws IOException {
     ObjectNode request = readRequestFile();
-    setField(request, "time_zone", timeZone == null ? null : timeZone.getId());
-    setField(request, "advertiser", advertiser);
+    setField(request, "time_zone", timeZone);
+    setField(request, "advertiser", advertisers.size() == 1 ? advertisers.getFirst() : advertisers);
     setTime(request, "from", from);
     setTime(request, "to", to == null && !request.has("to") ? "now" : to);
     setTime(request, "min_watermark", minWatermark);
@@ -120,9 +123,8 @@ public final class SelectionOptions {
       throw new ParameterException(command.commandLine(), "filters in --request must be an array");
     }
     for (String filter : filters) {
-      request
-          .withArrayProperty("filters")
-          .add(Json.MAPPER.<ObjectNode>valueToTree(parseFilter(filter)));
+      ObjectNode json = Json.MAPPER.valueToTree(parseFilter(filter));
+      request.withArrayProperty("filters").add(ignoresCase ? json.put("ignore_case", true) : json);
     }
   }
 
@@ -182,12 +184,13 @@ public final class SelectionOptions {
     return match;
   }
 
+  String formatTime(String text) {
+    return TimeArguments.formatRequestTime(command, text);
+  }
+
   private void setTime(ObjectNode request, String field, @Nullable String text) {
     if (text != null) {
-      request.put(
-          field,
-          TimeArguments.parseTime(command, text, request.path("time_zone").asText("UTC"))
-              .toString());
+      request.put(field, formatTime(text));
     }
   }
 

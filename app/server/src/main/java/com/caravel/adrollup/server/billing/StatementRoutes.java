@@ -6,6 +6,7 @@ import com.caravel.adrollup.billing.StatementRow;
 import com.caravel.adrollup.billing.StatementService;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.query.RequestValue;
+import com.caravel.adrollup.model.time.Zone;
 import com.caravel.adrollup.query.output.ReportHeaders;
 import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.http.Exchange;
@@ -17,7 +18,6 @@ import java.io.OutputStreamWriter;
 import java.io.Writer;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -80,7 +80,7 @@ record StatementRoutes(StatementService statements) {
     StatementService.Adjustments adjustments =
         statements.computeAdjustments(
             exchange.getPathParameter("id"),
-            minWatermark.isPresent() ? minWatermark.asTimeMs(ZoneOffset.UTC) : null);
+            minWatermark.isPresent() ? minWatermark.asTimeMs(Zone.UTC) : null);
     if (prefersCsv(exchange)) {
       ReportHeaders.createCompletenessHeaders(adjustments.completeness())
           .forEach(exchange::setHeader);

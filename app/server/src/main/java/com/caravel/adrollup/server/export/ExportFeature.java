@@ -8,6 +8,7 @@ import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.query.QueryService;
 import com.caravel.adrollup.server.node.Feature;
 import com.caravel.adrollup.server.node.NodeContext;
+import com.caravel.adrollup.server.query.ReportRequests;
 import com.caravel.adrollup.server.query.ResponseMemory;
 import java.io.IOException;
 import java.util.List;
@@ -28,8 +29,10 @@ public final class ExportFeature implements Feature {
     RawEventService rawEvents = new RawEventService(node.getEnvironment().loop(), queries);
     AsyncReportService reports = new AsyncReportService(node.getEnvironment(), queries);
     node.addComponent(RawEventService.class, rawEvents);
-    RawRoutes.addRoutes(node.getRouter(), rawEvents);
-    new ReportRoutes(reports, node.getComponent(ResponseMemory.class)).addRoutes(node.getRouter());
+    ReportRequests requests = node.getComponent(ReportRequests.class);
+    RawRoutes.addRoutes(node.getRouter(), requests, rawEvents);
+    new ReportRoutes(reports, requests, node.getComponent(ResponseMemory.class))
+        .addRoutes(node.getRouter());
     node.getMetrics()
         .addSource(
             sink ->

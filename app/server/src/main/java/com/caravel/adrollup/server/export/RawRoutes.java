@@ -8,6 +8,7 @@ import com.caravel.adrollup.query.result.Timestamp;
 import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.http.Router;
 import com.caravel.adrollup.server.query.QueryRoutes;
+import com.caravel.adrollup.server.query.ReportRequests;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Map;
@@ -22,21 +23,25 @@ final class RawRoutes {
 
   private RawRoutes() {}
 
-  static void addRoutes(Router router, RawEventService service) {
-    addListRoute(router, "events", service::listEvents);
-    addListRoute(router, "conflicts", service::listConflicts);
-    addListRoute(router, "repeated_ids", service::listRepeatedIds);
+  static void addRoutes(Router router, ReportRequests requests, RawEventService service) {
+    addListRoute(router, requests, "events", service::listEvents);
+    addListRoute(router, requests, "conflicts", service::listConflicts);
+    addListRoute(router, requests, "repeated_ids", service::listRepeatedIds);
   }
 
   private static <T> void addListRoute(
-      Router router, String name, Function<RawRequest, CompletableFuture<RawPage<T>>> pageReader) {
+      Router router,
+      ReportRequests requests,
+      String name,
+      Function<RawRequest, CompletableFuture<RawPage<T>>> pageReader) {
     router.addRoute(
         "POST",
         "/v1/raw/" + name,
         Scope.REPORT,
         exchange -> {
-          RawRequest request = RawRequest.parse(QueryRoutes.readRequest(exchange));
-          exchange.getPrincipal().checkAdvertiser(request.query().advertiser());
+          RawRequest request =
+              RawRequest.parse(QueryRoutes.readRequest(exchange), requests.createContext(exchange));
+          ReportRequests.checkAccess(exchange, request.query());
           RawPage<T> page = exchange.awaitResult(pageReader.apply(request));
           JsonNode items = Json.MAPPER.valueToTree(page.items());
           formatEventFields(items, request.query().options().integersAsStrings());

@@ -8,18 +8,18 @@ import com.caravel.adrollup.export.report.ResultSummary;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.query.FieldNames;
 import com.caravel.adrollup.model.query.ReportQuery;
-import com.caravel.adrollup.model.query.ReportQueryParser;
 import com.caravel.adrollup.model.query.RequestValue;
 import com.caravel.adrollup.query.output.JsonReportWriter;
 import com.caravel.adrollup.query.output.ReportHeaders;
+import com.caravel.adrollup.query.output.ReportMetadata;
 import com.caravel.adrollup.query.output.RowWriter;
-import com.caravel.adrollup.query.result.Report;
 import com.caravel.adrollup.query.result.ReportRow;
 import com.caravel.adrollup.query.result.Timestamp;
 import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.http.Exchange;
 import com.caravel.adrollup.server.http.Router;
 import com.caravel.adrollup.server.query.QueryRoutes;
+import com.caravel.adrollup.server.query.ReportRequests;
 import com.caravel.adrollup.server.query.ResponseMemory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -38,7 +38,7 @@ final class ReportRoutes {
   private static final int MAX_PAGE_ROWS = 50_000;
   private static final int PAGE_BYTES_PER_ROW = 200;
   private static final long TEXT_DOWNLOAD_BYTES = 1 << 20;
-  private static final long PARQUET_DOWNLOAD_BYTES = 32 << 20;
+  private static final long BINARY_DOWNLOAD_BYTES = 32 << 20;
   private static final Pattern CURSOR_PATTERN = Pattern.compile("([0-9a-f]{16})-(\\d{1,18})");
   private static final Map<String, ExportFormat> FORMATS_BY_NAME =
       FieldNames.indexByName(List.of(ExportFormat.values()), ExportFormat::getExtension);
@@ -46,12 +46,14 @@ final class ReportRoutes {
       FieldNames.indexByName(List.of(ExportFormat.values()), ExportFormat::getMediaType);
 
   private final AsyncReportService service;
+  private final ReportRequests requests;
   private final ResponseMemory responseMemory;
 
   /** A position in the rows of the run {@code runId}, or of any run if that is null. */
   private record Cursor(@Nullable String runId, long rowIndex) {}
 
-  ReportRoutes(AsyncReportService service, ResponseMemory responseMemory) {
+  ReportRoutes(AsyncReportService service, ReportRequests requests, ResponseMemory responseMemory) {
+    this.requests = requests;
     this.service = service;
     this.responseMemory = responseMemory;
   }
@@ -69,8 +71,7 @@ final class ReportRoutes {
   }
 
   private void submitReport(Exchange exchange) throws IOException, InterruptedException {
-    ReportQuery query = ReportQueryParser.parseQuery(QueryRoutes.readRequest(exchange));
-    exchange.getPrincipal().checkAdvertiser(query.advertiser());
+    ReportQuery query = requests.parseReport(exchange, QueryRoutes.readRequest(exchange));
     ReportStatus status = exchange.awaitResult(service.submitReport(query));
     exchange.setHeader("Location", "/v1/reports/" + status.descriptor().id());
     exchange.sendJson(202, createDocument(status));
@@ -100,23 +101,25 @@ final class ReportRoutes {
           .limit(endRow - rowIndex)
           .forEach(rows::add);
     }
+    ReportMetadata metadata = createMetadata(status, false);
     Map<String, @Nullable String> extraFields = new HashMap<>();
     extraFields.put("next_cursor", endRow < rowCount ? status.runId() + "-" + endRow : null);
     responseMemory.sendResponse(
         exchange,
         (long) PAGE_BYTES_PER_ROW * rows.size(),
         "application/json",
-        output -> JsonReportWriter.writeReport(createReport(status, rows), extraFields, output));
+        output -> JsonReportWriter.writeReport(metadata, rows, extraFields, output));
   }
 
   private void sendFile(Exchange exchange) throws IOException, InterruptedException {
-    exchange.checkQueryParameters("format", "run_id");
+    exchange.checkQueryParameters("format", "run_id", ReportRequests.ALLOW_PARTIAL);
     ExportFormat format = selectFormat(exchange);
     String runId = exchange.getQueryParameter("run_id");
     ReportStatus status = findReport(exchange, runId);
     long rowCount = status.requireResult(runId).rowCount();
-    Report report = createReport(status, List.of());
-    ReportHeaders.createHeaders(report).forEach(exchange::setHeader);
+    format.checkRowCount(rowCount);
+    ReportMetadata metadata = createMetadata(status, ReportRequests.allowsPartial(exchange));
+    ReportHeaders.createHeaders(metadata).forEach(exchange::setHeader);
     exchange.setHeader("Adrollup-Row-Count", Long.toString(rowCount));
     exchange.setHeader(
         "Content-Disposition",
@@ -124,10 +127,12 @@ final class ReportRoutes {
             .formatted(status.descriptor().id(), format.getExtension()));
     responseMemory.sendResponse(
         exchange,
-        format == ExportFormat.PARQUET ? PARQUET_DOWNLOAD_BYTES : TEXT_DOWNLOAD_BYTES,
+        format == ExportFormat.PARQUET || format == ExportFormat.XLSX
+            ? BINARY_DOWNLOAD_BYTES
+            : TEXT_DOWNLOAD_BYTES,
         format.getContentType(),
         output -> {
-          RowWriter writer = format.createWriter(report.query(), report.completeness(), output);
+          RowWriter writer = format.createWriter(metadata, output);
           long rowIndex = 0;
           while (rowIndex < rowCount) {
             List<ReportRow> rows = exchange.awaitResult(service.readRows(status, rowIndex));
@@ -165,15 +170,18 @@ final class ReportRoutes {
     return new Cursor(matcher.group(1), Long.parseLong(matcher.group(2)));
   }
 
-  private static Report createReport(ReportStatus status, List<ReportRow> rows) {
+  private ReportMetadata createMetadata(ReportStatus status, boolean allowsPartial)
+      throws IOException, InterruptedException {
     ResultSummary result = status.requireResult(null);
-    return new Report(
-        status.descriptor().parseLayout(),
-        rows,
+    ReportQuery layout = status.descriptor().parseLayout();
+    return new ReportMetadata(
+        layout,
+        result.summary(),
         result.truncated(),
-        null,
         result.completeness(),
-        result.stats());
+        result.stats(),
+        requests.readNames(layout),
+        allowsPartial);
   }
 
   private static ObjectNode createDocument(ReportStatus status) {
@@ -187,8 +195,18 @@ final class ReportRoutes {
             .put("run_id", status.runId())
             .putPOJO("submitted_at", new Timestamp(descriptor.submittedAtMs()))
             .putPOJO("expires_at", new Timestamp(descriptor.expiresAtMs()));
-    if (status.result() != null) {
-      document.setAll(Json.MAPPER.<ObjectNode>valueToTree(status.result()));
+    ResultSummary result = status.result();
+    if (result != null) {
+      document.setAll(result.summary());
+      result
+          .summary()
+          .optional("row_count")
+          .ifPresent(count -> document.set("total_row_count", count));
+      document
+          .put("row_count", result.rowCount())
+          .put("truncated", result.truncated())
+          .putPOJO("completeness", result.completeness())
+          .putPOJO("stats", result.stats());
     }
     return status.error() == null ? document : document.putPOJO("error", status.error());
   }

@@ -41,8 +41,9 @@ public final class MetadataFeature implements Feature {
                 ? Optional.empty()
                 : Optional.of(
                     "Statements and the catalog are not yet copied from the other central nodes"));
-    addCatalogRoutes(
-        node.getRouter(), new AdvertiserCatalog(documents, node.getEnvironment().clock()));
+    AdvertiserCatalog catalog = new AdvertiserCatalog(documents, node.getEnvironment().clock());
+    node.addComponent(AdvertiserCatalog.class, catalog);
+    addCatalogRoutes(node.getRouter(), catalog);
   }
 
   private static void addCatalogRoutes(Router router, AdvertiserCatalog catalog) {

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.server.query;
 
+import com.caravel.adrollup.metadata.catalog.AdvertiserCatalog;
 import com.caravel.adrollup.model.settings.Setting;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.query.QueryService;
@@ -16,8 +17,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Interactive reports on central nodes. Adds the components QueryService and {@link
- * ResponseMemory}.
+ * Interactive reports on central nodes. Adds the components QueryService, {@link ReportRequests}
+ * and {@link ResponseMemory}.
  */
 public final class QueryFeature implements Feature {
   private static final Logger LOGGER = LoggerFactory.getLogger(QueryFeature.class);
@@ -41,7 +42,11 @@ public final class QueryFeature implements Feature {
     ResponseMemory responseMemory = new ResponseMemory(Runtime.getRuntime().maxMemory() / 4);
     node.addComponent(QueryService.class, service);
     node.addComponent(ResponseMemory.class, responseMemory);
-    new QueryRoutes(service, responseMemory).addRoutes(node.getRouter());
+    ReportRequests requests =
+        new ReportRequests(
+            node.getComponent(AdvertiserCatalog.class), node.getEnvironment().clock());
+    node.addComponent(ReportRequests.class, requests);
+    new QueryRoutes(service, responseMemory, requests).addRoutes(node.getRouter());
     node.addStatusSection("query", () -> service.fetchStatus().join());
     node.getMetrics().addSource(sink -> addMetrics(service.fetchStatus().join(), sink));
     // Otherwise queries would arrive between the end of the catch-up and the next poll.

@@ -6,12 +6,13 @@ import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.QueryLimits;
 import com.caravel.adrollup.model.query.ReportQuery;
-import com.caravel.adrollup.model.query.ReportQueryParser;
 import com.caravel.adrollup.model.query.RequestValue;
 import com.caravel.adrollup.query.QueryService;
 import com.caravel.adrollup.query.output.CsvRowWriter;
 import com.caravel.adrollup.query.output.JsonReportWriter;
 import com.caravel.adrollup.query.output.ReportHeaders;
+import com.caravel.adrollup.query.output.ReportMetadata;
+import com.caravel.adrollup.query.output.ReportNames;
 import com.caravel.adrollup.query.output.RowWriter;
 import com.caravel.adrollup.query.report.SuggestionParser;
 import com.caravel.adrollup.query.result.Report;
@@ -29,15 +30,21 @@ public final class QueryRoutes {
 
   private final QueryService service;
   private final ResponseMemory responseMemory;
+  private final ReportRequests requests;
 
-  QueryRoutes(QueryService service, ResponseMemory responseMemory) {
+  QueryRoutes(QueryService service, ResponseMemory responseMemory, ReportRequests requests) {
+    this.requests = requests;
     this.service = service;
     this.responseMemory = responseMemory;
   }
 
-  /** Reads the JSON body of a request that selects events. */
-  public static RequestValue readRequest(Exchange exchange) throws IOException {
-    exchange.checkQueryParameters();
+  /**
+   * Reads the JSON body of a request that selects events, and may have only the query {@code
+   * parameters}.
+   */
+  public static RequestValue readRequest(Exchange exchange, String... parameters)
+      throws IOException {
+    exchange.checkQueryParameters(parameters);
     return RequestValue.parseBody(
         ByteBuffer.wrap(exchange.readBody(QueryLimits.MAX_REQUEST_BYTES)));
   }
@@ -60,36 +67,44 @@ public final class QueryRoutes {
   }
 
   private void answerQuery(Exchange exchange) throws IOException, InterruptedException {
-    ReportQuery query = ReportQueryParser.parseQuery(readRequest(exchange));
-    Report report = executeQuery(exchange, query);
+    ReportQuery query =
+        requests.parseReport(exchange, readRequest(exchange, ReportRequests.ALLOW_PARTIAL));
+    boolean allowsPartial = ReportRequests.allowsPartial(exchange);
+    ReportNames names = requests.readNames(query);
+    Report report = exchange.awaitResult(service.execute(query));
+    ReportMetadata metadata = ReportMetadata.of(report, names, allowsPartial);
+    // A comparison adds the low and high bits of each sum. The skipped rows stay in memory too.
+    int sumColumnCount = Metric.SUMS.size() * (query.options().comparisonRange() == null ? 1 : 3);
     long byteCount =
-        (long) Long.BYTES * report.rows().size() * (query.groupBy().size() + Metric.SUMS.size());
+        Long.BYTES
+            * Math.min(report.rowCount(), query.includeSkippedRows().limit())
+            * (query.groupBy().size() + sumColumnCount);
     if (exchange.selectMediaType(JSON, CSV).equals(JSON)) {
       responseMemory.sendResponse(
-          exchange, byteCount, JSON, output -> JsonReportWriter.writeReport(report, output));
+          exchange,
+          byteCount,
+          JSON,
+          output -> JsonReportWriter.writeReport(metadata, report.rows(), Map.of(), output));
       return;
     }
-    ReportHeaders.createHeaders(report).forEach(exchange::setHeader);
+    ReportHeaders.createHeaders(metadata).forEach(exchange::setHeader);
     responseMemory.sendResponse(
         exchange,
         byteCount,
         CSV + "; charset=utf-8",
         output -> {
-          RowWriter writer = new CsvRowWriter(query, output);
+          RowWriter writer = new CsvRowWriter(metadata, output);
           writer.writeRows(report.rows());
           writer.finishOutput();
         });
   }
 
   private void suggestValues(Exchange exchange) throws IOException, InterruptedException {
-    Report report = executeQuery(exchange, SuggestionParser.parseRequest(readRequest(exchange)));
+    ReportQuery query =
+        SuggestionParser.parseRequest(readRequest(exchange), requests.createContext(exchange));
+    ReportRequests.checkAccess(exchange, query);
+    Report report = exchange.awaitResult(service.execute(query));
     exchange.sendStream(200, JSON, output -> JsonReportWriter.writeValues(report, output));
-  }
-
-  private Report executeQuery(Exchange exchange, ReportQuery query)
-      throws IOException, InterruptedException {
-    exchange.getPrincipal().checkAdvertiser(query.advertiser());
-    return exchange.awaitResult(service.execute(query));
   }
 
   private void cancelQuery(Exchange exchange) throws IOException, InterruptedException {

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Calls the report, drill-down and asynchronous report routes of a cluster in this process. */
@@ -49,6 +50,14 @@ class ReportRoutesTest {
                         .POST(HttpRequest.BodyPublishers.ofString(EVENTS)))
                 .statusCode())
         .isEqualTo(200);
+    String catalog =
+        "{'advertisers': [{'id': '7', 'name': 'Seven', 'currency': 'USD', 'campaigns': {'0': 'Winter'}},"
+            + " {'id': '8', 'currency': 'JPY', 'campaigns': {'0': 'Tea'}}]}";
+    parseBody(
+        cluster.sendRequest(
+            cluster
+                .createRequest("central-1", "/v1/catalog", cluster.createToken(Scope.ADMIN))
+                .POST(HttpRequest.BodyPublishers.ofString(catalog.replace('\'', '"')))));
     for (String nodeName : List.of("central-1", "central-2", "central-3")) {
       Replica replica = cluster.getContext(nodeName).getComponent(Replica.class);
       TestCluster.waitUntil(
@@ -73,10 +82,80 @@ class ReportRoutesTest {
                     "'advertiser': 7, 'group_by': ['publisher'], 'metrics': ['cost_micros'], 'totals': true")
                 .header("Accept", "text/csv"));
     assertThat(response.body())
-        .isEqualTo("publisher,cost_micros\r\n'=News,9007199254740993\r\nblog,5\r\n");
+        .isEqualTo("publisher,cost_micros\r\n=News,9007199254740993\r\nblog,5\r\n");
     assertThat(response.headers().firstValue("Adrollup-Status")).hasValue("complete");
     assertThat(response.headers().firstValue("Adrollup-Totals"))
         .hasValue("{\"cost_micros\":9007199254740998}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'limit': 1",
+        "'advertiser': [7, 8], 'metrics': ['roas']",
+        "'group_by': ['currency'], 'totals': true",
+        "'metrics': ['clicks'], 'group_by': ['day'], 'order_by': [{'field': 'cost_micros'}]",
+        "'filters': [{'any': [{'dimension': 'advertiser', 'op': 'in', 'value': 7}, {'dimension': 'os', 'op': 'in', 'value': ''}]}]"
+      })
+  void amountsOfDifferentCurrenciesAreNeverAdded(String fields) throws Exception {
+    for (String path : List.of("/v1/query", "/v1/reports")) {
+      assertThat(
+              TestCluster.getOutcome(cluster.sendRequest(createPost(path, Scope.BILLING, fields))))
+          .isEqualTo("400 mixed_currencies");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "'metrics': ['events'] | [{'events':4}]",
+        "'metrics': ['cost_micros'], 'group_by': ['currency', 'type'], 'limit': 1 | [{'currency':'JPY','type':'impression','cost_micros':2}]",
+        "'metrics': ['cost_micros'], 'advertiser': [8, 9] | [{'cost_micros':2}]",
+        "'metrics': ['cost_micros'], 'filters': [{'dimension': 'currency', 'op': 'not_in', 'value': 'USD'}] | [{'cost_micros':2}]",
+        "'metrics': ['events'], 'names': true, 'group_by': ['campaign'], 'advertiser': 7 | [{'campaign':0,'campaign_name':'Winter','events':2}]",
+        "'metrics': ['events'], 'names': true, 'group_by': ['campaign'] | [{'campaign':0,'campaign_name':null,'events':4}]",
+        "'metrics': ['events'], 'names': true, 'group_by': ['advertiser', 'campaign'], 'offset': 1"
+            + " | [{'advertiser':8,'advertiser_name':null,'campaign':0,'campaign_name':'Tea','events':2}]"
+      })
+  void reportsReadTheCatalog(String fields, String expectedRows) throws Exception {
+    assertThat(
+            parseBody(cluster.sendRequest(createPost("/v1/query", Scope.BILLING, fields)))
+                .path("rows"))
+        .hasToString(expectedRows.replace('\'', '"'));
+  }
+
+  @Test
+  void rawEventsAcceptAdvertiserListsAndDerivedDimensions() throws Exception {
+    String fields =
+        "'advertiser': [8, 9], 'filters': [{'dimension': 'type', 'op': '%s', 'value': 'click'}]";
+    assertThat(
+            parseBody(
+                    cluster.sendRequest(
+                        createPost("/v1/raw/events", Scope.BILLING, fields.formatted("not_in"))))
+                .findValuesAsText("advertiser"))
+        .containsExactly("8", "8");
+    assertThat(
+            parseBody(
+                    cluster.sendRequest(
+                        createPost("/v1/raw/events", Scope.BILLING, fields.formatted("in"))))
+                .path("events"))
+        .isEmpty();
+  }
+
+  @Test
+  void answersAndBrowsersGetTheSameZoneRules() throws Exception {
+    JsonNode range =
+        postAsAdvertiser("/v1/query", "'time_zone': 'America/Vancouver'").path("range");
+    JsonNode zone =
+        parseBody(sendRequest("GET", "/v1/time_zones?name=America/Vancouver", Scope.REPORT));
+    assertThat(range.path("from").asText()).isEqualTo("2026-01-01T00:00:00-08:00");
+    assertThat(zone.required("zone_rules")).isEqualTo(range.required("zone_rules"));
+    assertThat(zone.findValuesAsText("offset_seconds").getLast()).isEqualTo("-25200");
+    assertThat(parseBody(sendRequest("GET", "/v1/time_zones", Scope.REPORT)).path("time_zones"))
+        .extracting(JsonNode::asText)
+        .contains("UTC", "Asia/Kolkata");
   }
 
   @Test
@@ -114,7 +193,7 @@ class ReportRoutesTest {
         "raw/repeated_ids"
       })
   void otherAdvertisersAreForbidden(String route) throws Exception {
-    for (String advertiser : List.of("8", "null")) {
+    for (String advertiser : List.of("8", "null", "[7, 8]")) {
       String fields =
           "'advertiser': "
               + advertiser

@@ -21,14 +21,14 @@ record MetricReader(Metric metric, int numeratorColumn, int denominatorColumn) {
   long readRank(long[] sums, int offset, boolean descending) {
     long value =
         denominatorColumn < 0
-            ? sums[offset + numeratorColumn]
+            ? SumLayout.readSum(sums, offset, numeratorColumn)
             : ResultFinisher.encodeRatio(readRatio(sums, offset), descending);
     return descending ? ~value : value;
   }
 
   boolean satisfiesCondition(CompiledCondition condition, long[] sums, int offset) {
     return denominatorColumn < 0
-        ? condition.acceptsSum(sums[offset + numeratorColumn])
+        ? condition.acceptsSum(SumLayout.readSum(sums, offset, numeratorColumn))
         : condition.acceptsRatio(readRatio(sums, offset));
   }
 

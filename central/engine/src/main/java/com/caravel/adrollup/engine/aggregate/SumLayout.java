@@ -21,6 +21,9 @@ final class SumLayout {
   /** Always present, so that kernels can add to it unconditionally. */
   static final int FIRST_AMOUNT_COLUMN = COUNT_COLUMNS;
 
+  /** Stands for the total of the counts in {@link #readSum}. */
+  private static final int EVENTS_COLUMN = -1;
+
   private static final int LIMB_COUNT = 3;
   private static final int LIMB_BITS = 21;
   private static final long[] ZEROS = new long[RowBatch.MAX_CAPACITY];
@@ -44,8 +47,18 @@ final class SumLayout {
     stride = COUNT_COLUMNS + Math.max(1, amountSumIndexes.length * (wide ? LIMB_COUNT : 1));
   }
 
+  /** Reads a result of {@link #getColumn} in the group at {@code offset}. */
+  static long readSum(long[] sums, int offset, int column) {
+    return column == EVENTS_COLUMN
+        ? sums[offset] + sums[offset + 1] + sums[offset + 2]
+        : sums[offset + column];
+  }
+
   /** Returns the column of a required sum, or of its lowest limb. */
   int getColumn(Metric sum) {
+    if (sum == Metric.EVENTS) {
+      return EVENTS_COLUMN;
+    }
     int sumIndex = Metric.SUMS.indexOf(sum);
     return sumIndex < COUNT_COLUMNS
         ? sumIndex
@@ -138,7 +151,7 @@ final class SumLayout {
       int column = getColumn(metric);
       long[] values = new long[groupCount];
       for (int group = 0; group < groupCount; group++) {
-        values[group] = sums[group * stride + column];
+        values[group] = readSum(sums, group * stride, column);
       }
       SumColumn result = new SumColumn(values);
       int limbCount = wide && column >= FIRST_AMOUNT_COLUMN ? LIMB_COUNT : 1;

@@ -59,7 +59,7 @@ final class SumPruning {
     return hasFewCandidates
             && first.descending()
             && first.field() instanceof Metric metric
-            && !metric.isRatio()
+            && Metric.SUMS.contains(metric)
         ? metric
         : null;
   }
@@ -75,7 +75,7 @@ final class SumPruning {
                     ? new MetricCondition(
                         condition.metric(), ComparisonOperator.GTE, condition.value())
                     : condition)
-        .filter(condition -> !condition.metric().isRatio() && !condition.acceptsSum(0))
+        .filter(condition -> Metric.SUMS.contains(condition.metric()) && !condition.acceptsSum(0))
         .filter(
             condition ->
                 condition.operator() == ComparisonOperator.GT

@@ -32,11 +32,15 @@ public record ReportGatherer(EventLoop loop, int maxRoundRowCount, int extraLead
     int maxFetchRowCount = maxRoundRowCount / Math.min(shardCount, MAX_SHARE_DIVISOR);
     int concurrentRangeCount = Math.clamp(loop.getParallelism(WorkerPool.QUERY) / 4, 1, 8);
 
-    Optional<SemiJoin> semiJoin = SemiJoin.findFor(query);
+    // Only a merge of all groups that satisfy having counts them.
+    boolean mayPrune = !query.options().rowCount();
+    Optional<SemiJoin> semiJoin =
+        SemiJoin.findFor(query).filter(join -> mayPrune || join.isCertain());
     long leadingRowCount = 2L * query.limit() + extraLeadingRowCount;
 
     boolean isTopN =
-        query.limit() > 0
+        mayPrune
+            && query.limit() > 0
             && query.limit() <= maxRowCount
             && leadingRowCount <= maxFetchRowCount
             && OmittedGroupBounds.supportsOrder(query);

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.engine.result;
 
 import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.query.DerivedKey;
 import com.caravel.adrollup.model.query.DimensionKey;
 import com.caravel.adrollup.model.query.GroupKey;
 import com.caravel.adrollup.model.query.Metric;
@@ -54,7 +55,9 @@ public final class PartialResult {
     int rowCount = query.groupBy().isEmpty() ? 1 : 0;
     List<KeyColumn> keys = new ArrayList<>();
     for (GroupKey key : query.groupBy()) {
-      boolean isText = key instanceof DimensionKey(Dimension dimension) && !dimension.isNumeric();
+      boolean isText =
+          key instanceof DerivedKey
+              || (key instanceof DimensionKey(Dimension dimension) && !dimension.isNumeric());
       keys.add(isText ? new TextColumn(new int[0], new byte[0][]) : new LongColumn(new long[0]));
     }
     Map<Metric, SumColumn> sums = new EnumMap<>(Metric.class);

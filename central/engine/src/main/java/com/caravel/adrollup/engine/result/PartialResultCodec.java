@@ -10,6 +10,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * The wire format of a {@link PartialResult}. Numbers are little-endian.
@@ -22,11 +23,13 @@ import java.util.Objects;
  * longs    = 4:i8 i32[rowCount] | 8:i8 i64[rowCount]
  * </pre>
  *
- * A metric is its index in {@link Metric#SUMS}. The checksum covers all preceding bytes.
+ * A metric is its index in {@link #SUMS}. The checksum covers all preceding bytes.
  */
 public final class PartialResultCodec {
   private static final int MAGIC = 0x52504441; // "ADPR"
   private static final byte VERSION = 1;
+  private static final List<Metric> SUMS =
+      Stream.concat(Metric.SUMS.stream(), Stream.of(Metric.EVENTS)).toList();
   private static final int FIXED_BYTES = 39;
   private static final int COLUMN_HEADER_BYTES = 8;
   private static final byte LONG_KEY = 0;
@@ -56,7 +59,7 @@ public final class PartialResultCodec {
     target.put((byte) result.sums.size());
     result.sums.forEach(
         (metric, column) -> {
-          writeLongs(column.lows, target.put((byte) Metric.SUMS.indexOf(metric)));
+          writeLongs(column.lows, target.put((byte) SUMS.indexOf(metric)));
           target.put((byte) (column.carries == null ? 0 : 1));
           if (column.carries != null) {
             writeLongs(column.carries, target);
@@ -107,7 +110,7 @@ public final class PartialResultCodec {
     }
     Map<Metric, SumColumn> sums = new EnumMap<>(Metric.class);
     for (int remaining = source.get(); remaining > 0; remaining--) {
-      Metric metric = Metric.SUMS.get(source.get());
+      Metric metric = SUMS.get(source.get());
       SumColumn column = new SumColumn(readLongs(source, rowCount));
       column.carries = source.get() == 0 ? null : readLongs(source, rowCount);
       sums.put(metric, column);

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.engine.scan;
 
 import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.query.Filter;
 import com.caravel.adrollup.store.StoreDictionary;
 import java.nio.charset.StandardCharsets;
@@ -37,6 +38,14 @@ public final class FilterCompiler {
           negated
               ? compileConjunction(any.operands(), true)
               : compileDisjunction(any.operands(), false);
+      case Filter.TypeIn(List<EventType> types) ->
+          List.of(
+              CodePredicate.ofCodes(
+                  RowBatch::readTypeCodes,
+                  EventType.COUNT,
+                  code -> types.contains(EventType.fromCode(code)) != negated,
+                  false,
+                  scans));
       case Filter.Leaf leaf -> List.of(compileLeaf(leaf, negated));
     };
   }

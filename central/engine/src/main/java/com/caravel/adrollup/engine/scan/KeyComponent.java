@@ -33,6 +33,14 @@ sealed interface KeyComponent {
     }
   }
 
+  /** The codes of a field that needs no dictionary. */
+  record Field(KeyField field, int codeCount) implements KeyComponent {
+    @Override
+    public int[] readCodes(RowBatch batch, int[] scratch) {
+      return field.readCodes(batch);
+    }
+  }
+
   /** The value codes of one dimension. */
   record Value(Dimension dimension, int codeCount) implements KeyComponent {
     @Override

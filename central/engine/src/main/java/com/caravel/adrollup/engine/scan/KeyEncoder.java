@@ -48,11 +48,17 @@ public final class KeyEncoder {
   /** Creates an encoder whose prefix tables grow by at most {@code maxTableBytes} in one pass. */
   public KeyEncoder(ReportQuery query, ScanSet scans, long maxKeySpace, long maxTableBytes) {
     groupBy = query.groupBy();
-    fields = groupBy.stream().map(key -> KeyField.of(key, scans)).toList();
+    fields = groupBy.stream().map(key -> KeyField.of(key, query, scans)).toList();
     componentIndexes = new int[groupBy.size()];
     // Time is the most significant digit, so that a morsel touches a narrow range of keys.
     if (!query.getTimeGrains().isEmpty()) {
       components.add(new KeyComponent.Time(scans.getTimeIndex().getCodeCount()));
+    }
+    for (int keyIndex = 0; keyIndex < groupBy.size(); keyIndex++) {
+      if (fields.get(keyIndex) instanceof KeyField.Derived field) {
+        componentIndexes[keyIndex] = components.size();
+        components.add(new KeyComponent.Field(field, field.getCodeCount()));
+      }
     }
     for (DimensionGroup group : DimensionGroup.ALL) {
       addComponents(query, scans, group);

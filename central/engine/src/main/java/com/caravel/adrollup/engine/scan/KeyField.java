@@ -5,15 +5,24 @@ import com.caravel.adrollup.engine.result.KeyColumn;
 import com.caravel.adrollup.engine.result.LongColumn;
 import com.caravel.adrollup.engine.result.TextColumn;
 import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.query.DerivedKey;
 import com.caravel.adrollup.model.query.DimensionKey;
 import com.caravel.adrollup.model.query.GroupKey;
+import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.TimeGrain;
 import com.caravel.adrollup.store.StoreDictionary;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The codes and values of one {@code group_by} key within one dictionary. Immutable. */
 public sealed interface KeyField {
@@ -37,10 +46,17 @@ public sealed interface KeyField {
     return scans.cacheByCode(getCodeCount(), this::hashValue);
   }
 
-  static KeyField of(GroupKey key, ScanSet scans) {
+  static KeyField of(GroupKey key, ReportQuery query, ScanSet scans) {
     StoreDictionary dictionary = scans.getDictionary();
     TimeIndex timeIndex = scans.getTimeIndex();
     return switch (key) {
+      case DerivedKey.TYPE ->
+          new Derived(
+              IntStream.range(0, EventType.COUNT)
+                  .mapToObj(code -> EventType.fromCode(code).getApiName())
+                  .toList(),
+              RowBatch::readTypeCodes);
+      case DerivedKey.CURRENCY -> createCurrencyField(query.currencies());
       case TimeGrain grain ->
           new Numeric(
               timeIndex.getCodeCount(),
@@ -53,6 +69,53 @@ public sealed interface KeyField {
               code -> dictionary.getLong(dimension, code));
       case DimensionKey(Dimension dimension) -> new Text(dictionary, dimension);
     };
+  }
+
+  private static KeyField createCurrencyField(Map<Long, String> currenciesByAdvertiser) {
+    List<String> values =
+        Stream.concat(Stream.of(""), currenciesByAdvertiser.values().stream())
+            .distinct()
+            .sorted()
+            .toList();
+    return new Derived(
+        values,
+        batch ->
+            batch.repeatCode(
+                Collections.binarySearch(
+                    values,
+                    currenciesByAdvertiser.getOrDefault(batch.getScan().getAdvertiser(), ""))));
+  }
+
+  /** A {@link DerivedKey}, whose codes are indexes into the ASCII strings {@code values}. */
+  record Derived(List<String> values, Function<RowBatch, int[]> reader) implements KeyField {
+    @Override
+    public int getCodeCount() {
+      return values.size();
+    }
+
+    @Override
+    public int[] readCodes(RowBatch batch) {
+      return reader.apply(batch);
+    }
+
+    @Override
+    public KeyColumn materializeCodes(int[] codes, LongConsumer memoryReserver) {
+      return TextColumn.fromCodes(codes, this::getUtf8, memoryReserver);
+    }
+
+    @Override
+    public IntUnaryOperator createComparator(int referenceCode) {
+      return code -> values.get(code).compareTo(values.get(referenceCode));
+    }
+
+    @Override
+    public int hashValue(int code) {
+      return GroupHash.hashText(getUtf8(code));
+    }
+
+    private byte[] getUtf8(int code) {
+      return values.get(code).getBytes(StandardCharsets.UTF_8);
+    }
   }
 
   /** An id dimension or a time grain. */

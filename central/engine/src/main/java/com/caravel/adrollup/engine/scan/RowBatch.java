@@ -147,15 +147,16 @@ public final class RowBatch {
   /** Reads value codes. All dimensions and the time share one result array. */
   int[] readValueCodes(Dimension dimension) {
     if (dimension == Dimension.ADVERTISER) {
-      Arrays.fill(
-          derivedCodes,
-          0,
-          selectedCount,
-          dictionary.findValueCode(dimension, getScan().getAdvertiser()));
-      return derivedCodes;
+      return repeatCode(dictionary.findValueCode(dimension, getScan().getAdvertiser()));
     }
     dictionary.projectCodes(
         dimension, readTupleCodes(dimension.getGroup()), selectedCount, derivedCodes);
+    return derivedCodes;
+  }
+
+  /** Returns {@code code} for every selected row, in the array of {@link #readValueCodes}. */
+  int[] repeatCode(int code) {
+    Arrays.fill(derivedCodes, 0, selectedCount, code);
     return derivedCodes;
   }
 
@@ -163,8 +164,7 @@ public final class RowBatch {
   int[] readTimeCodes() {
     int code = findCommonTimeCode();
     if (code >= 0) {
-      Arrays.fill(derivedCodes, 0, selectedCount, code);
-      return derivedCodes;
+      return repeatCode(code);
     }
     long[] timesMs = getBuffer(decodedMeasures, MEASURES.size());
     getScan().readTimesMs(buffers, startRow, rowCount, timesMs);

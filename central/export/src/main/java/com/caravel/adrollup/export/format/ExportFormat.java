@@ -1,10 +1,11 @@
 package com.caravel.adrollup.export.format;
 
-import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.model.error.ErrorCategory;
+import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.query.output.CsvRowWriter;
 import com.caravel.adrollup.query.output.NdjsonRowWriter;
+import com.caravel.adrollup.query.output.ReportMetadata;
 import com.caravel.adrollup.query.output.RowWriter;
-import com.caravel.adrollup.query.result.Completeness;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Locale;
@@ -13,7 +14,8 @@ import java.util.Locale;
 public enum ExportFormat {
   CSV("text/csv"),
   NDJSON("application/x-ndjson"),
-  PARQUET("application/vnd.apache.parquet");
+  PARQUET("application/vnd.apache.parquet"),
+  XLSX("application/vnd.openxmlformats-officedocument.spreadsheetml.sheet");
 
   private final String mediaType;
 
@@ -34,12 +36,23 @@ public enum ExportFormat {
     return name().toLowerCase(Locale.ROOT);
   }
 
-  public RowWriter createWriter(ReportQuery query, Completeness completeness, OutputStream output)
-      throws IOException {
+  /** Throws {@code result_too_large} if a file of this format cannot hold {@code rowCount} rows. */
+  public void checkRowCount(long rowCount) {
+    if (this == XLSX && rowCount > XlsxRowWriter.MAX_ROW_COUNT) {
+      throw new ServiceException(
+          ErrorCategory.TOO_LARGE,
+          "result_too_large",
+          "The report has %d rows, and a spreadsheet holds %d. Set limit, or download it as csv or parquet."
+              .formatted(rowCount, XlsxRowWriter.MAX_ROW_COUNT));
+    }
+  }
+
+  public RowWriter createWriter(ReportMetadata metadata, OutputStream output) throws IOException {
     return switch (this) {
-      case CSV -> new CsvRowWriter(query, output);
-      case NDJSON -> new NdjsonRowWriter(query, output);
-      case PARQUET -> new ParquetRowWriter(query, completeness, output);
+      case CSV -> new CsvRowWriter(metadata, output);
+      case NDJSON -> new NdjsonRowWriter(metadata, output);
+      case PARQUET -> new ParquetRowWriter(metadata, output);
+      case XLSX -> new XlsxRowWriter(metadata, output);
     };
   }
 }

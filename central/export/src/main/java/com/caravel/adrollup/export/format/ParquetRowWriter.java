@@ -1,8 +1,7 @@
 package com.caravel.adrollup.export.format;
 
-import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.query.output.ReportMetadata;
 import com.caravel.adrollup.query.output.RowWriter;
-import com.caravel.adrollup.query.result.Completeness;
 import com.caravel.adrollup.query.result.ReportRow;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -20,10 +19,9 @@ final class ParquetRowWriter implements RowWriter {
 
   private final ParquetWriter<ReportRow> writer;
 
-  ParquetRowWriter(ReportQuery query, Completeness completeness, OutputStream output)
-      throws IOException {
+  ParquetRowWriter(ReportMetadata metadata, OutputStream output) throws IOException {
     writer =
-        new WriterBuilder(new StreamFile(output), new ParquetRowSchema(query, completeness))
+        new WriterBuilder(new StreamFile(output), new ParquetRowSchema(metadata))
             .withConf(new PlainParquetConfiguration())
             .withCompressionCodec(CompressionCodecName.SNAPPY)
             .withRowGroupSize(ROW_GROUP_BYTES)

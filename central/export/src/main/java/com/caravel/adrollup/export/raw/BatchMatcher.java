@@ -3,14 +3,15 @@ package com.caravel.adrollup.export.raw;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.batch.TupleTable;
 import com.caravel.adrollup.model.event.EventIdentity;
+import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.event.Tuples;
 import com.caravel.adrollup.model.query.Filter;
 import com.caravel.adrollup.model.query.ReportQuery;
 import java.nio.ByteBuffer;
-import java.time.Instant;
-import java.time.ZonedDateTime;
+import java.time.OffsetDateTime;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,8 @@ final class BatchMatcher {
       case Filter.Any any ->
           any.operands().stream().anyMatch(operand -> matchesTuple(operand, bytes, start));
       case Filter.Not not -> !matchesTuple(not.operand(), bytes, start);
+      case Filter.TypeIn _ ->
+          throw new IllegalArgumentException("A tuple has no event type: filter=" + filter);
       case Filter.IdIn ids ->
           ids.matchesId(Tuples.readLong(bytes, start, ids.dimension().getIndexInGroup()));
       case Filter.TextLeaf texts ->
@@ -70,7 +73,7 @@ final class BatchMatcher {
     if (selector.hourOfDay() == null && selector.dayOfWeek() == null) {
       return true;
     }
-    ZonedDateTime time = Instant.ofEpochMilli(timeMs).atZone(query.timeZone());
+    OffsetDateTime time = query.timeZone().toOffsetTime(timeMs);
     return (selector.hourOfDay() == null || time.getHour() == selector.hourOfDay())
         && (selector.dayOfWeek() == null || time.getDayOfWeek().getValue() == selector.dayOfWeek());
   }
@@ -88,6 +91,11 @@ final class BatchMatcher {
       case Filter.Not not -> {
         rows.set(0, rowCount);
         rows.andNot(evaluateFilter(not.operand(), batch));
+      }
+      case Filter.TypeIn(List<EventType> types) -> {
+        for (int row = 0; row < rowCount; row++) {
+          rows.set(row, types.contains(EventType.fromCode(batch.getTypeCodes()[row])));
+        }
       }
       case Filter.Leaf leaf -> {
         boolean[] matchesByTuple = evaluateLeaf(leaf, batch.getTuples(leaf.dimension().getGroup()));

@@ -4,18 +4,17 @@ import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.event.EventIdentity;
 import com.caravel.adrollup.model.event.EventIds;
-import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.query.FieldNames;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.ReportQueryParser;
+import com.caravel.adrollup.model.query.RequestContext;
 import com.caravel.adrollup.model.query.RequestValue;
+import com.caravel.adrollup.model.time.Zone;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.time.ZoneId;
 import java.util.Base64;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -39,15 +38,17 @@ public record RawRequest(
           "include_void",
           "limit",
           "cursor");
-  private static final Map<String, EventType> TYPES =
-      FieldNames.indexByName(List.of(EventType.values()), EventType::getApiName);
 
   public static RawRequest parse(RequestValue request) {
-    ReportQuery query = ReportQueryParser.parseSelection(request, FIELDS);
+    return parse(request, RequestContext.NONE);
+  }
+
+  public static RawRequest parse(RequestValue request, RequestContext context) {
+    ReportQuery query = ReportQueryParser.parseSelection(request, FIELDS, context);
     RequestValue type = request.getField("type");
     EventSelector selector =
         new EventSelector(
-            type.isPresent() ? type.asChoice(TYPES) : null,
+            type.isPresent() ? type.asChoice(FieldNames.EVENT_TYPES) : null,
             request.getField("event_id").isPresent()
                 ? parseEventId(request.getField("event_id"))
                 : null,
@@ -86,8 +87,7 @@ public record RawRequest(
     }
   }
 
-  private static @Nullable List<EventIdentity> parseIdentities(
-      RequestValue value, ZoneId timeZone) {
+  private static @Nullable List<EventIdentity> parseIdentities(RequestValue value, Zone timeZone) {
     if (!value.isPresent()) {
       return null;
     }
@@ -98,11 +98,11 @@ public record RawRequest(
     return identities;
   }
 
-  private static EventIdentity parseIdentity(RequestValue value, ZoneId timeZone) {
+  private static EventIdentity parseIdentity(RequestValue value, Zone timeZone) {
     value.checkFields(List.of("advertiser", "type", "event_time", "event_id"));
     return new EventIdentity(
         value.getField("advertiser").asInteger(0),
-        value.getField("type").asChoice(TYPES),
+        value.getField("type").asChoice(FieldNames.EVENT_TYPES),
         value.getField("event_time").asTimeMs(timeZone),
         parseEventId(value.getField("event_id")));
   }

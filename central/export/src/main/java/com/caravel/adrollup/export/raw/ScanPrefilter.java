@@ -35,6 +35,7 @@ final class ScanPrefilter implements RowFilter {
           group,
           new Filter.All(
               filter.getConjuncts().stream()
+                  .filter(conjunct -> !conjunct.readsEventType())
                   .filter(conjunct -> group.getDimensions().containsAll(conjunct.getDimensions()))
                   .toList()));
     }

@@ -10,12 +10,11 @@ import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.Filter;
 import com.caravel.adrollup.model.query.ReportQuery;
-import com.caravel.adrollup.model.query.ReportQueryWriter;
+import com.caravel.adrollup.model.query.ResolvedQueryCodec;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.ShardState;
 import com.caravel.adrollup.query.QueryService;
 import com.caravel.adrollup.query.admission.AdmissionQueue;
-import com.caravel.adrollup.query.report.ReportComposer;
 import com.caravel.adrollup.query.report.ResultRow;
 import com.caravel.adrollup.query.result.ReportRow;
 import com.caravel.adrollup.transport.Futures;
@@ -78,11 +77,7 @@ public final class AsyncReportService {
 
   /** Stores {@code query} durably on two nodes, and queues it on one of them. */
   public CompletableFuture<ReportStatus> submitReport(ReportQuery query) {
-    if (ReportComposer.needsMultipleCalls(query)) {
-      throw ServiceException.invalidRequest(
-          "invalid_query",
-          "The fields 'totals' and 'compare' are not available in asynchronous reports; request them from /v1/query");
-    }
+
     Shard shard = environment.topology().getShardOfNode(environment.nodeName());
     byte[] randomBytes = new byte[16];
     environment.random().nextBytes(randomBytes);
@@ -99,9 +94,9 @@ public final class AsyncReportService {
             query.advertiser(),
             nowMs,
             nowMs + environment.settings().getMillis(ExportSettings.REPORT_RETENTION),
-            ReportQueryWriter.writeQuery(query.toBuilder().filter(Filter.matchAll()).build()));
+            ResolvedQueryCodec.encodeQuery(query.toBuilder().filter(Filter.matchAll()).build()));
     return storeDefinition(
-            new ReportDefinition(descriptor, ReportQueryWriter.writeQuery(query).toString()))
+            new ReportDefinition(descriptor, ResolvedQueryCodec.encodeQuery(query).toString()))
         .thenCompose(this::startRun);
   }
 
@@ -146,11 +141,14 @@ public final class AsyncReportService {
 
   /** Returns the rows of a succeeded run from {@code startRow} to the end of that row's block. */
   public CompletableFuture<List<ReportRow>> readRows(ReportStatus status, long startRow) {
+    ReportQuery layout = status.descriptor().parseLayout();
+    // A run's file also has the rows that the offset skips.
+    long fileRow = startRow + layout.options().offset();
     BlockRequest request =
         new BlockRequest(
             status.descriptor().id(),
             Objects.requireNonNull(status.runId()),
-            (int) (startRow / ExternalSorter.OUTPUT_BLOCK_ROWS));
+            (int) (fileRow / ExternalSorter.OUTPUT_BLOCK_ROWS));
     return environment
         .rpc()
         .call(
@@ -175,9 +173,11 @@ public final class AsyncReportService {
                     .loop()
                     .offload(
                         WorkerPool.QUERY,
-                        () -> ResultRow.listRows(PartialResultCodec.decodeResult(block.payload()))))
+                        () ->
+                            ResultRow.listRows(
+                                layout, PartialResultCodec.decodeResult(block.payload()))))
         .thenApply(
-            rows -> rows.subList((int) (startRow % ExternalSorter.OUTPUT_BLOCK_ROWS), rows.size()));
+            rows -> rows.subList((int) (fileRow % ExternalSorter.OUTPUT_BLOCK_ROWS), rows.size()));
   }
 
   /** Returns the disk space that this node's reports use. */
@@ -198,8 +198,7 @@ public final class AsyncReportService {
         .thenApply(
             answers -> {
               if (answers.statuses().isEmpty()
-                  || !mayReadAdvertiser.test(
-                      answers.statuses().getFirst().descriptor().advertiser())) {
+                  || !answers.statuses().getFirst().descriptor().isReadable(mayReadAdvertiser)) {
                 answers.checkQuorum();
                 throw createNotFoundError();
               }

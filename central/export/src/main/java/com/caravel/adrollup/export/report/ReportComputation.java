@@ -12,14 +12,18 @@ import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.query.coordinator.QueryAttempt;
-import com.caravel.adrollup.query.report.GroupOperation;
+import com.caravel.adrollup.query.output.JsonReportWriter;
+import com.caravel.adrollup.query.report.ComparisonJoin;
+import com.caravel.adrollup.query.report.ReportComposer;
 import com.caravel.adrollup.transport.Empty;
 import com.caravel.adrollup.transport.EventLoop;
+import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -32,9 +36,13 @@ final class ReportComputation {
   private static final double FETCH_SHARE = 0.7;
 
   private final EventLoop loop;
-  private final GroupOperation operation;
+  private final ReportComposer composer;
   private final QueryAttempt attempt;
   private final ReportQuery query;
+
+  /** The query, followed by that of its comparison range if it has one. */
+  private final List<ReportQuery> rangeQueries;
+
   private final ExternalSorter sorter;
   private final long maxReportRows;
   private final Deque<GroupSelection> pendingRanges = new ArrayDeque<>();
@@ -44,15 +52,19 @@ final class ReportComputation {
 
   ReportComputation(
       NodeEnvironment environment,
-      GroupOperation operation,
+      ReportComposer composer,
       QueryAttempt attempt,
       ReportQuery query,
       ExternalSorter sorter) {
     this.loop = environment.loop();
-    this.operation = operation;
+    this.composer = composer;
     this.attempt = attempt;
     this.query = query;
     this.sorter = sorter;
+    rangeQueries =
+        query.options().comparisonRange() == null
+            ? List.of(query)
+            : List.of(query, ComparisonJoin.createPreviousQuery(query));
     maxReportRows = environment.settings().get(ExportSettings.MAX_REPORT_ROWS);
   }
 
@@ -62,7 +74,9 @@ final class ReportComputation {
   CompletableFuture<ResultSummary> computeReport(int maxRoundRows) {
     pendingRanges.add(
         GroupSelection.ofHashRange(
-            0, GroupHash.LIMIT, maxRoundRows / attempt.getSession().getTargetCount()));
+            0,
+            GroupHash.LIMIT,
+            maxRoundRows / rangeQueries.size() / attempt.getSession().getTargetCount()));
     return fetchRemainingRanges()
         .thenCompose(
             _ ->
@@ -71,11 +85,20 @@ final class ReportComputation {
                     WorkerPool.BACKGROUND,
                     attempt.getSession().getCancellation(),
                     this::mergeBlock))
+        .thenCompose(_ -> composer.computeSummary(query, attempt.getSession()))
+        .thenCompose(
+            summary -> {
+              stats = stats.plus(summary.stats());
+              return loop.offload(
+                  WorkerPool.BACKGROUND,
+                  () -> JsonReportWriter.createSummary(query, groupCount, summary));
+            })
         .thenApply(
-            _ ->
+            summary ->
                 new ResultSummary(
-                    sorter.getFinalRowCount(),
+                    Math.max(0, sorter.getFinalRowCount() - query.options().offset()),
                     groupCount > sorter.getFinalRowCount(),
+                    summary,
                     attempt.checkCompleteness(),
                     attempt.createStats(stats)));
   }
@@ -90,23 +113,36 @@ final class ReportComputation {
     if (range == null) {
       return CompletableFuture.completedFuture(new Empty());
     }
-    return operation
-        .gatherGroups(query, range, attempt.getSession())
+    return Futures.collectAll(
+            rangeQueries.stream()
+                .map(
+                    rangeQuery ->
+                        composer.operation().gatherGroups(rangeQuery, range, attempt.getSession()))
+                .toList())
         .thenCompose(
-            groups -> {
+            results -> {
               // A report that is not complete enough fails before most of its work.
               var _ = attempt.checkCompleteness();
-              stats = groups.getStats();
-              return loop.offload(WorkerPool.BACKGROUND, () -> processRange(range, groups));
+              stats =
+                  results.stream()
+                      .map(PartialResult::getStats)
+                      .reduce(ScanStats.NONE, ScanStats::plus);
+              return loop.offload(WorkerPool.BACKGROUND, () -> processRange(range, results));
             })
         .thenCompose(_ -> fetchRemainingRanges());
   }
 
-  private Empty processRange(GroupSelection range, PartialResult groups) throws IOException {
-    if (groups.isTruncated()) {
-      checkRowCount(query.having().isEmpty() ? groups.getOmittedGroupCount() : 0);
-      range.splitRange(groups.getOmittedGroupCount()).reversed().forEach(pendingRanges::addFirst);
+  private Empty processRange(GroupSelection range, List<PartialResult> results) throws IOException {
+    long omittedCount =
+        results.stream().mapToLong(PartialResult::getOmittedGroupCount).max().orElseThrow();
+    if (omittedCount > 0) {
+      checkRowCount(query.having().isEmpty() ? omittedCount : 0);
+      range.splitRange(omittedCount).reversed().forEach(pendingRanges::addFirst);
     } else {
+      PartialResult groups =
+          results.size() == 1
+              ? results.getFirst()
+              : ComparisonJoin.joinGroups(query, results.getFirst(), results.getLast());
       PartialResult acceptedGroups = ResultFinisher.applyHaving(query, groups);
       groupCount += acceptedGroups.getRowCount();
       checkRowCount(groupCount);
@@ -126,7 +162,7 @@ final class ReportComputation {
   }
 
   private void checkRowCount(long rowCount) {
-    if (Math.min(rowCount, query.limit()) > maxReportRows) {
+    if (Math.min(rowCount, query.includeSkippedRows().limit()) > maxReportRows) {
       throw new ServiceException(
           ErrorCategory.TOO_LARGE,
           "result_too_large",

@@ -1,11 +1,12 @@
 package com.caravel.adrollup.export.report;
 
 import com.caravel.adrollup.model.query.ReportQuery;
-import com.caravel.adrollup.model.query.ReportQueryParser;
-import com.caravel.adrollup.model.query.RequestValue;
+import com.caravel.adrollup.model.query.ResolvedQueryCodec;
 import com.caravel.adrollup.model.topology.Shard;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,10 +20,21 @@ import org.jspecify.annotations.Nullable;
 public record ReportDescriptor(
     String id, @Nullable Long advertiser, long submittedAtMs, long expiresAtMs, JsonNode layout) {
   public ReportQuery parseLayout() {
-    return ReportQueryParser.parseQuery(new RequestValue("", layout));
+    return ResolvedQueryCodec.decodeQuery(layout);
   }
 
   static boolean isStoredBy(String reportId, Shard shard) {
     return shard.range().contains(HexFormat.fromHexDigitsToLong(reportId, 0, 16));
+  }
+
+  /**
+   * Returns whether {@code mayReadAdvertiser} accepts each named advertiser, or null if the report
+   * covers all.
+   */
+  boolean isReadable(Predicate<@Nullable Long> mayReadAdvertiser) {
+    List<Long> advertisers = parseLayout().getNamedAdvertisers();
+    return advertisers.isEmpty()
+        ? mayReadAdvertiser.test(null)
+        : advertisers.stream().allMatch(mayReadAdvertiser);
   }
 }

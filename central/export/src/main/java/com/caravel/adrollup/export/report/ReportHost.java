@@ -6,8 +6,8 @@ import com.caravel.adrollup.export.report.ReportProtocol.Lookup;
 import com.caravel.adrollup.export.spill.BlockFile;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.ReportQuery;
-import com.caravel.adrollup.model.query.ReportQueryParser;
 import com.caravel.adrollup.model.query.RequestValue;
+import com.caravel.adrollup.model.query.ResolvedQueryCodec;
 import com.caravel.adrollup.transport.Empty;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
@@ -175,8 +175,8 @@ final class ReportHost {
     if (json == null) {
       throw new CancellationException();
     }
-    return ReportQueryParser.parseQuery(
-        RequestValue.parseTrustedBody(StandardCharsets.UTF_8.encode(json)));
+    return ResolvedQueryCodec.decodeQuery(
+        RequestValue.parseTrustedBody(StandardCharsets.UTF_8.encode(json)).node());
   }
 
   private CompletableFuture<Message<Lookup>> lookUpReport(String reportId) {

@@ -10,6 +10,7 @@ import com.caravel.adrollup.query.admission.AdmissionController;
 import com.caravel.adrollup.query.admission.AdmissionQueue;
 import com.caravel.adrollup.query.coordinator.QueryAttempt;
 import com.caravel.adrollup.query.coordinator.QueryKind;
+import com.caravel.adrollup.query.report.ReportComposer;
 import com.caravel.adrollup.query.session.SessionErrors;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.Futures;
@@ -102,7 +103,9 @@ final class ReportRun {
                 QueryKind.BACKGROUND,
                 attempt ->
                     loop.offload(
-                            WorkerPool.DISK, () -> new ExternalSorter(query, context.directory()))
+                            WorkerPool.DISK,
+                            () ->
+                                new ExternalSorter(query.includeSkippedRows(), context.directory()))
                         .thenCompose(sorter -> runAttempt(query, attempt, sorter)));
     cancelAction = () -> summary.cancel(false);
     return summary.exceptionallyCompose(
@@ -120,7 +123,12 @@ final class ReportRun {
       ReportQuery query, QueryAttempt attempt, ExternalSorter sorter) {
     computation =
         new ReportComputation(
-            context.environment(), context.queries().getGroupOperation(), attempt, query, sorter);
+            context.environment(),
+            new ReportComposer(
+                context.queries().getEngine(), context.queries().getGroupOperation()),
+            attempt,
+            query,
+            sorter);
     return computation
         .computeReport(context.maxRoundRows())
         .whenComplete(

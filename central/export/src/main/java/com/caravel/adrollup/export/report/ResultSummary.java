@@ -2,7 +2,17 @@ package com.caravel.adrollup.export.report;
 
 import com.caravel.adrollup.query.result.Completeness;
 import com.caravel.adrollup.query.result.ReportStats;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 
-/** Describes the rows of a run that has succeeded. */
+/**
+ * Describes the rows of a run that has succeeded.
+ *
+ * @param rowCount the number of rows after offset and limit
+ * @param summary the range, totals and comparison in their JSON form
+ */
 public record ResultSummary(
-    long rowCount, boolean truncated, Completeness completeness, ReportStats stats) {}
+    long rowCount,
+    boolean truncated,
+    ObjectNode summary,
+    Completeness completeness,
+    ReportStats stats) {}

@@ -12,10 +12,10 @@ import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.query.output.RowWriter;
 import com.caravel.adrollup.query.report.ResultRow;
-import com.caravel.adrollup.query.result.Completeness;
 import com.caravel.adrollup.query.result.ReportRow;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,15 +25,19 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import org.apache.arrow.flatbuf.Message;
+import org.apache.arrow.flatbuf.Schema;
+import org.apache.arrow.flatbuf.Timestamp;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ParquetRowWriterTest {
   private static final ReportQuery QUERY =
       StoreCluster.createQuery(
-          "'group_by': ['hour', 'campaign', 'os'], 'metrics': ['clicks', 'cost_micros', 'cpc_micros']");
+          "'time_zone': 'Asia/Tokyo', 'group_by': ['hour', 'campaign', 'os'], 'metrics': ['clicks', 'cost_micros', 'cpc_micros']");
 
   @Test
   void duckDbReadsExactValuesAndTheCompleteness(@TempDir Path directory)
@@ -68,14 +72,27 @@ class ParquetRowWriterTest {
         .containsExactly("0");
   }
 
+  @Test
+  void arrowSchemaHasTheReportsZone(@TempDir Path directory) throws IOException, SQLException {
+    String encoded =
+        queryFile(
+                "SELECT decode(value) FROM parquet_kv_metadata(?) WHERE decode(key) = 'ARROW:schema'",
+                writeFile(directory, List.of()))
+            .getFirst();
+    Schema schema =
+        (Schema)
+            Message.getRootAsMessage(
+                    ByteBuffer.wrap(Base64.getDecoder().decode(encoded)).position(8))
+                .header(new Schema());
+    assertThat(((Timestamp) schema.fields(0).type(new Timestamp())).timezone())
+        .isEqualTo("Asia/Tokyo");
+  }
+
   private static Path writeFile(Path directory, List<ReportRow> rows) throws IOException {
     Path file = directory.resolve("report.parquet");
     try (OutputStream output = Files.newOutputStream(file)) {
       RowWriter writer =
-          ExportFormat.PARQUET.createWriter(
-              QUERY,
-              new Completeness(Completeness.Status.PARTIAL, null, null, List.of(), List.of()),
-              output);
+          ExportFormat.PARQUET.createWriter(StoreCluster.createMetadata(QUERY), output);
       writer.writeRows(rows);
       writer.finishOutput();
     }

@@ -14,6 +14,7 @@ import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.ShardState;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.model.topology.TopologyBuilder;
+import com.caravel.adrollup.query.output.JsonReportWriter;
 import com.caravel.adrollup.query.result.Report;
 import com.caravel.adrollup.query.result.ReportRow;
 import com.caravel.adrollup.simulation.Simulation;
@@ -50,6 +51,10 @@ class AsyncReportServiceTest {
     for (String fields :
         List.of(
             "'advertiser': 9",
+            "'group_by': ['creative'], 'offset': 9, 'limit': 700, 'row_count': true",
+            "'group_by': ['type'], 'offset': 4",
+            "'from': '2026-11-01', 'to': '2026-11-06', 'time_zone': 'America/Vancouver', 'group_by': ['publisher', 'day'], 'totals': true,"
+                + " 'compare': {'from': '2026-10-25', 'to': '2026-11-01'}, 'order_by': [{'field': 'cost_micros'}], 'row_count': true",
             "'advertiser': 9, 'group_by': ['day']",
             "'group_by': ['publisher', 'hour', 'creative']",
             "'group_by': ['publisher'], 'order_by': [{'field': 'revenue_micros', 'direction': 'desc'}], 'limit': 900",
@@ -186,6 +191,10 @@ class AsyncReportServiceTest {
     assertThat(StoreCluster.formatRows(status.descriptor().parseLayout(), rows))
         .isEqualTo(StoreCluster.formatRows(query, expected.rows()));
     assertThat(status.requireResult(null).truncated()).isEqualTo(expected.truncated());
+    assertThat(status.requireResult(null).summary())
+        .hasToString(
+            JsonReportWriter.createSummary(query, expected.rowCount(), expected.summary())
+                .toString());
   }
 
   private ReportStatus submitReport(ReportQuery query) {

@@ -1,14 +1,21 @@
 package com.caravel.adrollup.query.output;
 
+import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.query.ReportQuery;
-import com.caravel.adrollup.model.query.TimeRange;
+import com.caravel.adrollup.model.query.TimeShift;
+import com.caravel.adrollup.query.report.ComparisonJoin;
 import com.caravel.adrollup.query.result.Report;
 import com.caravel.adrollup.query.result.ReportRow;
+import com.caravel.adrollup.query.result.ReportSummary;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.charset.StandardCharsets;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -17,72 +24,122 @@ public final class JsonReportWriter {
   private JsonReportWriter() {}
 
   public static void writeReport(Report report, OutputStream output) throws IOException {
-    writeReport(report, Map.of(), output);
+    writeReport(
+        ReportMetadata.of(report, ReportNames.NONE, false), report.rows(), Map.of(), output);
   }
 
-  /** Writes {@code report} with the JSON-mapped {@code extraFields} at the top level. */
+  /** Writes a report with the JSON-mapped {@code extraFields} at the top level. */
   public static void writeReport(
-      Report report, Map<String, ? extends @Nullable Object> extraFields, OutputStream output)
+      ReportMetadata metadata,
+      List<ReportRow> rows,
+      Map<String, ? extends @Nullable Object> extraFields,
+      OutputStream output)
       throws IOException {
     try (JsonGenerator generator = JsonRowEncoder.createGenerator(output)) {
-      JsonRowEncoder encoder = new JsonRowEncoder(report.query(), generator);
+      JsonRowEncoder encoder = new JsonRowEncoder(metadata.query(), metadata.names(), generator);
       generator.writeStartObject();
       generator.writeArrayFieldStart("rows");
-      for (ReportRow row : report.rows()) {
-        encoder.writeRow(row);
+      for (ReportRow row : rows) {
+        generator.writeStartObject();
+        encoder.writeFields(row);
+        generator.writeEndObject();
       }
       generator.writeEndArray();
-      if (report.totals() != null) {
-        generator.writeFieldName("totals");
-        encoder.writeTotals(report.totals());
-      }
-      writeComparisonRange(report.query(), generator);
       for (Map.Entry<String, ?> field : extraFields.entrySet()) {
         generator.writeObjectField(field.getKey(), field.getValue());
       }
-      finishDocument(report, generator);
+      finishDocument(metadata, generator);
     }
   }
 
   /** Writes the first key of each row as the array {@code values}. */
   public static void writeValues(Report report, OutputStream output) throws IOException {
     try (JsonGenerator generator = JsonRowEncoder.createGenerator(output)) {
-      JsonRowEncoder encoder = new JsonRowEncoder(report.query(), generator);
+      JsonRowEncoder encoder = new JsonRowEncoder(report.query(), ReportNames.NONE, generator);
       generator.writeStartObject();
       generator.writeArrayFieldStart("values");
       for (ReportRow row : report.rows()) {
         encoder.writeKey(row, 0);
       }
       generator.writeEndArray();
-      finishDocument(report, generator);
+      finishDocument(ReportMetadata.of(report, ReportNames.NONE, false), generator);
     }
   }
 
-  /** Returns the JSON object of a report's totals. */
-  static String formatTotals(ReportQuery query, ReportRow totals) throws IOException {
+  /**
+   * Returns the fields {@code range}, and as requested {@code totals}, {@code comparison} and
+   * {@code row_count}.
+   */
+  public static ObjectNode createSummary(ReportQuery query, long rowCount, ReportSummary summary)
+      throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try (JsonGenerator generator = JsonRowEncoder.createGenerator(output)) {
-      new JsonRowEncoder(query, generator).writeTotals(totals);
-    }
-    return output.toString(StandardCharsets.UTF_8);
-  }
-
-  private static void writeComparisonRange(ReportQuery query, JsonGenerator generator)
-      throws IOException {
-    TimeRange range = query.options().comparisonRange();
-    if (range != null) {
-      TimeKeyFormatter formatter = new TimeKeyFormatter(query.timeZone());
-      generator.writeObjectFieldStart("comparison");
-      generator.writeStringField("from", formatter.formatTime(range.fromMs()));
-      generator.writeStringField("to", formatter.formatTime(range.toMs()));
+      generator.writeStartObject();
+      if (summary.totals() != null) {
+        generator.writeObjectFieldStart("totals");
+        new JsonRowEncoder(query, ReportNames.NONE, generator).writeMetricFields(summary.totals());
+        generator.writeEndObject();
+      }
+      generator.writeObjectFieldStart("range");
+      writeBounds(query, generator);
+      generator.writeStringField("time_zone", query.timeZone().id());
+      generator.writeStringField("zone_rules", query.timeZone().version());
+      generator.writeEndObject();
+      if (query.options().comparisonRange() != null) {
+        writeComparison(ComparisonJoin.createPreviousQuery(query), summary, generator);
+      }
+      if (query.options().rowCount()) {
+        generator.writeNumberField("row_count", rowCount);
+      }
       generator.writeEndObject();
     }
+    return Json.MAPPER.readValue(output.toByteArray(), ObjectNode.class);
   }
 
-  private static void finishDocument(Report report, JsonGenerator generator) throws IOException {
-    generator.writeBooleanField("truncated", report.truncated());
-    generator.writeObjectField("completeness", report.completeness());
-    generator.writeObjectField("stats", report.stats());
+  private static void writeComparison(
+      ReportQuery previousQuery, ReportSummary summary, JsonGenerator generator)
+      throws IOException {
+    generator.writeObjectFieldStart("comparison");
+    writeBounds(previousQuery, generator);
+    TimeShift shift = previousQuery.shift();
+    if (shift != null) {
+      generator.writeObjectFieldStart("shift");
+      generator.writeStringField(
+          "unit",
+          shift.unit() == ChronoUnit.MILLIS
+              ? "milliseconds"
+              : shift.unit().name().toLowerCase(Locale.ROOT));
+      generator.writeNumberField("amount", shift.amount());
+      generator.writeEndObject();
+    }
+    generator.writeArrayFieldStart("unmatched");
+    for (ReportSummary.UnmatchedTime time : summary.unmatchedTimes()) {
+      JsonRowEncoder encoder = new JsonRowEncoder(time.query(), ReportNames.NONE, generator);
+      for (ReportRow row : time.rows()) {
+        generator.writeStartObject();
+        writeBounds(time.query(), generator);
+        encoder.writeFields(row);
+        generator.writeEndObject();
+      }
+    }
+    generator.writeEndArray();
+    generator.writeEndObject();
+  }
+
+  private static void writeBounds(ReportQuery query, JsonGenerator generator) throws IOException {
+    TimeKeyFormatter formatter = new TimeKeyFormatter(query.timeZone());
+    generator.writeStringField("from", formatter.formatTime(query.fromMs()));
+    generator.writeStringField("to", formatter.formatTime(query.toMs()));
+  }
+
+  private static void finishDocument(ReportMetadata metadata, JsonGenerator generator)
+      throws IOException {
+    for (Map.Entry<String, JsonNode> field : metadata.summary().properties()) {
+      generator.writeObjectField(field.getKey(), field.getValue());
+    }
+    generator.writeBooleanField("truncated", metadata.truncated());
+    generator.writeObjectField(ReportMetadata.COMPLETENESS_FIELD, metadata.completeness());
+    generator.writeObjectField("stats", metadata.stats());
     generator.writeEndObject();
   }
 }

@@ -13,21 +13,28 @@ import com.fasterxml.jackson.core.io.SerializedString;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** Encodes report rows as JSON objects. Not thread-safe. */
 final class JsonRowEncoder {
   private final JsonGenerator generator;
   private final List<KeyType> keyTypes;
   private final List<SerializedString> keyNames;
+  private final List<Optional<ReportColumn>> nameColumns;
   private final List<Metric> metrics;
   private final List<SerializedString> metricNames;
   private final boolean integersAsStrings;
   private final TimeKeyFormatter timeFormatter;
 
-  JsonRowEncoder(ReportQuery query, JsonGenerator generator) {
+  JsonRowEncoder(ReportQuery query, ReportNames names, JsonGenerator generator) {
     this.generator = generator;
     keyTypes = KeyType.listTypes(query);
     keyNames = encodeNames(query.groupBy());
+    nameColumns =
+        IntStream.range(0, keyTypes.size())
+            .mapToObj(keyIndex -> names.findColumn(query, keyIndex))
+            .toList();
     metrics = query.metrics();
     metricNames = encodeNames(metrics);
     integersAsStrings = query.options().integersAsStrings();
@@ -45,19 +52,17 @@ final class JsonRowEncoder {
         .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER.mappedFeature());
   }
 
-  void writeRow(ReportRow row) throws IOException {
-    generator.writeStartObject();
+  /** Writes the keys and metrics of {@code row} into the current object. */
+  void writeFields(ReportRow row) throws IOException {
     for (int keyIndex = 0; keyIndex < keyTypes.size(); keyIndex++) {
       generator.writeFieldName(keyNames.get(keyIndex));
       writeKey(row, keyIndex);
+      ReportColumn nameColumn = nameColumns.get(keyIndex).orElse(null);
+      if (nameColumn != null) {
+        generator.writeStringField(nameColumn.name(), (String) nameColumn.reader().readValue(row));
+      }
     }
-    finishRow(row);
-  }
-
-  /** Writes a row that has no keys. */
-  void writeTotals(ReportRow totals) throws IOException {
-    generator.writeStartObject();
-    finishRow(totals);
+    writeMetricFields(row);
   }
 
   void writeKey(ReportRow row, int keyIndex) throws IOException {
@@ -72,7 +77,8 @@ final class JsonRowEncoder {
     }
   }
 
-  private void finishRow(ReportRow row) throws IOException {
+  /** Writes the metrics of {@code row} and their previous values into the current object. */
+  void writeMetricFields(ReportRow row) throws IOException {
     writeMetrics(row);
     Sums previousSums = row.getPreviousSums();
     if (previousSums != null) {
@@ -80,7 +86,6 @@ final class JsonRowEncoder {
       writeMetrics(previousSums);
       generator.writeEndObject();
     }
-    generator.writeEndObject();
   }
 
   private void writeMetrics(Sums sums) throws IOException {

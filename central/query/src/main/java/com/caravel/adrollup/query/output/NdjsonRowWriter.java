@@ -1,6 +1,5 @@
 package com.caravel.adrollup.query.output;
 
-import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.query.result.ReportRow;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
@@ -10,15 +9,23 @@ import java.io.OutputStream;
 public final class NdjsonRowWriter implements RowWriter {
   private final JsonGenerator generator;
   private final JsonRowEncoder encoder;
+  private final ReportMetadata metadata;
 
-  public NdjsonRowWriter(ReportQuery query, OutputStream output) throws IOException {
+  public NdjsonRowWriter(ReportMetadata metadata, OutputStream output) throws IOException {
     generator = JsonRowEncoder.createGenerator(output).setRootValueSeparator(null);
-    encoder = new JsonRowEncoder(query, generator);
+    encoder = new JsonRowEncoder(metadata.query(), metadata.names(), generator);
+    this.metadata = metadata;
   }
 
   @Override
   public void writeRow(ReportRow row) throws IOException {
-    encoder.writeRow(row);
+    generator.writeStartObject();
+    encoder.writeFields(row);
+    if (metadata.marksRowsPartial()) {
+      generator.writeStringField(
+          ReportMetadata.COMPLETENESS_FIELD, metadata.completeness().status().toString());
+    }
+    generator.writeEndObject();
     generator.writeRaw('\n');
   }
 

@@ -1,8 +1,8 @@
 package com.caravel.adrollup.query.output;
 
 import com.caravel.adrollup.query.result.Completeness;
-import com.caravel.adrollup.query.result.Report;
-import java.io.IOException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,15 +10,32 @@ import java.util.stream.Collectors;
 
 /** The response headers that carry what a CSV, NDJSON or Parquet body cannot. */
 public final class ReportHeaders {
+  /** Keeps the headers within the 4 KiB that proxies accept by default. */
+  private static final int MAX_UNMATCHED_TIMES = 4;
+
   private ReportHeaders() {}
 
-  /** Returns the headers for {@code report}. A missing watermark is the text {@code null}. */
-  public static Map<String, String> createHeaders(Report report) throws IOException {
-    Map<String, String> headers = createCompletenessHeaders(report.completeness());
-    headers.put("Adrollup-Truncated", Boolean.toString(report.truncated()));
-    if (report.totals() != null) {
-      headers.put(
-          "Adrollup-Totals", JsonReportWriter.formatTotals(report.query(), report.totals()));
+  /** Returns the headers for a report. A missing watermark is the text {@code null}. */
+  public static Map<String, String> createHeaders(ReportMetadata metadata) {
+    Map<String, String> headers = createCompletenessHeaders(metadata.completeness());
+    headers.put("Adrollup-Truncated", Boolean.toString(metadata.truncated()));
+    ObjectNode summary = metadata.summary();
+    headers.put("Adrollup-Range", summary.required("range").toString());
+    summary
+        .optional("totals")
+        .ifPresent(totals -> headers.put("Adrollup-Totals", totals.toString()));
+    summary
+        .optional("row_count")
+        .ifPresent(count -> headers.put("Adrollup-Total-Row-Count", count.toString()));
+    if (summary.has("comparison")) {
+      ObjectNode comparison = summary.get("comparison").deepCopy();
+      JsonNode unmatchedTimes = comparison.get("unmatched");
+      comparison.put("unmatched_count", unmatchedTimes.size());
+      unmatchedTimes
+          .valueStream()
+          .limit(MAX_UNMATCHED_TIMES)
+          .forEach(comparison.putArray("unmatched")::add);
+      headers.put("Adrollup-Comparison", comparison.toString());
     }
     return headers;
   }

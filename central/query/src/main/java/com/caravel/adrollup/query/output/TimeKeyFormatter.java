@@ -1,30 +1,27 @@
 package com.caravel.adrollup.query.output;
 
-import java.time.Instant;
-import java.time.ZoneId;
+import com.caravel.adrollup.model.time.Zone;
 import java.time.format.DateTimeFormatter;
 import java.util.HashMap;
 import java.util.Map;
 
 /** Formats the time keys of one report, which repeat across its rows. Not thread-safe. */
-final class TimeKeyFormatter {
+public final class TimeKeyFormatter {
   private static final int MAX_CACHED_TIMES = 16_384;
 
-  private final ZoneId zone;
+  private final Zone zone;
   private final Map<Long, String> textByTimeMs = new HashMap<>();
 
-  TimeKeyFormatter(ZoneId zone) {
+  public TimeKeyFormatter(Zone zone) {
     this.zone = zone;
   }
 
   /** Returns {@code timeMs} in RFC 3339, with the offset of the report's zone. */
-  String formatTime(long timeMs) {
+  public String formatTime(long timeMs) {
     if (textByTimeMs.size() == MAX_CACHED_TIMES) {
       textByTimeMs.clear();
     }
     return textByTimeMs.computeIfAbsent(
-        timeMs,
-        key ->
-            DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(Instant.ofEpochMilli(key).atZone(zone)));
+        timeMs, key -> DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(zone.toOffsetTime(key)));
   }
 }

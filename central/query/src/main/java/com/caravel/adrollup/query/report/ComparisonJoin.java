@@ -3,33 +3,30 @@ package com.caravel.adrollup.query.report;
 import com.caravel.adrollup.engine.ShardEngine;
 import com.caravel.adrollup.engine.result.GroupHash;
 import com.caravel.adrollup.engine.result.GroupSelection;
-import com.caravel.adrollup.engine.result.KeyColumn;
-import com.caravel.adrollup.engine.result.LongColumn;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.ResultFinisher;
 import com.caravel.adrollup.engine.result.ResultMerger;
-import com.caravel.adrollup.engine.result.ScanStats;
-import com.caravel.adrollup.engine.result.SumColumn;
-import com.caravel.adrollup.model.query.Metric;
+import com.caravel.adrollup.model.query.GroupKey;
+import com.caravel.adrollup.model.query.ReportOptions;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.TimeRange;
-import com.caravel.adrollup.query.result.KeyType;
+import com.caravel.adrollup.model.query.TimeShift;
 import com.caravel.adrollup.query.session.ClusterSession;
+import com.caravel.adrollup.query.session.ShardRequest;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 
 /**
- * Adds to each row of a report its sums in the comparison range. The shards return only the groups
- * with those rows' key hashes, so the transfer does not depend on the range's number of groups.
+ * Computes the rows of a report that has a comparison range. That range's groups enter the merge as
+ * further shards whose sums are zero, so {@code having}, order and {@code limit} apply to the
+ * groups of both ranges. Their real sums are then attached to the rows that remain.
  */
-final class ComparisonJoin {
+public final class ComparisonJoin {
   private static final int MAX_HASHES_PER_ROUND = 100_000;
 
   /** Leaves room for other groups whose hashes collide with the requested ones. */
@@ -39,75 +36,113 @@ final class ComparisonJoin {
   private final GroupOperation operation;
   private final ClusterSession session;
   private final ReportQuery query;
-  private final TimeRange comparisonRange;
-  private final PartialResult rows;
+  private final ReportQuery previousQuery;
 
-  /** The rows' keys in the comparison range with zero sums, followed by the fetched groups. */
-  private final List<PartialResult> mergeInputs = new ArrayList<>();
+  /** The comparison range's groups on each target that has returned all of them. */
+  private final Map<Integer, PartialResult> previousGroupsByTarget = new ConcurrentSkipListMap<>();
 
   ComparisonJoin(
-      ShardEngine engine,
-      GroupOperation operation,
-      ClusterSession session,
-      ReportQuery query,
-      PartialResult rows) {
+      ShardEngine engine, GroupOperation operation, ClusterSession session, ReportQuery query) {
     this.engine = engine;
     this.operation = operation;
     this.session = session;
     this.query = query;
-    this.comparisonRange = Objects.requireNonNull(query.options().comparisonRange());
-    this.rows = rows;
+    previousQuery = createPreviousQuery(query);
   }
 
-  CompletableFuture<RowSet> joinRows() {
-    return engine
-        .runTask(this::alignKeys)
-        .thenCompose(this::fetchGroups)
-        .thenCompose(_ -> engine.runTask(this::mergeGroups));
+  /**
+   * Returns the query for the groups of the comparison range, with the time keys of their
+   * counterparts, in the order that {@code query} gives to rows of zeros.
+   */
+  public static ReportQuery createPreviousQuery(ReportQuery query) {
+    TimeRange range = Objects.requireNonNull(query.options().comparisonRange());
+    return query.toBuilder()
+        .range(range.fromMs(), range.toMs())
+        .shift(
+            query.getTimeGrains().isEmpty()
+                ? null
+                : TimeShift.between(
+                    range, new TimeRange(query.fromMs(), query.toMs()), query.timeZone()))
+        .metrics(List.copyOf(query.getRequiredSums()))
+        .having(List.of())
+        .orderBy(
+            query.orderBy().stream()
+                .filter(sortKey -> sortKey.field() instanceof GroupKey)
+                .toList())
+        .options(ReportOptions.DEFAULT)
+        .build();
   }
 
-  /** Adds the first merge input, and returns the distinct hashes of its keys. */
-  private List<Integer> alignKeys() {
-    List<KeyColumn> keys =
-        IntStream.range(0, query.groupBy().size()).mapToObj(this::alignKeyColumn).toList();
-    Map<Metric, SumColumn> zeroSums = new EnumMap<>(Metric.class);
-    query
-        .getRequiredSums()
-        .forEach(sum -> zeroSums.put(sum, new SumColumn(new long[rows.getRowCount()])));
-    PartialResult alignedRows = new PartialResult(rows.getRowCount(), keys, zeroSums);
-    mergeInputs.add(alignedRows);
-    return IntStream.range(0, rows.getRowCount())
-        .map(row -> GroupHash.hashRow(alignedRows, row))
-        .distinct()
-        .boxed()
-        .toList();
+  /** Returns the full outer join of the two ranges' groups, in the form of {@link PreviousSums}. */
+  public static PartialResult joinGroups(
+      ReportQuery query, PartialResult groups, PartialResult previousGroups) {
+    PartialResult union =
+        ResultMerger.mergeResults(List.of(groups, PreviousSums.clearSums(query, previousGroups)));
+    return PreviousSums.attachSums(query, union, List.of(previousGroups));
   }
 
-  private KeyColumn alignKeyColumn(int keyIndex) {
-    if (KeyType.of(query.groupBy().get(keyIndex)) != KeyType.INSTANT) {
-      return rows.getKeyColumn(keyIndex);
+  CompletableFuture<PartialResult> gatherRows() {
+    int targetCount = session.getTargetCount();
+    return operation
+        .gatherRows(
+            query,
+            2 * targetCount,
+            (index, selection) ->
+                index < targetCount
+                    ? session.callTarget(index, operation, new ShardRequest<>(query, selection))
+                    : fetchPreviousKeys(index - targetCount, selection),
+            session)
+        .thenCompose(
+            rows ->
+                findPreviousGroups(rows)
+                    .thenCompose(
+                        groups ->
+                            engine.runTask(() -> PreviousSums.attachSums(query, rows, groups))));
+  }
+
+  private CompletableFuture<PartialResult> fetchPreviousKeys(
+      int targetIndex, GroupSelection selection) {
+    if (selection.nonZeroSum() != null) {
+      return CompletableFuture.completedFuture(PartialResult.createEmpty(query));
     }
-    BucketAlignment alignment = new BucketAlignment(query, comparisonRange);
-    Map<Long, Long> alignedKeys = new HashMap<>();
-    long[] values = new long[rows.getRowCount()];
-    Arrays.setAll(
-        values,
-        row ->
-            alignedKeys.computeIfAbsent(
-                rows.getLongKey(keyIndex, row), alignment::findComparisonKey));
-    return new LongColumn(values);
+    return session
+        .callTarget(targetIndex, operation, new ShardRequest<>(previousQuery, selection))
+        .thenApply(
+            groups -> {
+              if (!selection.restrictsHashes() && !groups.isTruncated()) {
+                previousGroupsByTarget.put(targetIndex, groups);
+              }
+              return PreviousSums.clearSums(query, groups);
+            });
   }
 
-  private CompletableFuture<Boolean> fetchGroups(List<Integer> hashes) {
+  /**
+   * Returns at least all parts of the comparison range's groups that have the keys of {@code rows}.
+   */
+  private CompletableFuture<List<PartialResult>> findPreviousGroups(PartialResult rows) {
+    if (previousGroupsByTarget.size() == session.getTargetCount()) {
+      return CompletableFuture.completedFuture(List.copyOf(previousGroupsByTarget.values()));
+    }
+    return engine
+        .runTask(
+            () ->
+                IntStream.range(0, rows.getRowCount())
+                    .map(row -> GroupHash.hashRow(rows, row))
+                    .distinct()
+                    .boxed()
+                    .toList())
+        .thenCompose(hashes -> fetchGroups(hashes, new ArrayList<>()));
+  }
+
+  private CompletableFuture<List<PartialResult>> fetchGroups(
+      List<Integer> hashes, List<PartialResult> fetchedGroups) {
     if (hashes.isEmpty()) {
-      return CompletableFuture.completedFuture(true);
+      return CompletableFuture.completedFuture(fetchedGroups);
     }
     int hashCount = Math.min(hashes.size(), MAX_HASHES_PER_ROUND);
-    ReportQuery comparisonQuery =
-        query.toBuilder().range(comparisonRange.fromMs(), comparisonRange.toMs()).build();
     return operation
         .gatherGroups(
-            comparisonQuery,
+            previousQuery,
             GroupSelection.ofHashes(hashes.subList(0, hashCount), MAX_ROWS_PER_ROUND),
             session)
         .thenCompose(
@@ -115,23 +150,8 @@ final class ComparisonJoin {
               if (groups.isTruncated()) {
                 throw ResultFinisher.createTooLargeError(MAX_ROWS_PER_ROUND);
               }
-              mergeInputs.add(groups);
-              return fetchGroups(hashes.subList(hashCount, hashes.size()));
+              fetchedGroups.add(groups);
+              return fetchGroups(hashes.subList(hashCount, hashes.size()), fetchedGroups);
             });
-  }
-
-  private RowSet mergeGroups() {
-    ResultMerger merger = new ResultMerger(mergeInputs);
-    PartialResult previous = merger.buildResult();
-    int[] previousRows = IntStream.range(0, rows.getRowCount()).map(merger::getMergedRow).toArray();
-    ScanStats stats =
-        mergeInputs.stream().map(PartialResult::getStats).reduce(rows.getStats(), ScanStats::plus);
-    mergeInputs.clear();
-    return new RowSet(
-        ResultRow.createLazyList(
-            rows.getRowCount(),
-            row -> new ResultRow(rows, row, new ResultRow(previous, previousRows[row], null))),
-        rows.isTruncated(),
-        stats);
   }
 }

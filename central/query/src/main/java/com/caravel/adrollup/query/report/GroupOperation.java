@@ -2,6 +2,7 @@ package com.caravel.adrollup.query.report;
 
 import com.caravel.adrollup.engine.ShardEngine;
 import com.caravel.adrollup.engine.ShardPlan;
+import com.caravel.adrollup.engine.gather.ShardFetcher;
 import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.PartialResultCodec;
@@ -50,6 +51,21 @@ public final class GroupOperation extends ShardOperation<GroupSelection, Partial
   /** Returns the rows of {@code query}, with {@code having}, order and {@code limit} applied. */
   public CompletableFuture<PartialResult> gatherRows(ReportQuery query, ClusterSession session) {
     return gatherRows(query, environment.settings().get(QuerySettings.MAX_RESULT_ROWS), session);
+  }
+
+  /**
+   * Like {@link #gatherRows(ReportQuery, ClusterSession)}, from the {@code sourceCount} sources of
+   * {@code fetcher}.
+   */
+  CompletableFuture<PartialResult> gatherRows(
+      ReportQuery query, int sourceCount, ShardFetcher fetcher, ClusterSession session) {
+    return engine.gatherReport(
+        query,
+        environment.settings().get(QuerySettings.MAX_RESULT_ROWS),
+        sourceCount,
+        fetcher,
+        session.getCancellation(),
+        admission.selectPriority(query.advertiser()));
   }
 
   private CompletableFuture<PartialResult> gatherRows(

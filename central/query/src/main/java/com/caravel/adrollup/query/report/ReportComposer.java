@@ -2,10 +2,19 @@ package com.caravel.adrollup.query.report;
 
 import com.caravel.adrollup.engine.ShardEngine;
 import com.caravel.adrollup.engine.result.PartialResult;
+import com.caravel.adrollup.model.query.CompletenessRequirement;
+import com.caravel.adrollup.model.query.CurrencyCheck;
+import com.caravel.adrollup.model.query.GroupKey;
+import com.caravel.adrollup.model.query.ReportOptions;
 import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.model.query.ReportQueryBuilder;
+import com.caravel.adrollup.model.query.ShiftedRange;
+import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.query.coordinator.QueryAttempt;
 import com.caravel.adrollup.query.result.Report;
+import com.caravel.adrollup.query.result.ReportSummary;
 import com.caravel.adrollup.query.session.ClusterSession;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -17,38 +26,109 @@ public record ReportComposer(ShardEngine engine, GroupOperation operation) {
   }
 
   public CompletableFuture<Report> composeReport(ReportQuery query, QueryAttempt attempt) {
-    CompletableFuture<RowSet> rowsFuture = computeRows(query, attempt.getSession());
-    CompletableFuture<RowSet> totalsFuture =
-        query.options().totals()
-            ? computeRows(createTotalsQuery(query), attempt.getSession())
-            : CompletableFuture.completedFuture(RowSet.EMPTY);
-    return rowsFuture.thenCombine(
-        totalsFuture,
-        (rows, totals) ->
-            new Report(
-                query,
-                rows.rows(),
-                rows.truncated(),
-                totals.rows().isEmpty() ? null : totals.rows().getFirst(),
-                attempt.checkCompleteness(),
-                attempt.createStats(rows.stats().plus(totals.stats()))));
+    return computeRows(query.includeSkippedRows(), attempt.getSession())
+        .thenCombine(
+            computeSummary(query, attempt.getSession()),
+            (rows, summary) ->
+                new Report(
+                    query,
+                    ResultRow.listRows(query, rows)
+                        .subList(
+                            Math.min(query.options().offset(), rows.getRowCount()),
+                            rows.getRowCount()),
+                    rows.isTruncated(),
+                    rows.getRowCount() + rows.getOmittedGroupCount(),
+                    summary,
+                    attempt.checkCompleteness(),
+                    attempt.createStats(rows.getStats().plus(summary.stats()))));
   }
 
-  /** Returns the query whose single row is the totals of {@code query}. */
-  private static ReportQuery createTotalsQuery(ReportQuery query) {
+  /** Computes the totals, and then one unmatched time after another. Call it on the event loop. */
+  public CompletableFuture<ReportSummary> computeSummary(
+      ReportQuery query, ClusterSession session) {
+    CompletableFuture<ReportSummary> totals =
+        query.options().totals()
+            ? computeTotals(query, session)
+            : CompletableFuture.completedFuture(ReportSummary.EMPTY);
+    if (query.options().comparisonRange() == null || query.getTimeGrains().isEmpty()) {
+      return totals;
+    }
+    return engine
+        .runTask(() -> listUnmatchedQueries(query))
+        .thenCompose(
+            unmatchedQueries -> {
+              CompletableFuture<ReportSummary> summary = totals;
+              for (ReportQuery unmatchedQuery : unmatchedQueries) {
+                summary =
+                    summary.thenCompose(
+                        earlier -> addUnmatchedTime(earlier, unmatchedQuery, session));
+              }
+              return summary;
+            });
+  }
+
+  private CompletableFuture<ReportSummary> computeTotals(
+      ReportQuery query, ClusterSession session) {
+    ReportQuery totalsQuery = selectTotals(query).build();
+    return computeRows(totalsQuery, session)
+        .thenApply(
+            rows ->
+                new ReportSummary(
+                    ResultRow.listRows(totalsQuery, rows).getFirst(), List.of(), rows.getStats()));
+  }
+
+  private static List<ReportQuery> listUnmatchedQueries(ReportQuery query) {
+    ReportQuery previousQuery = ComparisonJoin.createPreviousQuery(query);
+    List<GroupKey> keys =
+        query.groupBy().stream().filter(CurrencyCheck::separatesCurrencies).toList();
+    return new ShiftedRange(previousQuery)
+        .listUnmatchedRanges(new TimeRange(previousQuery.fromMs(), previousQuery.toMs())).stream()
+            .map(
+                range ->
+                    selectTotals(query)
+                        .range(range.fromMs(), range.toMs())
+                        .groupBy(keys)
+                        .options(
+                            new ReportOptions(
+                                CompletenessRequirement.NONE,
+                                false,
+                                null,
+                                query.options().integersAsStrings()))
+                        .build())
+            .toList();
+  }
+
+  private CompletableFuture<ReportSummary> addUnmatchedTime(
+      ReportSummary summary, ReportQuery query, ClusterSession session) {
+    return operation
+        .gatherRows(query, session)
+        .thenApply(
+            rows -> {
+              // A time without events is listed once, with zeros.
+              boolean isEmpty = rows.getRowCount() == 0;
+              ReportQuery layout = isEmpty ? selectTotals(query).build() : query;
+              List<ReportSummary.UnmatchedTime> times = new ArrayList<>(summary.unmatchedTimes());
+              times.add(
+                  new ReportSummary.UnmatchedTime(
+                      layout,
+                      ResultRow.listRows(isEmpty ? PartialResult.createEmpty(layout) : rows)));
+              return new ReportSummary(
+                  summary.totals(), times, summary.stats().plus(rows.getStats()));
+            });
+  }
+
+  /** Starts the query whose single row is the totals of {@code query}. */
+  private static ReportQueryBuilder selectTotals(ReportQuery query) {
     return query.toBuilder()
         .groupBy(List.of())
         .having(List.of())
         .orderBy(List.of())
-        .limit(ReportQuery.NO_LIMIT)
-        .build();
+        .limit(ReportQuery.NO_LIMIT);
   }
 
-  private CompletableFuture<RowSet> computeRows(ReportQuery query, ClusterSession session) {
-    CompletableFuture<PartialResult> rows = operation.gatherRows(query, session);
+  private CompletableFuture<PartialResult> computeRows(ReportQuery query, ClusterSession session) {
     return query.options().comparisonRange() == null
-        ? rows.thenApply(RowSet::of)
-        : rows.thenCompose(
-            result -> new ComparisonJoin(engine, operation, session, query, result).joinRows());
+        ? operation.gatherRows(query, session)
+        : new ComparisonJoin(engine, operation, session, query).gatherRows();
   }
 }

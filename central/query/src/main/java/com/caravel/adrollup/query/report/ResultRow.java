@@ -2,6 +2,7 @@ package com.caravel.adrollup.query.report;
 
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.model.query.Metric;
+import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.query.result.ReportRow;
 import com.caravel.adrollup.query.result.Sums;
 import java.util.AbstractList;
@@ -18,8 +19,21 @@ public record ResultRow(PartialResult result, int rowIndex, @Nullable Sums previ
     return createLazyList(result.getRowCount(), row -> new ResultRow(result, row, null));
   }
 
+  /** Returns a view of the finished rows of {@code query}, with any {@link PreviousSums}. */
+  public static List<ReportRow> listRows(ReportQuery query, PartialResult result) {
+    if (query.options().comparisonRange() == null) {
+      return listRows(result);
+    }
+    List<Metric> sums = List.copyOf(query.getRequiredSums());
+    return createLazyList(
+        result.getRowCount(),
+        row ->
+            new ResultRow(
+                result, row, new PreviousSums(result, row, query.groupBy().size(), sums)));
+  }
+
   /** Returns a list of {@code rowCount} rows that creates each one when it is read. */
-  static List<ReportRow> createLazyList(int rowCount, IntFunction<ReportRow> rowFactory) {
+  private static List<ReportRow> createLazyList(int rowCount, IntFunction<ReportRow> rowFactory) {
     return new AbstractList<>() {
       @Override
       public ReportRow get(int index) {

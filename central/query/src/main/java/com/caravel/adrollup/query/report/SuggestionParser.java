@@ -1,17 +1,20 @@
 package com.caravel.adrollup.query.report;
 
 import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.query.DerivedKey;
 import com.caravel.adrollup.model.query.DimensionKey;
 import com.caravel.adrollup.model.query.FieldNames;
 import com.caravel.adrollup.model.query.Filter;
+import com.caravel.adrollup.model.query.FilterParser;
+import com.caravel.adrollup.model.query.GroupKey;
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.ReportQueryParser;
+import com.caravel.adrollup.model.query.RequestContext;
 import com.caravel.adrollup.model.query.RequestValue;
 import com.caravel.adrollup.model.query.SortKey;
 import java.util.List;
-import java.util.Locale;
-import java.util.stream.Stream;
+import java.util.Map;
 
 /** Translates a request for value suggestions into a top-N report over one dimension. */
 public final class SuggestionParser {
@@ -21,17 +24,18 @@ public final class SuggestionParser {
   private SuggestionParser() {}
 
   /** Returns the query whose rows are the suggested values, those with most impressions first. */
-  public static ReportQuery parseRequest(RequestValue request) {
+  public static ReportQuery parseRequest(RequestValue request, RequestContext context) {
     ReportQuery selection =
-        ReportQueryParser.parseSelection(request, List.of("dimension", "search", "limit"));
-    Dimension dimension = request.getField("dimension").asChoice(FieldNames.DIMENSIONS);
+        ReportQueryParser.parseSelection(request, List.of("dimension", "search", "limit"), context);
+    GroupKey key = request.getField("dimension").asChoice(FieldNames.DIMENSIONS);
     RequestValue search = request.getField("search");
     Filter filter = selection.filter();
     if (search.isPresent() && !search.asText().isEmpty()) {
-      filter = filter.and(parseSearch(search, dimension));
+      filter = filter.and(parseSearch(search, key, context));
     }
     return selection.toBuilder()
-        .groupBy(List.of(new DimensionKey(dimension)))
+        .groupBy(List.of(key))
+        .currencies(key == DerivedKey.CURRENCY ? context.currencies().get() : Map.of())
         .filter(filter)
         .metrics(List.of(Metric.IMPRESSIONS))
         .orderBy(List.of(new SortKey(Metric.IMPRESSIONS, true)))
@@ -39,20 +43,9 @@ public final class SuggestionParser {
         .build();
   }
 
-  private static Filter parseSearch(RequestValue search, Dimension dimension) {
-    if (dimension.isNumeric()) {
-      return new Filter.IdIn(dimension, List.of(search.asInteger(0)));
-    }
-    String text = search.asText();
-    int initialLength = text.offsetByCodePoints(0, 1);
-    String capitalizedText =
-        text.substring(0, initialLength).toUpperCase(Locale.ROOT)
-            + text.substring(initialLength).toLowerCase(Locale.ROOT);
-    return new Filter.Contains(
-        dimension,
-        Stream.of(
-                text, text.toLowerCase(Locale.ROOT), text.toUpperCase(Locale.ROOT), capitalizedText)
-            .distinct()
-            .toList());
+  private static Filter parseSearch(RequestValue search, GroupKey key, RequestContext context) {
+    return key instanceof DimensionKey(Dimension dimension) && dimension.isNumeric()
+        ? new Filter.IdIn(dimension, List.of(search.asInteger(0)))
+        : FilterParser.createSearchFilter(key, search.asText(), context);
   }
 }

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.query.result;
 
 import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.query.DerivedKey;
 import com.caravel.adrollup.model.query.DimensionKey;
 import com.caravel.adrollup.model.query.GroupKey;
 import com.caravel.adrollup.model.query.ReportQuery;
@@ -26,6 +27,7 @@ public enum KeyType {
   public static KeyType of(GroupKey key) {
     return switch (key) {
       case DimensionKey(Dimension dimension) -> dimension.isNumeric() ? ID : TEXT;
+      case DerivedKey _ -> TEXT;
       case TimeGrain grain -> grain.isCyclic() ? ORDINAL : INSTANT;
     };
   }

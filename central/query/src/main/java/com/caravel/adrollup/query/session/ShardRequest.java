@@ -3,9 +3,8 @@ package com.caravel.adrollup.query.session;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.query.ReportOptions;
 import com.caravel.adrollup.model.query.ReportQuery;
-import com.caravel.adrollup.model.query.ReportQueryParser;
-import com.caravel.adrollup.model.query.ReportQueryWriter;
 import com.caravel.adrollup.model.query.RequestValue;
+import com.caravel.adrollup.model.query.ResolvedQueryCodec;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +30,7 @@ public record ShardRequest<P>(ReportQuery query, P parameters) {
           P parameters = parameterCodec.decoder().apply(bytes.slice(Integer.BYTES, parameterBytes));
           RequestValue query =
               RequestValue.parseTrustedBody(bytes.position(Integer.BYTES + parameterBytes));
-          return new ShardRequest<>(ReportQueryParser.parseQuery(query), parameters);
+          return new ShardRequest<>(ResolvedQueryCodec.decodeQuery(query.node()), parameters);
         });
   }
 
@@ -45,7 +44,7 @@ public record ShardRequest<P>(ReportQuery query, P parameters) {
       if (query != lastQuery) {
         lastEncoding =
             Json.toBytes(
-                ReportQueryWriter.writeQuery(
+                ResolvedQueryCodec.encodeQuery(
                     query.toBuilder().options(ReportOptions.DEFAULT).build()));
         lastQuery = query;
       }

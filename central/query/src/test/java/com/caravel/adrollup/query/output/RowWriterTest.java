@@ -7,33 +7,29 @@ import com.caravel.adrollup.engine.result.LongColumn;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.SumColumn;
 import com.caravel.adrollup.engine.result.TextColumn;
+import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.ReportQueryParser;
 import com.caravel.adrollup.query.report.ResultRow;
+import com.caravel.adrollup.query.result.Completeness;
+import com.caravel.adrollup.query.result.ReportStats;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class RowWriterTest {
-  private static final String REQUEST =
-      """
-      {"from": 0, "to": 1, "time_zone": "Asia/Kolkata", "group_by": ["day", "campaign", "publisher"],
-       "metrics": ["cost_micros", "cpc_micros"], "integers_as_strings": %s}
-      """;
 
   @Test
-  void csvQuotesTextAndKeepsFormulasAsText() throws IOException {
+  void csvQuotesTextAndKeepsItExact() throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
-    writeRows(new CsvRowWriter(ReportQueryParser.parseQuery(REQUEST.formatted(false)), output));
+    writeRows(new CsvRowWriter(createMetadata(false, true), output));
     assertThat(output.toString(StandardCharsets.UTF_8).split("\r\n", -1))
         .containsExactly(
             "day,campaign,publisher,cost_micros,cpc_micros",
-            "1970-01-01T00:00:00+05:30,9223372036854775807,\"'=A(\"\"é\"\",\n1)\",-9,-4.5",
+            "1970-01-01T00:00:00+05:30,9223372036854775807,\"=A(\"\"é\"\",\n1)\",-9,-4.5",
             "1970-01-02T00:00:00+05:30,0,\"\",18446744073709551617,",
             "");
   }
@@ -50,17 +46,38 @@ class RowWriterTest {
         .contains("\"9223372036854775807\"", "\"-9\"", "\"18446744073709551617\"", ":-4.5}");
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"=1", "+1", "-1", "@x", " =1", "\tx", "\rx", "'x"})
-  void formulaPrefixesAreEscaped(String text) {
-    assertThat(CsvRowWriter.escapeFormula(text)).isEqualTo("'" + text);
+  @Test
+  void partialRowsAreMarkedUnlessTheClientAllowsThem() throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    writeRows(new CsvRowWriter(createMetadata(false, false), output));
+    writeRows(new NdjsonRowWriter(createMetadata(false, false), output));
+    assertThat(output.toString(StandardCharsets.UTF_8))
+        .containsSubsequence(
+            "cpc_micros,completeness\r\n",
+            "-4.5,partial\r\n",
+            ",,partial\r\n",
+            "-4.5,\"completeness\":\"partial\"}\n");
+  }
+
+  private static ReportMetadata createMetadata(boolean integersAsStrings, boolean allowsPartial) {
+    return new ReportMetadata(
+        ReportQueryParser.parseQuery(
+            """
+      {"from": 0, "to": 1, "time_zone": "Asia/Kolkata", "group_by": ["day", "campaign", "publisher"],
+       "metrics": ["cost_micros", "cpc_micros"], "integers_as_strings": %s}
+      """
+                .formatted(integersAsStrings)),
+        Json.MAPPER.createObjectNode(),
+        false,
+        new Completeness(Completeness.Status.PARTIAL, null, null, List.of(), List.of()),
+        new ReportStats(0, 0, 0, 0),
+        ReportNames.NONE,
+        allowsPartial);
   }
 
   private static String writeNdjson(boolean integersAsStrings) throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
-    writeRows(
-        new NdjsonRowWriter(
-            ReportQueryParser.parseQuery(REQUEST.formatted(integersAsStrings)), output));
+    writeRows(new NdjsonRowWriter(createMetadata(integersAsStrings, true), output));
     return output.toString(StandardCharsets.UTF_8);
   }
 

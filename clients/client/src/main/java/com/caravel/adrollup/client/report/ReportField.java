@@ -27,7 +27,9 @@ public sealed interface ReportField {
     DEVICE,
     OS,
     BROWSER,
-    AD_FORMAT
+    AD_FORMAT,
+    TYPE,
+    CURRENCY
   }
 
   enum TimeGrain implements Key {
@@ -36,7 +38,8 @@ public sealed interface ReportField {
     WEEK,
     MONTH,
     HOUR_OF_DAY,
-    DAY_OF_WEEK
+    DAY_OF_WEEK,
+    QUARTER
   }
 
   enum Metric implements ReportField {
@@ -50,6 +53,7 @@ public sealed interface ReportField {
     CPM_MICROS,
     CPA_MICROS,
     CONVERSION_RATE,
-    ROAS
+    ROAS,
+    EVENTS
   }
 }

@@ -44,6 +44,17 @@ public final class ReportFilter {
     return combineFilters("all", operands);
   }
 
+  /** Returns this filter with all of its strings matched in any case. */
+  public ReportFilter ignoreCase() {
+    ReportFilter filter = new ReportFilter();
+    filter.json.setAll(json.deepCopy());
+    filter
+        .json
+        .findParents("dimension")
+        .forEach(leaf -> ((ObjectNode) leaf).put("ignore_case", true));
+    return filter;
+  }
+
   JsonNode toJson() {
     return json;
   }

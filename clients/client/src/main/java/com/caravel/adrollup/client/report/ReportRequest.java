@@ -4,9 +4,12 @@ import com.caravel.adrollup.client.report.ReportField.Metric;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.math.BigDecimal;
+import java.time.DayOfWeek;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.temporal.Temporal;
 import java.util.Arrays;
 import java.util.Locale;
 
@@ -31,6 +34,17 @@ public final class ReportRequest {
   /** Starts a query for [from, to). Without an advertiser it needs a billing token. */
   public ReportRequest(Instant from, Instant to) {
     json.put("from", from.toString()).put("to", to.toString());
+  }
+
+  /** Starts a query for the days [from, to), which the server resolves in the request's zone. */
+  public ReportRequest(LocalDate from, LocalDate to) {
+    json.put("from", from.toString()).put("to", to.toString());
+  }
+
+  /** Selects several advertisers, all of which the token must cover. */
+  public ReportRequest setAdvertisers(long... advertisers) {
+    Arrays.stream(advertisers).forEach(json.putArray("advertiser")::add);
+    return this;
   }
 
   public ReportRequest setAdvertiser(long advertiser) {
@@ -80,6 +94,50 @@ public final class ReportRequest {
     return this;
   }
 
+  /** Skips the first rowCount rows, after which the limit counts. */
+  public ReportRequest setOffset(int rowCount) {
+    json.put("offset", rowCount);
+    return this;
+  }
+
+  public ReportRequest setWeekStart(DayOfWeek day) {
+    json.put("week_start", day.name().toLowerCase(Locale.ROOT));
+    return this;
+  }
+
+  /** Requests {@link ReportResult#rowCount}, which makes a query with a limit slower. */
+  public ReportRequest includeRowCount() {
+    json.put("row_count", true);
+    return this;
+  }
+
+  /** Requests {@link ReportResult#totals}. */
+  public ReportRequest includeTotals() {
+    json.put("totals", true);
+    return this;
+  }
+
+  /** Requests {@link ReportRow#getName}. */
+  public ReportRequest includeNames() {
+    json.put("names", true);
+    return this;
+  }
+
+  /** Requests {@link ReportRow#getPrevious} for the equally long range that ends at from. */
+  public ReportRequest compareWithPreviousPeriod() {
+    json.put("compare", "previous_period");
+    return this;
+  }
+
+  /** Requests {@link ReportRow#getPrevious} for [from, to). */
+  public ReportRequest compareWithRange(Instant from, Instant to) {
+    return setComparison(from, to);
+  }
+
+  public ReportRequest compareWithRange(LocalDate from, LocalDate to) {
+    return setComparison(from, to);
+  }
+
   /** Recounts from raw events, without rollups or caches. */
   public ReportRequest useRawSource() {
     json.put("source", "raw");
@@ -107,6 +165,11 @@ public final class ReportRequest {
   /** Returns a copy of the request body. */
   public ObjectNode toJson() {
     return json.deepCopy();
+  }
+
+  private ReportRequest setComparison(Temporal from, Temporal to) {
+    json.putObject("compare").put("from", from.toString()).put("to", to.toString());
+    return this;
   }
 
   private ReportRequest setFields(String name, ReportField[] fields) {

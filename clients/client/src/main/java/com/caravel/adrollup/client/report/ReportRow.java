@@ -5,6 +5,7 @@ import com.caravel.adrollup.client.report.ReportField.TimeGrain;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.math.BigInteger;
 import java.time.OffsetDateTime;
+import java.util.Optional;
 import java.util.OptionalDouble;
 
 /** One row of a report. A getter throws IllegalArgumentException if its field is not in the row. */
@@ -28,9 +29,19 @@ public record ReportRow(JsonNode json) {
     return value.isNull() ? OptionalDouble.empty() : OptionalDouble.of(value.doubleValue());
   }
 
-  /** Returns the first instant of the row's hour, day, week or month. */
+  /** Returns the first instant of the row's hour, day, week, month or quarter. */
   public OffsetDateTime getTime(TimeGrain grain) {
     return OffsetDateTime.parse(getString(grain));
+  }
+
+  /** Returns the metrics in the comparison range. */
+  public ReportRow getPrevious() {
+    return new ReportRow(json.required("previous"));
+  }
+
+  /** Returns the name of the row's id, which is empty if the catalog has none. */
+  public Optional<String> getName(ReportField.Dimension dimension) {
+    return Optional.ofNullable(json.required(dimension.getApiName() + "_name").textValue());
   }
 
   private JsonNode getValue(ReportField field) {

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.model.query;
 
 import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.event.EventType;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,15 +11,22 @@ import java.util.stream.Stream;
 
 /** Report fields by their names in requests, in the order in which error messages list them. */
 public final class FieldNames {
-  public static final Map<String, Dimension> DIMENSIONS =
-      indexByName(List.of(Dimension.values()), Dimension::getFieldName);
+  /** The keys that filters accept: all but the time keys. */
+  public static final Map<String, GroupKey> DIMENSIONS =
+      indexByName(
+          Stream.<GroupKey>concat(
+                  Stream.of(Dimension.values()).map(DimensionKey::new),
+                  Stream.of(DerivedKey.values()))
+              .toList(),
+          GroupKey::getFieldName);
+
+  public static final Map<String, EventType> EVENT_TYPES =
+      indexByName(List.of(EventType.values()), EventType::getApiName);
   public static final Map<String, Metric> METRICS =
       indexByName(List.of(Metric.values()), Metric::getFieldName);
   public static final Map<String, GroupKey> GROUP_KEYS =
       indexByName(
-          Stream.<GroupKey>concat(
-                  Stream.of(Dimension.values()).map(DimensionKey::new),
-                  Stream.of(TimeGrain.values()))
+          Stream.<GroupKey>concat(DIMENSIONS.values().stream(), Stream.of(TimeGrain.values()))
               .toList(),
           GroupKey::getFieldName);
 

@@ -1,9 +1,11 @@
 package com.caravel.adrollup.model.query;
 
 import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.event.EventType;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -19,11 +21,23 @@ public sealed interface Filter {
     Set<Dimension> dimensions = EnumSet.noneOf(Dimension.class);
     switch (this) {
       case Leaf leaf -> dimensions.add(leaf.dimension());
+      case TypeIn _ -> {}
       case Not not -> dimensions.addAll(not.operand().getDimensions());
       case All all -> all.operands().forEach(operand -> dimensions.addAll(operand.getDimensions()));
       case Any any -> any.operands().forEach(operand -> dimensions.addAll(operand.getDimensions()));
     }
     return dimensions;
+  }
+
+  /** Returns whether this filter has a {@link TypeIn}. */
+  default boolean readsEventType() {
+    return switch (this) {
+      case Leaf _ -> false;
+      case TypeIn _ -> true;
+      case Not not -> not.operand().readsEventType();
+      case All all -> all.operands().stream().anyMatch(Filter::readsEventType);
+      case Any any -> any.operands().stream().anyMatch(Filter::readsEventType);
+    };
   }
 
   /** Returns the filters whose conjunction this is. */
@@ -55,6 +69,13 @@ public sealed interface Filter {
   /** Negation. */
   record Not(Filter operand) implements Filter {}
 
+  /** The event's type is one of {@code types}, which are sorted and distinct. */
+  record TypeIn(List<EventType> types) implements Filter {
+    public TypeIn {
+      types = types.stream().sorted().distinct().toList();
+    }
+  }
+
   /** A predicate over one dimension. */
   sealed interface Leaf extends Filter {
     Dimension dimension();
@@ -71,7 +92,7 @@ public sealed interface Filter {
     }
   }
 
-  /** A case-sensitive predicate over a string dimension that holds for any of its values. */
+  /** A predicate over a string dimension that holds for any of its values. */
   sealed interface TextLeaf extends Leaf {
     List<String> values();
 
@@ -111,6 +132,31 @@ public sealed interface Filter {
     @Override
     public boolean matchesText(String text) {
       return values.stream().anyMatch(text::contains);
+    }
+  }
+
+  /** Applies {@code operand}, whose values are results of {@link #foldCase}, to the folded text. */
+  record IgnoreCase(TextLeaf operand) implements TextLeaf {
+    /** Maps texts that differ only in case to one text, in any locale and context. */
+    public static String foldCase(String text) {
+      StringBuilder lowerCase = new StringBuilder(text.length());
+      text.codePoints().map(Character::toLowerCase).forEach(lowerCase::appendCodePoint);
+      return lowerCase.toString().toUpperCase(Locale.ROOT);
+    }
+
+    @Override
+    public Dimension dimension() {
+      return operand.dimension();
+    }
+
+    @Override
+    public List<String> values() {
+      return operand.values();
+    }
+
+    @Override
+    public boolean matchesText(String text) {
+      return operand.matchesText(foldCase(text));
     }
   }
 }

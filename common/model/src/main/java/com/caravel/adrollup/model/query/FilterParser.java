@@ -2,13 +2,15 @@ package com.caravel.adrollup.model.query;
 
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.event.EventType;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Parses the {@code filters} of one request and enforces their limits. */
-final class FilterParser {
+public final class FilterParser {
   private enum Operator {
     IN,
     NOT_IN,
@@ -16,20 +18,31 @@ final class FilterParser {
     CONTAINS
   }
 
-  private static final List<String> LEAF_FIELDS = List.of("dimension", "op", "values", "value");
+  private static final List<String> LEAF_FIELDS =
+      List.of("dimension", "op", "values", "value", "ignore_case");
   private static final Map<String, Operator> OPERATORS =
       FieldNames.indexByName(
           List.of(Operator.values()), operator -> operator.name().toLowerCase(Locale.ROOT));
 
+  private final RequestContext context;
   private int filterCount;
   private int valueCount;
   private int patternCount;
 
-  private FilterParser() {}
+  private FilterParser(RequestContext context) {
+    this.context = context;
+  }
 
   /** Returns the conjunction of the array {@code filters}. */
-  static Filter parseFilters(RequestValue filters) {
-    return new Filter.All(new FilterParser().parseOperands(filters, 0));
+  static Filter parseFilters(RequestValue filters, RequestContext context) {
+    return new Filter.All(new FilterParser(context).parseOperands(filters, 0));
+  }
+
+  /**
+   * Returns the filter for values of the string {@code key} that contain {@code text} in any case.
+   */
+  public static Filter createSearchFilter(GroupKey key, String text, RequestContext context) {
+    return new FilterParser(context).createTextFilter(key, Operator.CONTAINS, List.of(text), true);
   }
 
   private List<Filter> parseOperands(RequestValue operands, int depth) {
@@ -56,28 +69,71 @@ final class FilterParser {
 
   private Filter parseLeaf(RequestValue filter) {
     filter.checkFields(LEAF_FIELDS);
-    Dimension dimension = filter.getField("dimension").asChoice(FieldNames.DIMENSIONS);
-    return switch (filter.getField("op").asChoice(OPERATORS)) {
-      case IN -> parseMembership(filter, dimension);
-      case NOT_IN -> new Filter.Not(parseMembership(filter, dimension));
-      case STARTS_WITH -> new Filter.StartsWith(dimension, parsePatterns(filter, dimension));
-      case CONTAINS -> new Filter.Contains(dimension, parsePatterns(filter, dimension));
-    };
-  }
-
-  private Filter parseMembership(RequestValue filter, Dimension dimension) {
-    return dimension.isNumeric()
-        ? new Filter.IdIn(dimension, parseValues(filter, value -> value.asInteger(0)))
-        : new Filter.TextIn(dimension, parseValues(filter, RequestValue::asText));
-  }
-
-  private List<String> parsePatterns(RequestValue filter, Dimension dimension) {
-    if (dimension.isNumeric()) {
-      throw filter
-          .getField("op")
-          .createMismatchError(
-              "in or not_in for the integer dimension " + dimension.getFieldName());
+    GroupKey key = filter.getField("dimension").asChoice(FieldNames.DIMENSIONS);
+    Operator operator = filter.getField("op").asChoice(OPERATORS);
+    boolean ignoresCase = filter.getField("ignore_case").asFlag();
+    boolean isMembership = operator == Operator.IN || operator == Operator.NOT_IN;
+    Filter leaf;
+    if (key instanceof DimensionKey(Dimension dimension) && dimension.isNumeric()) {
+      if (!isMembership) {
+        throw filter
+            .getField("op")
+            .createMismatchError(
+                "in or not_in for the integer dimension " + dimension.getFieldName());
+      }
+      leaf = new Filter.IdIn(dimension, parseValues(filter, value -> value.asInteger(0)));
+    } else if (key == DerivedKey.TYPE && isMembership && !ignoresCase) {
+      leaf =
+          new Filter.TypeIn(parseValues(filter, value -> value.asChoice(FieldNames.EVENT_TYPES)));
+    } else {
+      List<String> values =
+          isMembership ? parseValues(filter, RequestValue::asText) : parsePatterns(filter);
+      leaf = createTextFilter(key, operator, values, ignoresCase);
     }
+    return operator == Operator.NOT_IN ? new Filter.Not(leaf) : leaf;
+  }
+
+  /** A filter on a {@link DerivedKey} becomes the list of the types or advertisers that match. */
+  private Filter createTextFilter(
+      GroupKey key, Operator operator, List<String> values, boolean ignoresCase) {
+    // For a derived key the leaf only matches texts, so its dimension is not read.
+    Dimension dimension =
+        key instanceof DimensionKey(Dimension stored) ? stored : Dimension.PUBLISHER;
+    List<String> texts =
+        ignoresCase ? values.stream().map(Filter.IgnoreCase::foldCase).toList() : values;
+    Filter.TextLeaf exactLeaf =
+        switch (operator) {
+          case IN, NOT_IN -> new Filter.TextIn(dimension, texts);
+          case STARTS_WITH -> new Filter.StartsWith(dimension, texts);
+          case CONTAINS -> new Filter.Contains(dimension, texts);
+        };
+    Filter.TextLeaf leaf = ignoresCase ? new Filter.IgnoreCase(exactLeaf) : exactLeaf;
+    if (key == DerivedKey.TYPE) {
+      return new Filter.TypeIn(
+          Stream.of(EventType.values())
+              .filter(type -> leaf.matchesText(type.getApiName()))
+              .toList());
+    }
+    return key == DerivedKey.CURRENCY ? matchCurrencies(leaf) : leaf;
+  }
+
+  private Filter matchCurrencies(Filter.TextLeaf leaf) {
+    boolean matchesUnlisted = leaf.matchesText("");
+    List<Long> advertisers =
+        context.currencies().get().entrySet().stream()
+            .filter(entry -> leaf.matchesText(entry.getValue()) != matchesUnlisted)
+            .map(Map.Entry::getKey)
+            .toList();
+    valueCount += advertisers.size();
+    checkLimit(
+        valueCount,
+        QueryLimits.MAX_FILTER_VALUES,
+        "values, counting a currency once per advertiser");
+    Filter listed = new Filter.IdIn(Dimension.ADVERTISER, advertisers);
+    return matchesUnlisted ? new Filter.Not(listed) : listed;
+  }
+
+  private List<String> parsePatterns(RequestValue filter) {
     List<String> patterns = parseValues(filter, RequestValue::asText);
     patternCount += patterns.size();
     checkLimit(patternCount, QueryLimits.MAX_FILTER_PATTERNS, "starts_with and contains values");
@@ -95,8 +151,9 @@ final class FilterParser {
     return value.isPresent() ? List.of(converter.apply(value)) : values.mapElements(converter);
   }
 
-  private static void checkLimit(int count, int limit, String unit) {
-    if (count > limit) {
+  private void checkLimit(int count, int limit, String unit) {
+    // A resolved query may have more filters than the request from which it was made.
+    if (count > limit && context.resolvedZone() == null) {
       throw ServiceException.invalidRequest(
           "query_too_complex", "Field 'filters' has more than %d %s".formatted(limit, unit));
     }

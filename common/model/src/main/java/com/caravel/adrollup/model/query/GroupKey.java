@@ -1,4 +1,4 @@
 package com.caravel.adrollup.model.query;
 
 /** One element of {@code group_by}. */
-public sealed interface GroupKey extends ReportField permits DimensionKey, TimeGrain {}
+public sealed interface GroupKey extends ReportField permits DimensionKey, DerivedKey, TimeGrain {}

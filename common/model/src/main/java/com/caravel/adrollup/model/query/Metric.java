@@ -3,13 +3,15 @@ package com.caravel.adrollup.model.query;
 import java.util.List;
 import java.util.Locale;
 
-/** The five exact sums, and the ratios that are computed from them after the complete merge. */
+/** The exact sums, and the ratios that are computed from them after the complete merge. */
 public enum Metric implements ReportField {
   IMPRESSIONS,
   CLICKS,
   CONVERSIONS,
   COST_MICROS,
   REVENUE_MICROS,
+  /** The number of events of every type. */
+  EVENTS,
   CTR,
   CPC_MICROS,
   CPM_MICROS,
@@ -17,7 +19,7 @@ public enum Metric implements ReportField {
   CONVERSION_RATE,
   ROAS;
 
-  /** The exact sums, which are also the default of {@code metrics}. */
+  /** The sums that are stored, which are also the default of {@code metrics}. */
   public static final List<Metric> SUMS =
       List.of(IMPRESSIONS, CLICKS, CONVERSIONS, COST_MICROS, REVENUE_MICROS);
 
@@ -28,6 +30,11 @@ public enum Metric implements ReportField {
     return fieldName;
   }
 
+  /** Returns whether this is a sum of money. */
+  public boolean isAmount() {
+    return this == COST_MICROS || this == REVENUE_MICROS;
+  }
+
   public boolean isRatio() {
     return getNumerator() != this;
   }
@@ -35,7 +42,7 @@ public enum Metric implements ReportField {
   /** Returns the sum in a ratio's numerator, or this metric if it is a sum. */
   public Metric getNumerator() {
     return switch (this) {
-      case IMPRESSIONS, CLICKS, CONVERSIONS, COST_MICROS, REVENUE_MICROS -> this;
+      case IMPRESSIONS, CLICKS, CONVERSIONS, COST_MICROS, REVENUE_MICROS, EVENTS -> this;
       case CTR -> CLICKS;
       case CPC_MICROS, CPM_MICROS, CPA_MICROS -> COST_MICROS;
       case CONVERSION_RATE -> CONVERSIONS;
@@ -50,7 +57,7 @@ public enum Metric implements ReportField {
       case CPC_MICROS, CONVERSION_RATE -> CLICKS;
       case CPA_MICROS -> CONVERSIONS;
       case ROAS -> COST_MICROS;
-      case IMPRESSIONS, CLICKS, CONVERSIONS, COST_MICROS, REVENUE_MICROS ->
+      case IMPRESSIONS, CLICKS, CONVERSIONS, COST_MICROS, REVENUE_MICROS, EVENTS ->
           throw new IllegalStateException("metric=" + fieldName + " is not a ratio");
     };
   }

@@ -18,5 +18,10 @@ public final class QueryLimits {
 
   public static final int MAX_HAVING_CONDITIONS = 64;
 
+  public static final int MAX_ADVERTISERS = 10_000;
+
+  /** The length of a comparison range that is grouped by time. */
+  public static final int MAX_SHIFTED_DAYS = 4_000;
+
   private QueryLimits() {}
 }

@@ -1,21 +1,25 @@
 package com.caravel.adrollup.model.query;
 
 import com.caravel.adrollup.model.event.Dimension;
-import java.time.ZoneId;
+import com.caravel.adrollup.model.time.Zone;
+import java.time.DayOfWeek;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable report request.
  *
- * @param advertiser null selects all advertisers
+ * @param advertiser null selects all advertisers that {@code filter} matches
  * @param fromMs inclusive start of the event time range, in epoch milliseconds
  * @param toMs exclusive end of the event time range
- * @param groupBy distinct keys. At most one is a {@link TimeGrain}, except that the two cyclic
- *     grains may be combined. Without keys the result has one row, of zeros if nothing matches.
+ * @param shift if set, moves events in time before they are grouped by a {@link TimeGrain}
+ * @param currencies the catalog's currencies by advertiser, if {@code groupBy} has {@code currency}
+ * @param groupBy distinct keys, with at most one {@link TimeGrain} that is not cyclic. Without keys
+ *     the result has one row, of zeros if nothing matches.
  * @param metrics the output metrics; {@code having} and {@code orderBy} may name others
  * @param having conditions that must all hold
  * @param orderBy the requested order; {@link #getTotalOrder} adds the tie-breakers
@@ -26,7 +30,10 @@ public record ReportQuery(
     @Nullable Long advertiser,
     long fromMs,
     long toMs,
-    ZoneId timeZone,
+    Zone timeZone,
+    DayOfWeek weekStart,
+    @Nullable TimeShift shift,
+    Map<Long, String> currencies,
     List<GroupKey> groupBy,
     Filter filter,
     List<Metric> metrics,
@@ -36,9 +43,9 @@ public record ReportQuery(
     boolean rawOnly,
     ReportOptions options) {
   public static final int NO_LIMIT = Integer.MAX_VALUE;
-  public static final ZoneId DEFAULT_TIME_ZONE = ZoneId.of("UTC");
 
   public ReportQuery {
+    currencies = Map.copyOf(currencies);
     groupBy = List.copyOf(groupBy);
     metrics = List.copyOf(metrics);
     having = List.copyOf(having);
@@ -54,6 +61,9 @@ public record ReportQuery(
     return builder(fromMs, toMs)
         .advertiser(advertiser)
         .timeZone(timeZone)
+        .weekStart(weekStart)
+        .shift(shift)
+        .currencies(currencies)
         .groupBy(groupBy)
         .filter(filter)
         .metrics(metrics)
@@ -66,6 +76,23 @@ public record ReportQuery(
 
   public boolean hasLimit() {
     return limit != NO_LIMIT;
+  }
+
+  /**
+   * Returns the advertisers that the request names, which its token must cover. Empty means all.
+   */
+  public List<Long> getNamedAdvertisers() {
+    return advertiser == null ? options.advertisers() : List.of(advertiser);
+  }
+
+  /** Returns this query with a limit that also covers the rows that its offset skips. */
+  public ReportQuery includeSkippedRows() {
+    return toBuilder().limit(Math.clamp((long) limit + options.offset(), 0, NO_LIMIT)).build();
+  }
+
+  /** Returns whether {@code groupBy} or {@code filter} reads the event type. */
+  public boolean readsEventType() {
+    return groupBy.contains(DerivedKey.TYPE) || filter.readsEventType();
   }
 
   /** Returns the dimensions of {@code groupBy}, in its order. */

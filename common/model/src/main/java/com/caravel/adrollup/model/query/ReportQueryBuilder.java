@@ -1,7 +1,9 @@
 package com.caravel.adrollup.model.query;
 
-import java.time.ZoneId;
+import com.caravel.adrollup.model.time.Zone;
+import java.time.DayOfWeek;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a {@link ReportQuery} in code. Only {@link ReportQueryParser} validates user input. */
@@ -9,7 +11,10 @@ public final class ReportQueryBuilder {
   private long fromMs;
   private long toMs;
   private @Nullable Long advertiser;
-  private ZoneId timeZone = ReportQuery.DEFAULT_TIME_ZONE;
+  private Zone timeZone = Zone.UTC;
+  private DayOfWeek weekStart = DayOfWeek.MONDAY;
+  private @Nullable TimeShift shift;
+  private Map<Long, String> currencies = Map.of();
   private List<GroupKey> groupBy = List.of();
   private Filter filter = Filter.matchAll();
   private List<Metric> metrics = Metric.SUMS;
@@ -32,8 +37,23 @@ public final class ReportQueryBuilder {
     return this;
   }
 
-  public ReportQueryBuilder timeZone(ZoneId timeZone) {
+  public ReportQueryBuilder timeZone(Zone timeZone) {
     this.timeZone = timeZone;
+    return this;
+  }
+
+  public ReportQueryBuilder weekStart(DayOfWeek weekStart) {
+    this.weekStart = weekStart;
+    return this;
+  }
+
+  public ReportQueryBuilder shift(@Nullable TimeShift shift) {
+    this.shift = shift;
+    return this;
+  }
+
+  public ReportQueryBuilder currencies(Map<Long, String> currencies) {
+    this.currencies = currencies;
     return this;
   }
 
@@ -83,6 +103,9 @@ public final class ReportQueryBuilder {
         fromMs,
         toMs,
         timeZone,
+        weekStart,
+        shift,
+        currencies,
         groupBy,
         filter,
         metrics,

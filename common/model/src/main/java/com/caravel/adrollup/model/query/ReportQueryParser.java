@@ -1,14 +1,19 @@
 package com.caravel.adrollup.model.query;
 
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.time.Zone;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
-import java.time.ZoneId;
+import java.time.DayOfWeek;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +36,22 @@ public final class ReportQueryParser {
           "integers_as_strings");
 
   private static final List<String> REPORT_FIELDS =
-      List.of("group_by", "metrics", "having", "order_by", "limit", "source", "totals", "compare");
+      List.of(
+          "group_by",
+          "metrics",
+          "having",
+          "order_by",
+          "limit",
+          "source",
+          "totals",
+          "compare",
+          "offset",
+          "row_count",
+          "names",
+          "week_start");
+  private static final Map<String, DayOfWeek> WEEKDAYS =
+      FieldNames.indexByName(
+          List.of(DayOfWeek.values()), day -> day.name().toLowerCase(Locale.ROOT));
   private static final Map<String, Boolean> RAW_ONLY_BY_SOURCE =
       new TreeMap<>(Map.of("auto", false, "raw", true));
   private static final Map<String, Boolean> DESCENDING_BY_DIRECTION =
@@ -50,12 +70,19 @@ public final class ReportQueryParser {
   }
 
   public static ReportQuery parseQuery(RequestValue request) {
-    ReportQuery selection = parseSelection(request, REPORT_FIELDS);
+    return parseQuery(request, RequestContext.NONE);
+  }
+
+  public static ReportQuery parseQuery(RequestValue request, RequestContext context) {
+    ReportQuery selection = parseSelection(request, REPORT_FIELDS, context);
     List<GroupKey> groupBy = parseGroupBy(request.getField("group_by"));
     RequestValue limit = request.getField("limit");
+    RequestValue offset = request.getField("offset");
     RequestValue source = request.getField("source");
     return selection.toBuilder()
         .groupBy(groupBy)
+        .weekStart(parseWeekStart(request.getField("week_start")))
+        .currencies(groupBy.contains(DerivedKey.CURRENCY) ? context.currencies().get() : Map.of())
         .metrics(parseMetrics(request.getField("metrics")))
         .having(parseHaving(request.getField("having")))
         .orderBy(parseOrderBy(request.getField("order_by"), groupBy))
@@ -68,23 +95,45 @@ public final class ReportQueryParser {
             new ReportOptions(
                 selection.options().requirement(),
                 request.getField("totals").asFlag(),
-                parseComparison(request.getField("compare"), selection),
-                selection.options().integersAsStrings()))
+                parseComparison(request.getField("compare"), selection, groupBy, context),
+                selection.options().integersAsStrings(),
+                selection.options().advertisers(),
+                offset.isPresent() ? offset.asInteger(0, Integer.MAX_VALUE) : 0,
+                request.getField("row_count").asFlag(),
+                request.getField("names").asFlag()))
         .build();
   }
 
   /**
-   * Parses {@link #SELECTION_FIELDS} into a query without keys.
+   * Parses {@link #SELECTION_FIELDS} into a query without keys, for one advertiser or all.
    *
    * @param otherFields the other fields that {@code request} may have, which the caller parses
    */
   public static ReportQuery parseSelection(RequestValue request, List<String> otherFields) {
+    if (request.getField("advertiser").node().isArray()) {
+      throw request.getField("advertiser").createMismatchError("one id");
+    }
+    return parseSelection(request, otherFields, RequestContext.NONE);
+  }
+
+  /**
+   * Like {@link #parseSelection(RequestValue, List)}, for a caller that applies the query's filter.
+   */
+  public static ReportQuery parseSelection(
+      RequestValue request, List<String> otherFields, RequestContext context) {
     List<String> knownFields = new ArrayList<>(SELECTION_FIELDS);
     knownFields.addAll(otherFields);
     request.checkFields(knownFields);
-    ZoneId zone = parseTimeZone(request.getField("time_zone"));
-    TimeRange range = parseRange(request, zone);
-    RequestValue advertiser = request.getField("advertiser");
+    Zone zone =
+        Objects.requireNonNullElseGet(
+            context.resolvedZone(), () -> parseTimeZone(request.getField("time_zone")));
+    TimeRange range = parseRange(request, zone, context);
+    List<Long> advertisers = parseAdvertisers(request.getField("advertiser"));
+    Filter filter = FilterParser.parseFilters(request.getField("filters"), context);
+    Filter advertiserFilter = new Filter.IdIn(Dimension.ADVERTISER, advertisers);
+    if (advertisers.size() > 1 && !filter.getConjuncts().contains(advertiserFilter)) {
+      filter = filter.and(advertiserFilter);
+    }
     RequestValue minWatermark = request.getField("min_watermark");
     CompletenessRequirement requirement =
         new CompletenessRequirement(
@@ -92,27 +141,58 @@ public final class ReportQueryParser {
             request.getField("require_closed").asFlag(),
             minWatermark.isPresent() ? minWatermark.asTimeMs(zone) : null);
     return ReportQuery.builder(range.fromMs(), range.toMs())
-        .advertiser(advertiser.isPresent() ? advertiser.asInteger(0) : null)
+        .advertiser(advertisers.size() == 1 ? advertisers.getFirst() : null)
         .timeZone(zone)
-        .filter(FilterParser.parseFilters(request.getField("filters")))
+        .filter(filter)
         .options(
             new ReportOptions(
-                requirement, false, null, request.getField("integers_as_strings").asFlag()))
+                requirement,
+                false,
+                null,
+                request.getField("integers_as_strings").asFlag(),
+                advertisers.size() > 1 ? advertisers : List.of(),
+                0,
+                false,
+                false))
         .build();
   }
 
-  private static ZoneId parseTimeZone(RequestValue zone) {
+  private static List<Long> parseAdvertisers(RequestValue advertiser) {
+    if (!advertiser.node().isArray()) {
+      return advertiser.isPresent() ? List.of(advertiser.asInteger(0)) : List.of();
+    }
+    if (advertiser.node().isEmpty() || advertiser.node().size() > QueryLimits.MAX_ADVERTISERS) {
+      throw advertiser.createMismatchError(
+          "an id, or 1 to " + QueryLimits.MAX_ADVERTISERS + " ids");
+    }
+    return advertiser.mapElements(id -> id.asInteger(0)).stream().sorted().distinct().toList();
+  }
+
+  private static DayOfWeek parseWeekStart(RequestValue day) {
+    if (!day.isPresent()) {
+      return DayOfWeek.MONDAY;
+    }
+    return day.node().asText().matches("\\d+")
+        ? DayOfWeek.of(day.asInteger(1, 7))
+        : day.asChoice(WEEKDAYS);
+  }
+
+  /** Returns the named zone, or UTC if {@code zone} is absent. */
+  public static Zone parseTimeZone(RequestValue zone) {
     try {
-      return zone.isPresent() ? ZoneId.of(zone.asText()) : ReportQuery.DEFAULT_TIME_ZONE;
+      return zone.isPresent() ? Zone.of(zone.asText()) : Zone.UTC;
     } catch (DateTimeException e) {
       throw zone.createMismatchError("an IANA time zone name such as Europe/Berlin");
     }
   }
 
-  private static TimeRange parseRange(RequestValue object, ZoneId zone) {
+  private static TimeRange parseRange(RequestValue object, Zone zone, RequestContext context) {
     RequestValue from = object.getField("from");
     RequestValue to = object.getField("to");
-    TimeRange range = new TimeRange(from.asTimeMs(zone), to.asTimeMs(zone));
+    TimeRange range =
+        new TimeRange(
+            RequestTimes.parseBoundMs(from, zone, context.nowMs()),
+            RequestTimes.parseBoundMs(to, zone, context.nowMs()));
     if (range.toMs() <= range.fromMs()) {
       throw to.createMismatchError(
           "a time after '%s', which is %s".formatted(from.path(), from.node()));
@@ -123,9 +203,9 @@ public final class ReportQueryParser {
   private static List<GroupKey> parseGroupBy(RequestValue groupBy) {
     List<GroupKey> keys = groupBy.mapElements(key -> key.asChoice(FieldNames.GROUP_KEYS));
     checkDistinct(groupBy, keys);
-    List<GroupKey> grains = keys.stream().filter(TimeGrain.class::isInstance).toList();
-    if (grains.size() > 1 && !grains.stream().allMatch(grain -> ((TimeGrain) grain).isCyclic())) {
-      throw groupBy.createMismatchError("at most one time key, or day_of_week with hour_of_day");
+    if (keys.stream().filter(key -> key instanceof TimeGrain grain && !grain.isCyclic()).count()
+        > 1) {
+      throw groupBy.createMismatchError("at most one time key besides day_of_week and hour_of_day");
     }
     return keys;
   }
@@ -172,13 +252,30 @@ public final class ReportQueryParser {
     return List.copyOf(firstKeyByField.values());
   }
 
-  private static @Nullable TimeRange parseComparison(RequestValue compare, ReportQuery query) {
+  private static @Nullable TimeRange parseComparison(
+      RequestValue compare, ReportQuery selection, List<GroupKey> groupBy, RequestContext context) {
     if (!compare.isPresent()) {
       return null;
     }
+    TimeRange range = parseComparisonRange(compare, selection, context);
+    if (range.fromMs() < RequestTimes.MIN_TIME_MS) {
+      throw compare.createMismatchError("a range that starts in the year 1 or later");
+    }
+    if (groupBy.stream().anyMatch(TimeGrain.class::isInstance)
+        && Duration.ofMillis(range.toMs() - range.fromMs()).toDays()
+            > QueryLimits.MAX_SHIFTED_DAYS) {
+      throw compare.createMismatchError(
+          "a range of at most %d days, because 'group_by' has a time key"
+              .formatted(QueryLimits.MAX_SHIFTED_DAYS));
+    }
+    return range;
+  }
+
+  private static TimeRange parseComparisonRange(
+      RequestValue compare, ReportQuery query, RequestContext context) {
     if (compare.node().isObject()) {
       compare.checkFields(List.of("from", "to"));
-      return parseRange(compare, query.timeZone());
+      return parseRange(compare, query.timeZone(), context);
     }
     if (!compare.node().asText().equals("previous_period")) {
       throw compare.createMismatchError("\"previous_period\" or an object with 'from' and 'to'");

@@ -1,9 +1,13 @@
 package com.caravel.adrollup.model.query;
 
 import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.event.EventType;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.DayOfWeek;
+import java.time.Instant;
 import java.util.List;
+import java.util.Locale;
 
 /** Writes the JSON form of a {@link ReportQuery}, which {@link ReportQueryParser} reads. */
 public final class ReportQueryWriter {
@@ -12,8 +16,11 @@ public final class ReportQueryWriter {
   public static ObjectNode writeQuery(ReportQuery query) {
     ObjectNode request = Json.MAPPER.createObjectNode();
     request.put("advertiser", query.advertiser());
-    request.put("from", query.fromMs()).put("to", query.toMs());
-    request.put("time_zone", query.timeZone().getId());
+    writeRange(new TimeRange(query.fromMs(), query.toMs()), request);
+    request.put("time_zone", query.timeZone().id());
+    if (query.weekStart() != DayOfWeek.MONDAY) {
+      request.put("week_start", query.weekStart().name().toLowerCase(Locale.ROOT));
+    }
     writeNames(query.groupBy(), request.putArray("group_by"));
     writeFilters(query.filter().getConjuncts(), request.putArray("filters"));
     writeNames(query.metrics(), request.putArray("metrics"));
@@ -46,16 +53,34 @@ public final class ReportQueryWriter {
     writeFlag("require_complete", options.requirement().requireComplete(), request);
     writeFlag("require_closed", options.requirement().requireClosed(), request);
     writeFlag("totals", options.totals(), request);
+    writeFlag("row_count", options.rowCount(), request);
+    writeFlag("names", options.names(), request);
+    if (options.offset() > 0) {
+      request.put("offset", options.offset());
+    }
+    if (!options.advertisers().isEmpty()) {
+      options.advertisers().forEach(request.putArray("advertiser")::add);
+    }
     writeFlag("integers_as_strings", options.integersAsStrings(), request);
     if (options.requirement().minWatermarkMs() != null) {
-      request.put("min_watermark", options.requirement().minWatermarkMs());
+      writeTime("min_watermark", options.requirement().minWatermarkMs(), request);
     }
     TimeRange comparisonRange = options.comparisonRange();
     if (comparisonRange != null) {
-      request
-          .putObject("compare")
-          .put("from", comparisonRange.fromMs())
-          .put("to", comparisonRange.toMs());
+      writeRange(comparisonRange, request.putObject("compare"));
+    }
+  }
+
+  private static void writeRange(TimeRange range, ObjectNode target) {
+    writeTime("from", range.fromMs(), target);
+    writeTime("to", range.toMs(), target);
+  }
+
+  private static void writeTime(String name, long timeMs, ObjectNode target) {
+    if (RequestTimes.isAmbiguous(timeMs)) {
+      target.put(name, Instant.ofEpochMilli(timeMs).toString());
+    } else {
+      target.put(name, timeMs);
     }
   }
 
@@ -80,6 +105,12 @@ public final class ReportQueryWriter {
       case Filter.Not(Filter.IdIn leaf) -> writeLeaf(leaf, "not_in", target);
       case Filter.Not(Filter.TextIn leaf) -> writeLeaf(leaf, "not_in", target);
       case Filter.Not not -> writeFilter(not.operand(), target.putObject("not"));
+      case Filter.TypeIn(List<EventType> types) ->
+          types.stream()
+              .map(EventType::getApiName)
+              .forEach(target.put("dimension", "type").put("op", "in").putArray("values")::add);
+      case Filter.IgnoreCase(Filter.TextLeaf operand) ->
+          writeFilter(operand, target.put("ignore_case", true));
       case Filter.StartsWith leaf -> writeLeaf(leaf, "starts_with", target);
       case Filter.Contains leaf -> writeLeaf(leaf, "contains", target);
       case Filter.Leaf leaf -> writeLeaf(leaf, "in", target);

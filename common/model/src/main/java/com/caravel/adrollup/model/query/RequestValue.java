@@ -3,6 +3,7 @@ package com.caravel.adrollup.model.query;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.time.Zone;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
@@ -12,11 +13,6 @@ import com.fasterxml.jackson.databind.ObjectReader;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
-import java.time.DateTimeException;
-import java.time.Instant;
-import java.time.LocalDate;
-import java.time.OffsetDateTime;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -34,12 +30,7 @@ public record RequestValue(String path, JsonNode node) {
           .reader()
           .with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION);
-  // The years 2000 to 2286 in seconds. As milliseconds they would silently select no event.
-  private static final long MIN_EPOCH_SECONDS = 946_684_800L;
-  private static final long MAX_EPOCH_SECONDS = 10_000_000_000L;
-  private static final long MIN_TIME_MS = Instant.parse("0001-01-01T00:00:00Z").toEpochMilli();
-  private static final long MAX_TIME_MS = Instant.parse("9999-12-31T23:59:59.999Z").toEpochMilli();
-  private static final int DATE_LENGTH = "2027-01-01".length();
+
   private static final int MAX_QUOTED_LENGTH = 120;
   private static final int MAX_NUMBER_DIGITS = 100;
 
@@ -166,28 +157,12 @@ public record RequestValue(String path, JsonNode node) {
     }
   }
 
-  /** Returns epoch milliseconds. A date stands for its first instant in {@code zone}. */
-  public long asTimeMs(ZoneId zone) {
-    String expected =
-        "an RFC 3339 time such as 2027-01-01T00:00:00Z, a date or epoch milliseconds,"
-            + " in the years 1 to 9999";
-    if (!node.isIntegralNumber() && !node.isTextual()) {
-      throw createMismatchError(expected);
-    }
-    try {
-      long timeMs = parseTimeMs(node.asText(), zone);
-      if (timeMs < MIN_TIME_MS || timeMs > MAX_TIME_MS) {
-        throw createMismatchError(expected);
-      }
-      if (timeMs >= MIN_EPOCH_SECONDS
-          && timeMs < MAX_EPOCH_SECONDS
-          && node.asText().equals(Long.toString(timeMs))) {
-        throw createMismatchError("epoch milliseconds, not epoch seconds");
-      }
-      return timeMs;
-    } catch (DateTimeException | NumberFormatException | ArithmeticException e) {
-      throw createMismatchError(expected);
-    }
+  /**
+   * Returns epoch milliseconds, rounded down as event times are. A date or a time without an offset
+   * is in {@code zone}.
+   */
+  public long asTimeMs(Zone zone) {
+    return RequestTimes.parseInstant(this, zone).toEpochMilli();
   }
 
   /** Returns an error that says that this value is not {@code expected}. */
@@ -212,15 +187,6 @@ public record RequestValue(String path, JsonNode node) {
 
   private ServiceException createIntegerError(long minimum, long maximum) {
     return createMismatchError("an integer from " + minimum + " to " + maximum);
-  }
-
-  private static long parseTimeMs(String text, ZoneId zone) {
-    if (text.indexOf('-', 1) < 0) {
-      return Long.parseLong(text);
-    }
-    return text.length() == DATE_LENGTH
-        ? TimeRange.getStartMs(LocalDate.parse(text), zone)
-        : OffsetDateTime.parse(text.replace(' ', 'T')).toInstant().toEpochMilli();
   }
 
   private static String describeSyntaxError(Exception error) {

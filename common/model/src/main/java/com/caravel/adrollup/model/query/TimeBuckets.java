@@ -1,14 +1,18 @@
 package com.caravel.adrollup.model.query;
 
+import com.caravel.adrollup.model.time.Zone;
 import java.time.DayOfWeek;
 import java.time.Instant;
 import java.time.LocalDateTime;
-import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.time.temporal.IsoFields;
+import java.time.temporal.TemporalAdjusters;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
+import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Partitions a query's range into time buckets. Buckets are computed on demand, so empty ones cost
@@ -21,18 +25,28 @@ import java.util.List;
 public final class TimeBuckets {
   private static final int HOURS_PER_DAY = 24;
 
+  /** Exceeds every {@code dayOfWeek * HOURS_PER_DAY + hourOfDay}. */
+  private static final int CYCLIC_KEY_COUNT = 8 * HOURS_PER_DAY;
+
   private final long fromMs;
   private final long toMs;
-  private final ZoneId zone;
+  private final Zone zone;
   private final ZoneRules rules;
+  private final DayOfWeek weekStart;
   private final List<TimeGrain> grains;
+  private final @Nullable ShiftedRange shiftedRange;
 
   private TimeBuckets(ReportQuery query) {
     this.fromMs = query.fromMs();
     this.toMs = query.toMs();
     this.zone = query.timeZone();
-    this.rules = zone.getRules();
-    this.grains = query.getTimeGrains();
+    this.rules = zone.rules();
+    this.weekStart = query.weekStart();
+    this.grains =
+        query.getTimeGrains().stream()
+            .sorted(Comparator.comparing(grain -> grain.getUnit().getDuration()))
+            .toList();
+    this.shiftedRange = query.shift() == null ? null : new ShiftedRange(query);
   }
 
   public static TimeBuckets of(ReportQuery query) {
@@ -41,7 +55,8 @@ public final class TimeBuckets {
 
   /**
    * Returns the bucket that contains {@code timeMs}, clipped to the query's range. Without a time
-   * grain, the whole range is one bucket with key 0.
+   * grain, the whole range is one bucket with key 0. If the query has a shift, {@code timeMs} must
+   * have a counterpart, and the key is that of the counterpart.
    */
   public TimeBucket findBucket(long timeMs) {
     if (timeMs < fromMs || timeMs >= toMs) {
@@ -51,6 +66,32 @@ public final class TimeBuckets {
     if (grains.isEmpty()) {
       return new TimeBucket(fromMs, toMs, 0);
     }
+    TimeBucket bucket =
+        shiftedRange == null
+            ? findWholeBucket(timeMs)
+            : findShiftedBucket(shiftedRange.findSegment(timeMs), timeMs);
+    return new TimeBucket(
+        Math.max(bucket.startMs(), fromMs), Math.min(bucket.endMs(), toMs), bucket.key());
+  }
+
+  private TimeBucket findShiftedBucket(ShiftedRange.Segment segment, long timeMs) {
+    return switch (segment.movement()) {
+      case ShiftedRange.Translation(long distanceMs) -> {
+        TimeBucket target = findWholeBucket(timeMs + distanceMs);
+        yield new TimeBucket(
+            Math.max(segment.startMs(), target.startMs() - distanceMs),
+            Math.min(segment.endMs(), target.endMs() - distanceMs),
+            target.key());
+      }
+      case ShiftedRange.Substitution(long targetMs) ->
+          new TimeBucket(segment.startMs(), segment.endMs(), findWholeBucket(targetMs).key());
+      case null ->
+          throw new IllegalArgumentException(
+              "timeMs=%d has no counterpart in the shifted range".formatted(timeMs));
+    };
+  }
+
+  private TimeBucket findWholeBucket(long timeMs) {
     TimeBucket interval = findFixedOffsetInterval(timeMs);
     long startMs = interval.startMs();
     long endMs = interval.endMs();
@@ -61,18 +102,22 @@ public final class TimeBuckets {
     while (isTransition(endMs) && findFixedOffsetInterval(endMs).key() == interval.key()) {
       endMs = findFixedOffsetInterval(endMs).endMs();
     }
-    return new TimeBucket(Math.max(startMs, fromMs), Math.min(endMs, toMs), interval.key());
+    return new TimeBucket(startMs, endMs, interval.key());
   }
 
   /**
    * Returns the value of the column {@code grain} for a bucket's {@code key}. It is the key itself
-   * unless the query combines {@code day_of_week} with {@code hour_of_day}.
+   * unless the query has several time keys.
    */
   public long getKeyValue(TimeGrain grain, long key) {
     if (grains.size() == 1) {
       return key;
     }
-    return grain == TimeGrain.HOUR_OF_DAY ? key % HOURS_PER_DAY : key / HOURS_PER_DAY;
+    return switch (grain) {
+      case HOUR_OF_DAY -> Math.floorMod(key, HOURS_PER_DAY);
+      case DAY_OF_WEEK -> Math.floorMod(key, CYCLIC_KEY_COUNT) / HOURS_PER_DAY;
+      case HOUR, DAY, WEEK, MONTH, QUARTER -> Math.floorDiv(key, CYCLIC_KEY_COUNT);
+    };
   }
 
   private boolean isTransition(long timeMs) {
@@ -85,7 +130,7 @@ public final class TimeBuckets {
   private TimeBucket findFixedOffsetInterval(long timeMs) {
     Instant instant = Instant.ofEpochMilli(timeMs);
     ZoneOffset offset = rules.getOffset(instant);
-    TimeGrain grain = grains.size() == 1 ? grains.getFirst() : TimeGrain.HOUR_OF_DAY;
+    TimeGrain grain = grains.getFirst();
     LocalDateTime start = truncateTime(LocalDateTime.ofInstant(instant, offset), grain);
     long startMs = start.toInstant(offset).toEpochMilli();
     long endMs = start.plus(1, grain.getUnit()).toInstant(offset).toEpochMilli();
@@ -97,25 +142,35 @@ public final class TimeBuckets {
     if (next != null) {
       endMs = Math.min(endMs, next.getInstant().toEpochMilli());
     }
-    long key =
-        switch (grain) {
-          case HOUR -> startMs;
-          case DAY, WEEK, MONTH -> TimeRange.getStartMs(start.toLocalDate(), zone);
-          case DAY_OF_WEEK -> start.getDayOfWeek().getValue();
-          case HOUR_OF_DAY ->
-              grains.size() == 1
-                  ? start.getHour()
-                  : (long) start.getDayOfWeek().getValue() * HOURS_PER_DAY + start.getHour();
-        };
+    long key = 0;
+    for (TimeGrain keyGrain : grains) {
+      long value =
+          switch (keyGrain) {
+            case HOUR -> startMs;
+            case DAY, WEEK, MONTH, QUARTER -> zone.getStartMs(truncateTime(start, keyGrain));
+            case DAY_OF_WEEK -> start.getDayOfWeek().getValue();
+            case HOUR_OF_DAY -> start.getHour();
+          };
+      key += value * getKeyMultiplier(keyGrain);
+    }
     return new TimeBucket(startMs, endMs, key);
   }
 
-  private static LocalDateTime truncateTime(LocalDateTime time, TimeGrain grain) {
+  private int getKeyMultiplier(TimeGrain grain) {
+    if (grains.size() == 1 || grain == TimeGrain.HOUR_OF_DAY) {
+      return 1;
+    }
+    return grain == TimeGrain.DAY_OF_WEEK ? HOURS_PER_DAY : CYCLIC_KEY_COUNT;
+  }
+
+  private LocalDateTime truncateTime(LocalDateTime time, TimeGrain grain) {
     return switch (grain) {
       case HOUR, HOUR_OF_DAY -> time.truncatedTo(ChronoUnit.HOURS);
       case DAY, DAY_OF_WEEK -> time.truncatedTo(ChronoUnit.DAYS);
-      case WEEK -> time.toLocalDate().with(DayOfWeek.MONDAY).atStartOfDay();
+      case WEEK ->
+          time.toLocalDate().with(TemporalAdjusters.previousOrSame(weekStart)).atStartOfDay();
       case MONTH -> time.toLocalDate().withDayOfMonth(1).atStartOfDay();
+      case QUARTER -> time.toLocalDate().with(IsoFields.DAY_OF_QUARTER, 1).atStartOfDay();
     };
   }
 }

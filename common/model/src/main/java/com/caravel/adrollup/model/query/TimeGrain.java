@@ -1,6 +1,8 @@
 package com.caravel.adrollup.model.query;
 
 import java.time.temporal.ChronoUnit;
+import java.time.temporal.IsoFields;
+import java.time.temporal.TemporalUnit;
 import java.util.Locale;
 
 /**
@@ -10,9 +12,10 @@ import java.util.Locale;
 public enum TimeGrain implements GroupKey {
   HOUR,
   DAY,
-  /** Starts on Monday. */
+  /** Starts on {@link ReportQuery#weekStart}. */
   WEEK,
   MONTH,
+  QUARTER,
   /** Cyclic, 0 to 23. */
   HOUR_OF_DAY,
   /** Cyclic, 1 (Monday) to 7 (Sunday). */
@@ -31,12 +34,13 @@ public enum TimeGrain implements GroupKey {
   }
 
   /** Returns the length of one bucket in local time. */
-  public ChronoUnit getUnit() {
+  public TemporalUnit getUnit() {
     return switch (this) {
       case HOUR, HOUR_OF_DAY -> ChronoUnit.HOURS;
       case DAY, DAY_OF_WEEK -> ChronoUnit.DAYS;
       case WEEK -> ChronoUnit.WEEKS;
       case MONTH -> ChronoUnit.MONTHS;
+      case QUARTER -> IsoFields.QUARTER_YEARS;
     };
   }
 }

@@ -49,11 +49,15 @@ public record Zone(String id, String version, ZoneRules rules) {
 
   /** Returns the first instant of {@code date}, in epoch milliseconds. */
   public long getStartMs(LocalDate date) {
-    LocalDateTime midnight = date.atStartOfDay();
-    ZoneOffsetTransition transition = rules.getTransition(midnight);
+    return getStartMs(date.atStartOfDay());
+  }
+
+  /** Returns the first instant at which the wall clock shows {@code time} or skips it. */
+  public long getStartMs(LocalDateTime time) {
+    ZoneOffsetTransition transition = rules.getTransition(time);
     return transition != null && transition.isGap()
         ? transition.getInstant().toEpochMilli()
-        : midnight.toInstant(rules.getOffset(midnight)).toEpochMilli();
+        : time.toInstant(rules.getOffset(time)).toEpochMilli();
   }
 
   /** Returns the offset transitions after {@code fromMs} and up to {@code toMs}, in order. */

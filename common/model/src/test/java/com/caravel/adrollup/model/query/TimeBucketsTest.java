@@ -2,6 +2,7 @@ package com.caravel.adrollup.model.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.caravel.adrollup.model.time.Zone;
 import java.time.DayOfWeek;
 import java.time.Duration;
 import java.time.Instant;
@@ -46,7 +47,7 @@ class TimeBucketsTest {
     long fromMs = parseTime("2027-01-03T10:00:00+05:45");
     ReportQuery query =
         ReportQuery.builder(fromMs, fromMs + 7)
-            .timeZone(ZoneId.of("Asia/Kathmandu"))
+            .timeZone(Zone.of("Asia/Kathmandu"))
             .groupBy(List.of(TimeGrain.WEEK))
             .build();
     assertThat(TimeBuckets.of(query).findBucket(fromMs + 1))
@@ -98,16 +99,18 @@ class TimeBucketsTest {
     return switch (grain) {
       case HOUR_OF_DAY -> time.getHour();
       case DAY_OF_WEEK -> time.getDayOfWeek().getValue();
-      case WEEK -> TimeRange.getStartMs(time.toLocalDate().with(DayOfWeek.MONDAY), zone);
-      case MONTH -> TimeRange.getStartMs(time.toLocalDate().withDayOfMonth(1), zone);
-      default -> TimeRange.getStartMs(time.toLocalDate(), zone);
+      case WEEK ->
+          time.toLocalDate().with(DayOfWeek.MONDAY).atStartOfDay(zone).toInstant().toEpochMilli();
+      case MONTH ->
+          time.toLocalDate().withDayOfMonth(1).atStartOfDay(zone).toInstant().toEpochMilli();
+      default -> time.toLocalDate().atStartOfDay(zone).toInstant().toEpochMilli();
     };
   }
 
   private static TimeBuckets createBuckets(String zone, TimeGrain... grains) {
     return TimeBuckets.of(
         ReportQuery.builder(0, parseTime("2100-01-01T00:00:00Z"))
-            .timeZone(ZoneId.of(zone))
+            .timeZone(Zone.of(zone))
             .groupBy(List.<GroupKey>of(grains))
             .build());
   }

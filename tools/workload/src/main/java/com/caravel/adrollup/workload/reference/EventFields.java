@@ -4,9 +4,12 @@ import com.caravel.adrollup.model.event.Event;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.OffsetDateTime;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /** Reads, filters and orders the fields of events by their names in the public API. */
@@ -30,8 +33,15 @@ final class EventFields {
       case "os" -> Event::os;
       case "browser" -> Event::browser;
       case "ad_format" -> Event::adFormat;
+      case "type" -> event -> event.type().name().toLowerCase(Locale.ROOT);
       default -> throw new IllegalArgumentException("Unknown dimension=" + dimension);
     };
+  }
+
+  static Function<Event, Object> getAccessor(String dimension, Map<Long, String> currencies) {
+    return dimension.equals("currency")
+        ? event -> currencies.getOrDefault(event.advertiser(), "")
+        : getAccessor(dimension);
   }
 
   /** Converts the JSON value of a dimension or time key to a Long, String or OffsetDateTime. */
@@ -45,35 +55,40 @@ final class EventFields {
   }
 
   /** Returns the conjunction of an array of filters, which may be missing. */
-  static Predicate<Event> parseConjunction(JsonNode filters) {
+  static Predicate<Event> parseConjunction(JsonNode filters, Map<Long, String> currencies) {
     return filters
         .valueStream()
-        .map(EventFields::parseFilter)
+        .map(operand -> parseFilter(operand, currencies))
         .reduce(Predicate::and)
         .orElse(_ -> true);
   }
 
-  private static Predicate<Event> parseFilter(JsonNode filter) {
+  private static Predicate<Event> parseFilter(JsonNode filter, Map<Long, String> currencies) {
     if (filter.has("all")) {
-      return parseConjunction(filter.get("all"));
+      return parseConjunction(filter.get("all"), currencies);
     }
     if (filter.has("any")) {
       return filter
           .get("any")
           .valueStream()
-          .map(EventFields::parseFilter)
+          .map(operand -> parseFilter(operand, currencies))
           .reduce(_ -> false, Predicate::or);
     }
     if (filter.has("not")) {
-      return parseFilter(filter.get("not")).negate();
+      return parseFilter(filter.get("not"), currencies).negate();
     }
     String dimension = filter.required("dimension").asText();
-    Function<Event, Object> accessor = getAccessor(dimension);
+    boolean ignoresCase = filter.path("ignore_case").asBoolean();
+    UnaryOperator<Object> normalizer =
+        value ->
+            ignoresCase && value instanceof String text ? text.toUpperCase(Locale.ROOT) : value;
+    Function<Event, Object> accessor = getAccessor(dimension, currencies).andThen(normalizer);
     Set<Object> values =
         filter
             .required("values")
             .valueStream()
             .map(value -> parseValue(dimension, value))
+            .map(normalizer)
             .collect(Collectors.toSet());
     List<String> texts = values.stream().map(Object::toString).toList();
     return switch (filter.required("op").asText()) {

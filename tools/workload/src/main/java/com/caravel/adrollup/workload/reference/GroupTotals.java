@@ -19,6 +19,10 @@ final class GroupTotals {
   private long revenue;
   private BigInteger revenueOverflow = BigInteger.ZERO;
 
+  static boolean isSum(String name) {
+    return SUM_NAMES.contains(name) || name.equals("events");
+  }
+
   void addEvent(Event event) {
     switch (event.type()) {
       case IMPRESSION -> impressions++;
@@ -42,6 +46,7 @@ final class GroupTotals {
       case "impressions" -> BigInteger.valueOf(impressions);
       case "clicks" -> BigInteger.valueOf(clicks);
       case "conversions" -> BigInteger.valueOf(conversions);
+      case "events" -> BigInteger.valueOf(impressions + clicks + conversions);
       case "cost_micros" -> costOverflow.add(BigInteger.valueOf(cost));
       case "revenue_micros" -> revenueOverflow.add(BigInteger.valueOf(revenue));
       default -> throw new IllegalArgumentException("Unknown sum name=" + name);

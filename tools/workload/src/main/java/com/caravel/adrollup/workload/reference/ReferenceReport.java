@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.math.BigDecimal;
+import java.time.DayOfWeek;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.PriorityQueue;
@@ -26,6 +28,10 @@ import java.util.function.Predicate;
 public final class ReferenceReport {
   private record Group(List<Object> key, GroupTotals totals) {}
 
+  private interface KeyAccessor {
+    Object getValue(Event event, long timeMs);
+  }
+
   private final JsonNode request;
   private final OptionalLong advertiser;
   private final long fromMs;
@@ -33,25 +39,42 @@ public final class ReferenceReport {
   private final Predicate<Event> filter;
   private final List<String> keyNames;
   private final List<String> metricNames;
-  private final List<Function<Event, Object>> keyAccessors = new ArrayList<>();
+  private final Map<List<Object>, GroupTotals> previousGroups = new HashMap<>();
+  private final List<KeyAccessor> keyAccessors = new ArrayList<>();
   private final Map<List<Object>, GroupTotals> groups = new HashMap<>();
   private long matchedEventCount;
 
   public ReferenceReport(JsonNode request) {
+    this(request, Map.of());
+  }
+
+  /** Creates a report under the catalog's {@code currencies} by advertiser. */
+  public ReferenceReport(JsonNode request, Map<Long, String> currencies) {
     this.request = request;
     advertiser =
-        request.hasNonNull("advertiser")
+        request.hasNonNull("advertiser") && !request.get("advertiser").isArray()
             ? OptionalLong.of(Long.parseLong(request.get("advertiser").asText()))
             : OptionalLong.empty();
     fromMs = parseTimeMs(request.required("from"));
     toMs = parseTimeMs(request.required("to"));
-    filter = EventFields.parseConjunction(request.path("filters"));
+    List<Long> advertisers =
+        request.path("advertiser").valueStream().map(JsonNode::asLong).toList();
+    filter =
+        EventFields.parseConjunction(request.path("filters"), currencies)
+            .and(event -> advertisers.isEmpty() || advertisers.contains(event.advertiser()));
     keyNames = getKeyNames(request);
     metricNames = getMetricNames(request);
     ZoneId zone = ZoneId.of(request.path("time_zone").asText("UTC"));
+    DayOfWeek weekStart =
+        DayOfWeek.valueOf(request.path("week_start").asText("monday").toUpperCase(Locale.ROOT));
     for (String name : keyNames) {
-      keyAccessors.add(
-          TimeKey.isTimeKey(name) ? new TimeKey(name, zone) : EventFields.getAccessor(name));
+      if (TimeKey.isTimeKey(name)) {
+        TimeKey timeKey = new TimeKey(name, zone, weekStart);
+        keyAccessors.add((_, timeMs) -> timeKey.getValue(timeMs));
+      } else {
+        Function<Event, Object> accessor = EventFields.getAccessor(name, currencies);
+        keyAccessors.add((event, _) -> accessor.apply(event));
+      }
     }
     if (keyNames.isEmpty()) {
       groups.put(List.of(), new GroupTotals());
@@ -78,26 +101,41 @@ public final class ReferenceReport {
 
   /** Counts event if it matches. The caller passes only the winning copy of each identity. */
   public void addEvent(Event event) {
-    if (event.eventTimeMs() < fromMs
-        || event.eventTimeMs() >= toMs
-        || event.isVoid()
-        || (advertiser.isPresent() && advertiser.getAsLong() != event.advertiser())
-        || !filter.test(event)) {
-      return;
+    if (event.eventTimeMs() >= fromMs && event.eventTimeMs() < toMs && matchesEvent(event)) {
+      groups
+          .computeIfAbsent(createKey(event, event.eventTimeMs()), _ -> new GroupTotals())
+          .addEvent(event);
+      matchedEventCount++;
     }
+  }
+
+  /** Returns whether event would count if it were in the range. */
+  boolean matchesEvent(Event event) {
+    return !event.isVoid()
+        && (advertiser.isEmpty() || advertiser.getAsLong() == event.advertiser())
+        && filter.test(event);
+  }
+
+  /** Counts a matching event of the comparison range in the group of shiftedTimeMs. */
+  void addPreviousEvent(Event event, long shiftedTimeMs) {
+    List<Object> key = createKey(event, shiftedTimeMs);
+    groups.putIfAbsent(key, new GroupTotals());
+    previousGroups.computeIfAbsent(key, _ -> new GroupTotals()).addEvent(event);
+  }
+
+  private List<Object> createKey(Event event, long timeMs) {
     Object[] key = new Object[keyAccessors.size()];
     for (int index = 0; index < key.length; index++) {
-      key[index] = keyAccessors.get(index).apply(event);
+      key[index] = keyAccessors.get(index).getValue(event, timeMs);
     }
-    groups.computeIfAbsent(List.of(key), _ -> new GroupTotals()).addEvent(event);
-    matchedEventCount++;
+    return List.of(key);
   }
 
   public long getMatchedEventCount() {
     return matchedEventCount;
   }
 
-  /** Returns the rows of the answer, after having, order_by and limit. */
+  /** Returns the rows of the answer, after having, order_by, offset and limit. */
   public ArrayNode getRows() {
     Comparator<Group> order = createOrder();
     long limit = getLimit();
@@ -114,13 +152,23 @@ public final class ReferenceReport {
           }
         });
     ArrayNode rows = JsonNodeFactory.instance.arrayNode();
-    firstGroups.stream().sorted(order).limit(limit).map(this::formatRow).forEachOrdered(rows::add);
+    firstGroups.stream()
+        .sorted(order)
+        .limit(limit)
+        .skip(request.path("offset").asLong())
+        .map(this::formatRow)
+        .forEachOrdered(rows::add);
     return rows;
   }
 
   /** Returns whether the limit cuts rows off. */
   public boolean isTruncated() {
-    return groups.values().stream().filter(this::matchesHaving).count() > getLimit();
+    return getRowCount() > getLimit();
+  }
+
+  /** Returns the number of rows before offset and limit. */
+  public long getRowCount() {
+    return groups.values().stream().filter(this::matchesHaving).count();
   }
 
   /** Returns the current row with the same keys as row; its sums are zero if no event matched. */
@@ -135,7 +183,8 @@ public final class ReferenceReport {
   }
 
   private long getLimit() {
-    return request.path("limit").asLong(Long.MAX_VALUE);
+    return request.path("offset").asLong()
+        + Math.min(request.path("limit").asLong(Long.MAX_VALUE), Integer.MAX_VALUE);
   }
 
   private boolean matchesHaving(GroupTotals totals) {
@@ -151,7 +200,7 @@ public final class ReferenceReport {
     String metric = condition.required("metric").asText();
     BigDecimal operand = new BigDecimal(condition.required("value").asText());
     int comparison;
-    if (GroupTotals.SUM_NAMES.contains(metric)) {
+    if (GroupTotals.isSum(metric)) {
       comparison = new BigDecimal(totals.getSum(metric)).compareTo(operand);
     } else {
       Double ratio = totals.getRatio(metric);
@@ -189,7 +238,7 @@ public final class ReferenceReport {
       return (left, right) ->
           sign * EventFields.compareValues(left.key().get(keyIndex), right.key().get(keyIndex));
     }
-    if (GroupTotals.SUM_NAMES.contains(field)) {
+    if (GroupTotals.isSum(field)) {
       return (left, right) ->
           sign * left.totals().getSum(field).compareTo(right.totals().getSum(field));
     }
@@ -212,13 +261,21 @@ public final class ReferenceReport {
         case Object text -> row.put(name, text.toString());
       }
     }
-    for (String name : metricNames) {
-      if (GroupTotals.SUM_NAMES.contains(name)) {
-        row.put(name, group.totals().getSum(name));
-      } else {
-        row.put(name, group.totals().getRatio(name));
-      }
+    putMetrics(group.totals(), row);
+    if (request.hasNonNull("compare")) {
+      putMetrics(
+          previousGroups.getOrDefault(group.key(), new GroupTotals()), row.putObject("previous"));
     }
     return row;
+  }
+
+  private void putMetrics(GroupTotals totals, ObjectNode target) {
+    for (String name : metricNames) {
+      if (GroupTotals.isSum(name)) {
+        target.put(name, totals.getSum(name));
+      } else {
+        target.put(name, totals.getRatio(name));
+      }
+    }
   }
 }

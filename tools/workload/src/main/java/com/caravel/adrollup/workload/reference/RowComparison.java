@@ -20,12 +20,7 @@ public final class RowComparison {
     for (int index = 0; index < Math.max(expectedRows.size(), actualRows.size()); index++) {
       JsonNode expected = expectedRows.path(index);
       JsonNode actual = actualRows.path(index);
-      if (expected.size() != actual.size()
-          || !expected
-              .propertyStream()
-              .allMatch(
-                  field ->
-                      isEqual(field.getKey(), field.getValue(), actual.path(field.getKey())))) {
+      if (!isEqualRow(expected, actual)) {
         return Optional.of(
             "Row index=%d differs: expected=%s actual=%s (expectedRowCount=%d actualRowCount=%d)"
                 .formatted(index, expected, actual, expectedRows.size(), actualRows.size()));
@@ -46,7 +41,18 @@ public final class RowComparison {
                     <= 0);
   }
 
+  private static boolean isEqualRow(JsonNode expected, JsonNode actual) {
+    return expected.size() == actual.size()
+        && expected
+            .propertyStream()
+            .allMatch(
+                field -> isEqual(field.getKey(), field.getValue(), actual.path(field.getKey())));
+  }
+
   private static boolean isEqual(String name, JsonNode expected, JsonNode actual) {
+    if (expected.isObject()) {
+      return isEqualRow(expected, actual);
+    }
     if (expected.isIntegralNumber()) {
       return actual.isIntegralNumber()
           && expected.bigIntegerValue().equals(actual.bigIntegerValue());

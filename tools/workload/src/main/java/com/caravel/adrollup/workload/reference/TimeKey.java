@@ -1,6 +1,5 @@
 package com.caravel.adrollup.workload.reference;
 
-import com.caravel.adrollup.model.event.Event;
 import java.time.DayOfWeek;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -9,19 +8,20 @@ import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
 import java.time.zone.ZoneOffsetTransition;
 import java.util.Set;
-import java.util.function.Function;
 
 /** Computes the value of a time key in group_by. Not thread-safe. */
-final class TimeKey implements Function<Event, Object> {
+final class TimeKey {
   /** The keys whose value is the first instant of a bucket. */
-  static final Set<String> BUCKET_NAMES = Set.of("hour", "day", "week", "month");
+  static final Set<String> BUCKET_NAMES = Set.of("hour", "day", "week", "month", "quarter");
 
   private final String name;
   private final ZoneId zone;
+  private final DayOfWeek weekStart;
   private long cachedMinute;
   private Object cachedValue;
 
-  TimeKey(String name, ZoneId zone) {
+  TimeKey(String name, ZoneId zone, DayOfWeek weekStart) {
+    this.weekStart = weekStart;
     this.name = name;
     this.zone = zone;
     cachedValue = computeValue(Instant.EPOCH);
@@ -31,13 +31,12 @@ final class TimeKey implements Function<Event, Object> {
     return BUCKET_NAMES.contains(name) || name.equals("hour_of_day") || name.equals("day_of_week");
   }
 
-  @Override
-  public Object apply(Event event) {
+  Object getValue(long timeMs) {
     // Since 2000, the earliest valid event time, offsets and transitions are whole minutes.
-    long minute = Math.floorDiv(event.eventTimeMs(), 60_000);
+    long minute = Math.floorDiv(timeMs, 60_000);
     if (minute != cachedMinute) {
       cachedMinute = minute;
-      cachedValue = computeValue(Instant.ofEpochMilli(event.eventTimeMs()));
+      cachedValue = computeValue(Instant.ofEpochMilli(timeMs));
     }
     return cachedValue;
   }
@@ -48,8 +47,15 @@ final class TimeKey implements Function<Event, Object> {
     return switch (name) {
       case "hour" -> getHourStart(time);
       case "day" -> date.atStartOfDay(zone).toOffsetDateTime();
-      case "week" -> date.with(DayOfWeek.MONDAY).atStartOfDay(zone).toOffsetDateTime();
+      case "week" ->
+          date.minusDays(Math.floorMod(date.getDayOfWeek().getValue() - weekStart.getValue(), 7))
+              .atStartOfDay(zone)
+              .toOffsetDateTime();
       case "month" -> date.withDayOfMonth(1).atStartOfDay(zone).toOffsetDateTime();
+      case "quarter" ->
+          LocalDate.of(date.getYear(), date.getMonth().firstMonthOfQuarter(), 1)
+              .atStartOfDay(zone)
+              .toOffsetDateTime();
       case "hour_of_day" -> Long.valueOf(time.getHour());
       case "day_of_week" -> Long.valueOf(time.getDayOfWeek().getValue());
       default -> throw new IllegalArgumentException("Unknown time key name=" + name);

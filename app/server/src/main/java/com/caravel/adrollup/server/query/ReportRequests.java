@@ -1,0 +1,135 @@
+package com.caravel.adrollup.server.query;
+
+import com.caravel.adrollup.metadata.catalog.AdvertiserCatalog;
+import com.caravel.adrollup.metadata.catalog.AdvertiserEntry;
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.query.CurrencyCheck;
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.model.query.ReportQueryParser;
+import com.caravel.adrollup.model.query.RequestContext;
+import com.caravel.adrollup.model.query.RequestValue;
+import com.caravel.adrollup.query.output.ReportNames;
+import com.caravel.adrollup.server.auth.Principal;
+import com.caravel.adrollup.server.http.Exchange;
+import com.caravel.adrollup.transport.Clock;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads and authorizes requests that select events, and adds what they need from the catalog.
+ * Thread-safe; blocks.
+ */
+public final class ReportRequests {
+  /**
+   * The query parameter with which a client declines the {@code completeness} column of partial
+   * rows.
+   */
+  public static final String ALLOW_PARTIAL = "allow_partial";
+
+  private static final Map<String, Boolean> BOOLEANS =
+      new TreeMap<>(Map.of("true", true, "false", false));
+
+  private final AdvertiserCatalog catalog;
+  private final Clock clock;
+
+  ReportRequests(AdvertiserCatalog catalog, Clock clock) {
+    this.catalog = catalog;
+    this.clock = clock;
+  }
+
+  /**
+   * Throws {@code advertiser_forbidden} unless the token covers all advertisers of {@code query}.
+   */
+  public static void checkAccess(Exchange exchange, ReportQuery query) {
+    if (query.getNamedAdvertisers().isEmpty()) {
+      exchange.getPrincipal().checkAdvertiser(null);
+    }
+    query.getNamedAdvertisers().forEach(exchange.getPrincipal()::checkAdvertiser);
+  }
+
+  public static boolean allowsPartial(Exchange exchange) {
+    RequestValue parameter = QueryRoutes.readParameter(exchange, ALLOW_PARTIAL);
+    return parameter.isPresent() && parameter.asChoice(BOOLEANS);
+  }
+
+  /** Returns the context of one request, which reads the catalog at most once. */
+  public RequestContext createContext(Exchange exchange) {
+    AtomicReference<@Nullable Map<Long, String>> currencies = new AtomicReference<>();
+    return new RequestContext(
+        clock.getWallTimeMs(),
+        () ->
+            Objects.requireNonNull(
+                currencies.updateAndGet(
+                    known -> known == null ? readCurrencies(exchange.getPrincipal()) : known)),
+        null);
+  }
+
+  /** Parses the report {@code request}, and checks its advertisers and their currencies. */
+  public ReportQuery parseReport(Exchange exchange, RequestValue request) {
+    RequestContext context = createContext(exchange);
+    ReportQuery query = ReportQueryParser.parseQuery(request, context);
+    checkAccess(exchange, query);
+    CurrencyCheck.checkQuery(query, context);
+    return query;
+  }
+
+  /** Reads the names for {@code query}, whose advertisers the caller has checked. */
+  public ReportNames readNames(ReportQuery query) throws IOException, InterruptedException {
+    if (!query.options().names()) {
+      return ReportNames.NONE;
+    }
+    Set<Long> advertisers = Set.copyOf(query.getNamedAdvertisers());
+    boolean needsAdNames =
+        query.getGroupDimensions().stream()
+            .anyMatch(dimension -> dimension.isNumeric() && dimension != Dimension.ADVERTISER);
+    List<AdvertiserEntry> entries = new ArrayList<>();
+    if (query.advertiser() != null) {
+      entries.add(catalog.getEntry(query.advertiser()));
+    } else {
+      for (AdvertiserEntry entry :
+          catalog.listEntries(id -> advertisers.isEmpty() || advertisers.contains(id))) {
+        entries.add(needsAdNames ? catalog.getEntry(Long.parseLong(entry.id())) : entry);
+      }
+    }
+    return dimension ->
+        entries.stream()
+            .collect(
+                Collectors.toMap(
+                    entry -> Long.parseLong(entry.id()), entry -> getNames(entry, dimension)));
+  }
+
+  private static Map<String, String> getNames(AdvertiserEntry entry, Dimension dimension) {
+    return switch (dimension) {
+      case ADVERTISER -> entry.name() == null ? Map.of() : Map.of(entry.id(), entry.name());
+      case CAMPAIGN -> entry.campaigns();
+      case AD_GROUP -> entry.adGroups();
+      case CREATIVE -> entry.creatives();
+      default -> Map.of();
+    };
+  }
+
+  private Map<Long, String> readCurrencies(Principal principal) {
+    try {
+      return catalog.listEntries(principal::canReadAdvertiser).stream()
+          .filter(entry -> entry.currency() != null)
+          .collect(
+              Collectors.toMap(entry -> Long.parseLong(entry.id()), AdvertiserEntry::currency));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw ServiceException.unavailable(
+          "catalog_unavailable", "Reading the catalog was interrupted", 0);
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package com.caravel.adrollup.query.report;
+
+import com.caravel.adrollup.engine.result.KeyColumn;
+import com.caravel.adrollup.engine.result.LongColumn;
+import com.caravel.adrollup.engine.result.PartialResult;
+import com.caravel.adrollup.engine.result.ResultMerger;
+import com.caravel.adrollup.engine.result.SumColumn;
+import com.caravel.adrollup.model.query.Metric;
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.query.result.Sums;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A row's sums in the comparison range. They follow the {@code group_by} columns as two more key
+ * columns per sum, low bits first, so that sorting, spilling and encoding keep them with their row.
+ *
+ * @param sums the query's required sums, in order
+ */
+record PreviousSums(PartialResult result, int rowIndex, int keyCount, List<Metric> sums)
+    implements Sums {
+  /** Returns {@code rows} with the total of their groups' parts in {@code previousGroups}. */
+  static PartialResult attachSums(
+      ReportQuery query, PartialResult rows, List<PartialResult> previousGroups) {
+    ResultMerger merger =
+        new ResultMerger(
+            Stream.concat(Stream.of(clearSums(query, rows)), previousGroups.stream()).toList());
+    PartialResult previous = merger.buildResult();
+    List<KeyColumn> keys = new ArrayList<>(listKeyColumns(query, rows));
+    for (Metric sum : query.getRequiredSums()) {
+      long[] lowBits = new long[rows.getRowCount()];
+      long[] highBits = new long[rows.getRowCount()];
+      for (int row = 0; row < rows.getRowCount(); row++) {
+        Sums previousRow = new ResultRow(previous, merger.getMergedRow(row), null);
+        lowBits[row] = previousRow.getLowBits(sum);
+        highBits[row] = previousRow.getHighBits(sum);
+      }
+      keys.add(new LongColumn(lowBits));
+      keys.add(new LongColumn(highBits));
+    }
+    return replaceColumns(query, rows, keys, rows::getSums);
+  }
+
+  /** Returns {@code groups} with every sum at zero. */
+  static PartialResult clearSums(ReportQuery query, PartialResult groups) {
+    SumColumn zeros = new SumColumn(new long[groups.getRowCount()]);
+    return replaceColumns(query, groups, listKeyColumns(query, groups), _ -> zeros);
+  }
+
+  @Override
+  public long getLowBits(Metric sum) {
+    return result.getLongKey(keyCount + 2 * sums.indexOf(sum), rowIndex);
+  }
+
+  @Override
+  public long getHighBits(Metric sum) {
+    return result.getLongKey(keyCount + 2 * sums.indexOf(sum) + 1, rowIndex);
+  }
+
+  private static List<KeyColumn> listKeyColumns(ReportQuery query, PartialResult groups) {
+    return IntStream.range(0, query.groupBy().size()).mapToObj(groups::getKeyColumn).toList();
+  }
+
+  private static PartialResult replaceColumns(
+      ReportQuery query,
+      PartialResult groups,
+      List<KeyColumn> keys,
+      Function<Metric, SumColumn> sumColumns) {
+    return new PartialResult(
+            groups.getRowCount(),
+            keys,
+            query.getRequiredSums().stream().collect(Collectors.toMap(sum -> sum, sumColumns)))
+        .withOmittedGroupCount(groups.getOmittedGroupCount())
+        .withStats(groups.getStats());
+  }
+}

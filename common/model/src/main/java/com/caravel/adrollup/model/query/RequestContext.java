@@ -1,0 +1,28 @@
+package com.caravel.adrollup.model.query;
+
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.time.Zone;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What gives a request its meaning, apart from its text.
+ *
+ * @param nowMs the time for {@code today}, or null if the request may not use it
+ * @param currencies reads the catalog's currencies by advertiser. It is called only for a request
+ *     that needs them, possibly several times.
+ * @param resolvedZone set if another node has already validated the request, with this zone
+ */
+public record RequestContext(
+    @Nullable Long nowMs, Supplier<Map<Long, String>> currencies, @Nullable Zone resolvedZone) {
+  /** For requests that have no access to the clock and the catalog. */
+  public static final RequestContext NONE =
+      new RequestContext(
+          null,
+          () -> {
+            throw ServiceException.invalidRequest(
+                "invalid_query", "The dimension 'currency' is not available in this request");
+          },
+          null);
+}

@@ -1,0 +1,60 @@
+package com.caravel.adrollup.model.query;
+
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.time.ZoneOffsets;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The JSON form in which a query travels between nodes and is stored: the request, and what the
+ * first node took from its zone rules and the catalog. Every part of an answer therefore uses that
+ * node's versions of both.
+ */
+public final class ResolvedQueryCodec {
+  private static final String FIELD = "resolved";
+
+  /** A bucket starts at most a quarter before the range. */
+  private static final long ZONE_MARGIN_MS = Duration.ofDays(100).toMillis();
+
+  private record Resolution(
+      ZoneOffsets zone, @Nullable TimeShift shift, SortedMap<Long, String> currencies) {}
+
+  private ResolvedQueryCodec() {}
+
+  public static ObjectNode encodeQuery(ReportQuery query) {
+    TimeRange otherRange =
+        query.shift() != null
+            ? query.shift().target()
+            : Objects.requireNonNullElse(
+                query.options().comparisonRange(), new TimeRange(query.fromMs(), query.toMs()));
+    ZoneOffsets zone =
+        ZoneOffsets.of(
+            query.timeZone(),
+            Math.min(query.fromMs(), otherRange.fromMs()) - ZONE_MARGIN_MS,
+            Math.max(query.toMs(), otherRange.toMs()) + ZONE_MARGIN_MS);
+    return ReportQueryWriter.writeQuery(query)
+        .set(
+            FIELD,
+            Json.MAPPER.valueToTree(
+                new Resolution(zone, query.shift(), new TreeMap<>(query.currencies()))));
+  }
+
+  /** Decodes a result of {@link #encodeQuery}, or a plain request, as release 0.1.0 stored it. */
+  public static ReportQuery decodeQuery(JsonNode encoded) {
+    if (!(encoded instanceof ObjectNode fields) || !encoded.has(FIELD)) {
+      return ReportQueryParser.parseQuery(new RequestValue("", encoded));
+    }
+    ObjectNode request = fields.objectNode().setAll(fields);
+    Resolution resolution = Json.MAPPER.convertValue(request.remove(FIELD), Resolution.class);
+    RequestContext context =
+        new RequestContext(null, resolution::currencies, resolution.zone().toZone());
+    return ReportQueryParser.parseQuery(new RequestValue("", request), context).toBuilder()
+        .shift(resolution.shift())
+        .build();
+  }
+}
