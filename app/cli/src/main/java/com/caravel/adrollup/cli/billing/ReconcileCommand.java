@@ -55,6 +55,7 @@ public final class ReconcileCommand implements Callable<Integer> {
         Json.MAPPER
             .createObjectNode()
             .put("full", full)
+            .put("time_zone", "UTC")
             .put("from", TimeArguments.formatRequestTime(command, from))
             .put("to", TimeArguments.formatRequestTime(command, to));
     RunStatus run;

@@ -91,7 +91,7 @@ public final class SelectionOptions {
   /** Returns the request body. The server validates names and values. */
   public ObjectNode createRequest() throws IOException {
     ObjectNode request = readRequestFile();
-    setField(request, "time_zone", timeZone);
+    request.put("time_zone", timeZone == null ? request.path("time_zone").asText("UTC") : timeZone);
     setField(request, "advertiser", advertisers.size() == 1 ? advertisers.getFirst() : advertisers);
     setTime(request, "from", from);
     setTime(request, "to", to == null && !request.has("to") ? "now" : to);

@@ -59,7 +59,7 @@ paths:
   /v1/reports:
     post:
       operationId: submitReport
-      summary: Starts an asynchronous report. The fields totals and compare are not available.
+      summary: Starts an asynchronous report.
       security: [{token: [report]}]
       requestBody:
         required: true
@@ -110,7 +110,8 @@ paths:
       summary: Returns all rows of a succeeded report.
       security: [{token: [report]}]
       parameters:
-        - {name: format, in: query, schema: {enum: [csv, ndjson, parquet]}}
+        - {name: format, in: query, schema: {enum: [csv, ndjson, parquet, xlsx]}}
+        - {$ref: "#/components/parameters/AllowPartial"}
         - {name: run_id, in: query, schema: {type: string}}
       responses:
         "200":
@@ -119,6 +120,7 @@ paths:
             text/csv: {}
             application/x-ndjson: {}
             application/vnd.apache.parquet: {}
+            application/vnd.openxmlformats-officedocument.spreadsheetml.sheet: {}
         default: {$ref: "#/components/responses/Problem"}
 components:
   responses:
@@ -137,6 +139,10 @@ components:
               submitted_at: {type: string, format: date-time}
               expires_at: {type: string, format: date-time}
               row_count: {type: integer}
+              total_row_count: {type: integer, description: The number of rows before offset and limit.}
+              range: {$ref: "#/components/schemas/ResolvedRange"}
+              totals: {$ref: "#/components/schemas/ReportRow"}
+              comparison: {$ref: "#/components/schemas/Comparison"}
               truncated: {type: boolean}
               completeness: {$ref: "#/components/schemas/Completeness"}
               stats: {$ref: "#/components/schemas/ReportStats"}

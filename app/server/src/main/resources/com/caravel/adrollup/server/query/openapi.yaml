@@ -4,6 +4,7 @@ paths:
       operationId: runQuery
       summary: Answers a report, with its completeness.
       security: [{token: [report]}]
+      parameters: [{$ref: "#/components/parameters/AllowPartial"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/ReportQuery"}}}
@@ -41,6 +42,33 @@ paths:
                 properties:
                   values: {type: array, items: {type: [string, integer]}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/time_zones:
+    get:
+      operationId: getTimeZones
+      summary: Lists the time zones, or with name, one zone's offsets from 2000 to 2100.
+      security: [{token: [report]}]
+      parameters: [{name: name, in: query, schema: {type: string}}]
+      responses:
+        "200":
+          description: Has time_zones without name, and the other optional fields with it.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [zone_rules]
+                properties:
+                  zone_rules: {type: string}
+                  time_zones: {type: array, items: {type: string}}
+                  time_zone: {type: string}
+                  now: {type: string, format: date-time}
+                  today: {type: string, format: date}
+                  offsets:
+                    type: array
+                    items:
+                      type: object
+                      required: [from_ms, offset_seconds]
+                      additionalProperties: {type: integer}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/queries:
     get:
       operationId: listQueries
@@ -77,16 +105,24 @@ paths:
           content: {application/json: {schema: {type: object, properties: {id: {type: string}}}}}
         default: {$ref: "#/components/responses/Problem"}
 components:
+  parameters:
+    AllowPartial:
+      name: allow_partial
+      in: query
+      description: Omits the column completeness, which marks the rows of a partial file.
+      schema: {type: boolean}
   schemas:
     Dimension:
       enum: [advertiser, campaign, ad_group, creative, publisher, placement, country, region,
-             device, os, browser, ad_format]
+             device, os, browser, ad_format, type, currency]
     Metric:
       enum: [impressions, clicks, conversions, cost_micros, revenue_micros, ctr, cpc_micros,
-             cpm_micros, cpa_micros, conversion_rate, roas]
+             cpm_micros, cpa_micros, conversion_rate, roas, events]
     RequestTime:
       type: [string, integer]
-      description: An RFC 3339 time, a date in time_zone, or epoch milliseconds.
+      description: >-
+        An RFC 3339 time, epoch milliseconds, or a date or local time in time_zone. Reports and raw
+        events also accept today, today-7d and the like.
     Watermark: {type: [string, "null"], format: date-time}
     Filter:
       type: object
@@ -100,12 +136,14 @@ components:
         op: {enum: [in, not_in, starts_with, contains]}
         values: {type: array, items: {type: [string, integer]}}
         value: {type: [string, integer]}
+        ignore_case: {type: boolean}
     EventSelection:
       type: object
       required: [from, to]
       properties:
         advertiser:
-          type: [integer, string, "null"]
+          type: [integer, string, array, "null"]
+          items: {type: [integer, string]}
           description: Required unless the token has the scope billing or admin.
         from: {$ref: "#/components/schemas/RequestTime"}
         to: {$ref: "#/components/schemas/RequestTime"}
@@ -123,7 +161,7 @@ components:
           items:
             anyOf:
               - {$ref: "#/components/schemas/Dimension"}
-              - {enum: [hour, day, week, month, hour_of_day, day_of_week]}
+              - {enum: [hour, day, week, month, quarter, hour_of_day, day_of_week]}
         metrics: {type: array, items: {$ref: "#/components/schemas/Metric"}}
         having:
           type: array
@@ -144,6 +182,11 @@ components:
               field: {type: string, description: A metric or an element of group_by.}
               direction: {enum: [asc, desc]}
         limit: {type: integer, minimum: 1}
+        offset: {type: integer, minimum: 0}
+        row_count: {type: boolean}
+        names: {type: boolean}
+        week_start:
+          enum: [monday, tuesday, wednesday, thursday, friday, saturday, sunday, 1, 2, 3, 4, 5, 6, 7]
         source: {enum: [auto, raw]}
         totals: {type: boolean}
         compare:
@@ -168,11 +211,34 @@ components:
       properties:
         rows: {type: array, items: {$ref: "#/components/schemas/ReportRow"}}
         totals: {$ref: "#/components/schemas/ReportRow"}
-        comparison: {$ref: "#/components/schemas/TimeRange"}
+        comparison: {$ref: "#/components/schemas/Comparison"}
+        row_count: {type: integer, description: The number of rows before offset and limit.}
+    Comparison:
+      allOf: [{$ref: "#/components/schemas/TimeRange"}]
+      required: [unmatched]
+      properties:
+        shift:
+          type: object
+          required: [unit, amount]
+          properties:
+            unit: {enum: [months, days, milliseconds]}
+            amount: {type: integer}
+        unmatched:
+          type: array
+          description: The times that are in no time bucket, with their metrics.
+          items:
+            allOf: [{$ref: "#/components/schemas/TimeRange"}, {$ref: "#/components/schemas/ReportRow"}]
+    ResolvedRange:
+      allOf: [{$ref: "#/components/schemas/TimeRange"}]
+      required: [time_zone, zone_rules]
+      properties:
+        time_zone: {type: string}
+        zone_rules: {type: string, description: The version of the IANA rules.}
     AnswerMetadata:
       type: object
-      required: [truncated, completeness, stats]
+      required: [range, truncated, completeness, stats]
       properties:
+        range: {$ref: "#/components/schemas/ResolvedRange"}
         truncated: {type: boolean}
         completeness: {$ref: "#/components/schemas/Completeness"}
         stats: {$ref: "#/components/schemas/ReportStats"}

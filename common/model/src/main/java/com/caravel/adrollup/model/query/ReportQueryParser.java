@@ -15,6 +15,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,6 +125,13 @@ public final class ReportQueryParser {
     List<String> knownFields = new ArrayList<>(SELECTION_FIELDS);
     knownFields.addAll(otherFields);
     request.checkFields(knownFields);
+    if (!request.getField("time_zone").isPresent()) {
+      for (RequestValue object : List.of(request, request.getField("compare"))) {
+        Stream.of("from", "to", "min_watermark")
+            .map(object::getField)
+            .forEach(RequestTimes::checkNotLocalTime);
+      }
+    }
     Zone zone =
         Objects.requireNonNullElseGet(
             context.resolvedZone(), () -> parseTimeZone(request.getField("time_zone")));
@@ -139,7 +147,7 @@ public final class ReportQueryParser {
         new CompletenessRequirement(
             request.getField("require_complete").asFlag(),
             request.getField("require_closed").asFlag(),
-            minWatermark.isPresent() ? minWatermark.asTimeMs(zone) : null);
+            minWatermark.isPresent() ? RequestTimes.parseBoundMs(minWatermark, zone, null) : null);
     return ReportQuery.builder(range.fromMs(), range.toMs())
         .advertiser(advertisers.size() == 1 ? advertisers.getFirst() : null)
         .timeZone(zone)

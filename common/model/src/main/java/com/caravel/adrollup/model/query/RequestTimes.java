@@ -22,7 +22,17 @@ final class RequestTimes {
   private static final int DATE_LENGTH = "2027-01-01".length();
   private static final Pattern RELATIVE_DATE = Pattern.compile("today(?:([-+]\\d{1,5})d)?");
 
+  private static final Pattern LOCAL_TIME = Pattern.compile("[-\\d]{10}[Tt ][:.\\d]+");
+
   private RequestTimes() {}
+
+  /** Throws if {@code value} is a time of day without an offset. */
+  static void checkNotLocalTime(RequestValue value) {
+    if (LOCAL_TIME.matcher(value.node().asText()).matches()) {
+      throw value.createMismatchError(
+          "an RFC 3339 time with an offset, or 'time_zone' in the request");
+    }
+  }
 
   /**
    * Returns a bound of a half-open range. It is rounded up, so that it has the same whole
