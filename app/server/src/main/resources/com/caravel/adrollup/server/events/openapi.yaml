@@ -5,7 +5,7 @@ paths:
       summary: Saves events on two nodes of this site.
       description: >-
         An event's identity is (advertiser, type, event_time, event_id), and each identity counts once.
-        After any outcome but 200 or 422, send the same events again, in any batches, to any site node.
+        After 408, 429, 5xx or no response, send the same events again, in any batches, to any site node.
         The body may have Content-Encoding gzip or zstd, and max_request_size bytes after decompression.
       security: [{token: [ingest]}]
       parameters:
@@ -15,11 +15,27 @@ paths:
           schema: {type: string}
         - name: time_zone
           in: query
-          description: The IANA zone of CSV times that have no offset.
+          description: The IANA zone of times that have no offset.
           schema: {type: string}
         - name: date_order
           in: query
-          description: The order of day and month in CSV dates such as 01/02/2027.
+          description: The order of day and month in dates such as 01/02/2027.
+          schema: {type: string}
+        - name: zone_rules
+          in: query
+          description: The rules of time_zone, as current or a version such as 2026a. A backfill needs it where versions differ.
+          schema: {type: string}
+        - name: null_text
+          in: query
+          description: A further value that means null, such as NA.
+          schema: {type: string}
+        - name: columns
+          in: query
+          description: The comma-separated columns of CSV without a header.
+          schema: {type: string}
+        - name: quoting
+          in: query
+          description: How CSV escapes special characters. One of standard, backslash, dump and none.
           schema: {type: string}
       requestBody:
         required: true
@@ -53,13 +69,13 @@ components:
       type: [integer, string, "null"]
     EventText:
       description: At most 1,024 bytes, stored exactly as sent. The default is empty.
-      type: [string, "null"]
+      type: [string, integer, "null"]
     Event:
       type: object
       additionalProperties: false
       required: [event_id, event_time, type, advertiser]
       properties:
-        event_id: {type: string, description: 1 to 64 bytes.}
+        event_id: {type: [string, integer], description: 1 to 64 bytes.}
         event_time:
           type: [integer, string]
           description: >-
@@ -86,6 +102,10 @@ components:
         void:
           type: [boolean, "null"]
           description: Takes the event out of every report. Needs a revision above 0.
+        reason:
+          type: [string, "null"]
+          description: Why a correction was made, in at most 256 bytes. Needs a revision above 0.
+        saved_at: {description: "Ignored, so that raw events can be sent again."}
     RejectedEvents:
       allOf:
         - $ref: "#/components/schemas/Problem"
