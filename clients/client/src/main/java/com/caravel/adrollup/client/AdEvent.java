@@ -37,6 +37,7 @@ public final class AdEvent {
   long revenueMicros;
   int revision;
   boolean isVoid;
+  String reason = "";
 
   public AdEvent(String eventId, long eventTimeMs, Type type, long advertiser) {
     this.eventId = requireNonNull(eventId, "eventId");
@@ -119,6 +120,12 @@ public final class AdEvent {
   /** Removes the event from all reports. Needs a revision above 0. */
   public AdEvent setVoid(boolean isVoid) {
     this.isVoid = isVoid;
+    return this;
+  }
+
+  /** Records why a correction was made, in at most 256 bytes. Needs the backfill scope. */
+  public AdEvent setReason(String reason) {
+    this.reason = requireNonNull(reason, "reason");
     return this;
   }
 

@@ -33,6 +33,7 @@ final class AdEventEncoder {
   private static final SerializedString COST_MICROS = new SerializedString("cost_micros");
   private static final SerializedString REVENUE_MICROS = new SerializedString("revenue_micros");
   private static final SerializedString REVISION = new SerializedString("revision");
+  private static final SerializedString REASON = new SerializedString("reason");
 
   private final ExposedBuffer buffer = new ExposedBuffer();
   private final JsonGenerator generator;
@@ -105,6 +106,7 @@ final class AdEventEncoder {
     writeOptional(COST_MICROS, event.costMicros);
     writeOptional(REVENUE_MICROS, event.revenueMicros);
     writeOptional(REVISION, event.revision);
+    writeOptional(REASON, event.reason);
     if (event.isVoid) {
       generator.writeBooleanField("void", true);
     }

@@ -25,7 +25,11 @@ public enum EventField {
   COST_MICROS(Kind.AMOUNT),
   REVENUE_MICROS(Kind.AMOUNT),
   REVISION(Kind.REVISION),
-  VOID(Kind.BOOLEAN);
+  VOID(Kind.BOOLEAN),
+  REASON(Kind.STRING);
+
+  /** A field of raw event queries that only a site may set. Input ignores it. */
+  static final String SAVED_AT_NAME = "saved_at";
 
   static final List<EventField> ALL = List.of(values());
   static final List<EventField> REQUIRED = List.of(EVENT_ID, EVENT_TIME, TYPE, ADVERTISER);

@@ -6,6 +6,7 @@ import com.caravel.adrollup.ingest.EventField.Kind;
 import com.caravel.adrollup.model.batch.EventBatchBuilder;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventIds;
 import com.caravel.adrollup.model.event.Tuples;
 import java.nio.ByteBuffer;
@@ -108,7 +109,7 @@ public final class EventRecord {
     int length = end - start;
     if (field.kind == Kind.STRING
         && length > 0
-        && isValidLength(field, length)
+        && length <= getMaxLength(field)
         && options.nullText() == null) {
       if (markPresent(field)) {
         setString(field, utf8, start, length);
@@ -212,6 +213,9 @@ public final class EventRecord {
       }
       builder.finishTuple(group, tupleEnd);
     }
+    if (hasValue(EventField.REASON)) {
+      builder.setReason(getString(EventField.REASON));
+    }
     builder.finishRow(
         getLong(EventField.EVENT_TIME),
         getInt(EventField.TYPE),
@@ -275,6 +279,12 @@ public final class EventRecord {
     if (getLong(EventField.VOID) != 0 && getLong(EventField.REVISION) == 0) {
       return new Rejection("invalid_value", "void is true, which needs a revision above 0");
     }
+    if (hasValue(EventField.REASON) && !rules.hasBackfillScope()) {
+      return new Rejection("backfill_required", "reason is for corrections, and needs a token with the backfill scope");
+    }
+    if (hasValue(EventField.REASON) && !rules.canSaveReasons()) {
+      return new Rejection("invalid_value", "reason cannot be saved until the cluster's upgrade to 0.2.0 is finished");
+    }
     return rules.checkEvent(
         getLong(EventField.EVENT_TIME),
         getInt(EventField.REVISION),
@@ -322,19 +332,16 @@ public final class EventRecord {
     values[field.index] = length;
   }
 
-  private static boolean isValidLength(EventField field, int length) {
-    return length <= (field == EventField.EVENT_ID ? EventIds.MAX_TEXT_BYTES : SLOT_BYTES);
+  private static int getMaxLength(EventField field) {
+    if (field == EventField.EVENT_ID) {
+      return EventIds.MAX_TEXT_BYTES;
+    }
+    return field == EventField.REASON ? Event.MAX_REASON_BYTES : SLOT_BYTES;
   }
 
   private static void checkLength(EventField field, int length) throws InvalidValueException {
-    if (!isValidLength(field, length)) {
-      throw new InvalidValueException(
-          "invalid_value",
-          "expected "
-              + (field == EventField.EVENT_ID
-                  ? "1 to " + EventIds.MAX_TEXT_BYTES
-                  : "at most " + SLOT_BYTES)
-              + " bytes of UTF-8");
+    if (length > getMaxLength(field)) {
+      throw new InvalidValueException("invalid_value", "expected at most " + getMaxLength(field) + " bytes of UTF-8");
     }
   }
 }

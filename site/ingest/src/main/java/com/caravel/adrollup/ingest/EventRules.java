@@ -1,6 +1,7 @@
 package com.caravel.adrollup.ingest;
 
 import com.caravel.adrollup.model.settings.CommonSettings;
+import com.caravel.adrollup.model.settings.FeatureLevel;
 import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.settings.Settings;
 import java.time.Duration;
@@ -16,16 +17,17 @@ import org.jspecify.annotations.Nullable;
  * @param hasBackfillScope whether old events and corrections are allowed
  * @param retentionFloorMs the event time before which data has expired, or 0
  * @param purgedAdvertisers the advertisers whose events are rejected
+ * @param canSaveReasons whether every node reads batches that have the field reason
  */
 public record EventRules(
     long nowMs,
     long maxLatenessMs,
     boolean hasBackfillScope,
     long retentionFloorMs,
-    Set<Long> purgedAdvertisers) {
+    Set<Long> purgedAdvertisers, boolean canSaveReasons) {
   /** Accepts every event that some site could accept, for tools that forward events. */
   public static final EventRules UNRESTRICTED =
-      new EventRules(Long.MAX_VALUE / 2, 0, true, 0, Set.of());
+      new EventRules(Long.MAX_VALUE / 2, 0, true, 0, Set.of(), true);
 
   private static final long YEAR_2000_MS = Instant.parse("2000-01-01T00:00:00Z").toEpochMilli();
   private static final long MAX_FUTURE_MS = Duration.ofHours(1).toMillis();
@@ -39,12 +41,12 @@ public record EventRules(
                 .toMillis(),
             hasBackfillScope,
             0,
-            settings.get(RetentionSettings.PURGED_ADVERTISERS))
+            settings.get(RetentionSettings.PURGED_ADVERTISERS), FeatureLevel.isEnabled(settings, FeatureLevel.RELEASE_0_2))
         .withRetentionFloor(Math.max(0, settings.get(RetentionSettings.INGEST_FLOOR)));
   }
 
   public EventRules withRetentionFloor(long floorMs) {
-    return new EventRules(nowMs, maxLatenessMs, hasBackfillScope, floorMs, purgedAdvertisers);
+    return new EventRules(nowMs, maxLatenessMs, hasBackfillScope, floorMs, purgedAdvertisers, canSaveReasons);
   }
 
   /** Returns why an otherwise valid event is rejected, or null if it is accepted. */

@@ -77,6 +77,7 @@ final class JsonEventParser {
     options = newOptions;
     objectStart.successor = null;
     keysByName.clear();
+    addKey(EventField.SAVED_AT_NAME, null);
     EventField.ALL.forEach(field -> addKey(field.getFieldName(), field));
     newOptions.fieldsBySourceName().forEach(this::addKey);
     newOptions.ignoredFields().forEach(name -> addKey(name, null));

@@ -80,6 +80,7 @@ class JsonInputTest {
       country     | "\\ud800"                   | invalid_text
       revision    | 65536                       | invalid_value
       revision    | 1                           | backfill_required
+      reason      | "bot"                       | backfill_required
       void        | true                        | invalid_value
       void        | "maybe"                     | invalid_value
       """)

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -43,6 +44,7 @@ class ValueRulesTest {
       event_time  | 1799999999.0          | 1799999999000
       event_time  | 1799999999123.0       | 1799999999123
       event_time  | "15/Jan/2027:09:00:00 +0100" | 1800000000000
+      reason      | "bot"                 | "bot"
       void        | "t"                   | true
       void        | 0                     | false
       """)
@@ -78,6 +80,13 @@ class ValueRulesTest {
     for (IngestResult result : parseInEveryFormat(field, literal)) {
       assertThat(result.errors()).hasSize(1);
       assertThat(result.errors().getFirst().detail()).contains(field, expectedCause);
+    }
+  }
+
+  @Test
+  void ignoresTheTimeOfSaving() throws IOException {
+    for (IngestResult result : parseInEveryFormat("saved_at", "5")) {
+      assertThat(decodeEvents(result)).containsExactly(IngestFixture.createEvent("a").setRevision(1).build());
     }
   }
 

@@ -104,7 +104,7 @@ components:
           description: Takes the event out of every report. Needs a revision above 0.
         reason:
           type: [string, "null"]
-          description: Why a correction was made, in at most 256 bytes. Needs a revision above 0.
+          description: Why a correction was made, in at most 256 bytes. Needs backfill.
         saved_at: {description: "Ignored, so that raw events can be sent again."}
     RejectedEvents:
       allOf:
