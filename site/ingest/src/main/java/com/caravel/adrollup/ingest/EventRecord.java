@@ -280,10 +280,14 @@ public final class EventRecord {
       return new Rejection("invalid_value", "void is true, which needs a revision above 0");
     }
     if (hasValue(EventField.REASON) && !rules.hasBackfillScope()) {
-      return new Rejection("backfill_required", "reason is for corrections, and needs a token with the backfill scope");
+      return new Rejection(
+          "backfill_required",
+          "reason is for corrections, and needs a token with the backfill scope");
     }
     if (hasValue(EventField.REASON) && !rules.canSaveReasons()) {
-      return new Rejection("invalid_value", "reason cannot be saved until the cluster's upgrade to 0.2.0 is finished");
+      return new Rejection(
+          "invalid_value",
+          "reason cannot be saved until the cluster's upgrade to 0.2.0 is finished");
     }
     return rules.checkEvent(
         getLong(EventField.EVENT_TIME),
@@ -341,7 +345,8 @@ public final class EventRecord {
 
   private static void checkLength(EventField field, int length) throws InvalidValueException {
     if (length > getMaxLength(field)) {
-      throw new InvalidValueException("invalid_value", "expected at most " + getMaxLength(field) + " bytes of UTF-8");
+      throw new InvalidValueException(
+          "invalid_value", "expected at most " + getMaxLength(field) + " bytes of UTF-8");
     }
   }
 }

@@ -24,7 +24,8 @@ public record EventRules(
     long maxLatenessMs,
     boolean hasBackfillScope,
     long retentionFloorMs,
-    Set<Long> purgedAdvertisers, boolean canSaveReasons) {
+    Set<Long> purgedAdvertisers,
+    boolean canSaveReasons) {
   /** Accepts every event that some site could accept, for tools that forward events. */
   public static final EventRules UNRESTRICTED =
       new EventRules(Long.MAX_VALUE / 2, 0, true, 0, Set.of(), true);
@@ -41,12 +42,14 @@ public record EventRules(
                 .toMillis(),
             hasBackfillScope,
             0,
-            settings.get(RetentionSettings.PURGED_ADVERTISERS), FeatureLevel.isEnabled(settings, FeatureLevel.RELEASE_0_2))
+            settings.get(RetentionSettings.PURGED_ADVERTISERS),
+            FeatureLevel.isEnabled(settings, FeatureLevel.RELEASE_0_2))
         .withRetentionFloor(Math.max(0, settings.get(RetentionSettings.INGEST_FLOOR)));
   }
 
   public EventRules withRetentionFloor(long floorMs) {
-    return new EventRules(nowMs, maxLatenessMs, hasBackfillScope, floorMs, purgedAdvertisers, canSaveReasons);
+    return new EventRules(
+        nowMs, maxLatenessMs, hasBackfillScope, floorMs, purgedAdvertisers, canSaveReasons);
   }
 
   /** Returns why an otherwise valid event is rejected, or null if it is accepted. */

@@ -42,7 +42,9 @@ record InputColumn(String name, @Nullable EventField field, boolean isIgnored) {
       }
     }
     return new InputColumn(
-        name, FIELDS_BY_NORMALIZED_NAME.get(normalizedName), INDEX_NAME.matcher(name).matches() || name.equals(EventField.SAVED_AT_NAME));
+        name,
+        FIELDS_BY_NORMALIZED_NAME.get(normalizedName),
+        INDEX_NAME.matcher(name).matches() || name.equals(EventField.SAVED_AT_NAME));
   }
 
   /** Maps "Event Id", "event-id" and "eventId" to one key. */

@@ -86,7 +86,8 @@ class ValueRulesTest {
   @Test
   void ignoresTheTimeOfSaving() throws IOException {
     for (IngestResult result : parseInEveryFormat("saved_at", "5")) {
-      assertThat(decodeEvents(result)).containsExactly(IngestFixture.createEvent("a").setRevision(1).build());
+      assertThat(decodeEvents(result))
+          .containsExactly(IngestFixture.createEvent("a").setRevision(1).build());
     }
   }
 

@@ -109,7 +109,8 @@ public final class LoadInputs {
         .setCostMicros(event.getLong(EventField.COST_MICROS))
         .setRevenueMicros(event.getLong(EventField.REVENUE_MICROS))
         .setRevision((int) event.getLong(EventField.REVISION))
-        .setVoid(event.getLong(EventField.VOID) != 0).setReason(event.getString(EventField.REASON));
+        .setVoid(event.getLong(EventField.VOID) != 0)
+        .setReason(event.getString(EventField.REASON));
   }
 
   /** Opens the next file. All earlier ones then count as completely read. */
