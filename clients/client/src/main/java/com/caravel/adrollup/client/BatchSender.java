@@ -35,6 +35,7 @@ final class BatchSender implements AutoCloseable {
   private final HttpClient httpClient;
   private final NodeSelector selector;
   private final String path;
+  private final PositionUnion positions = new PositionUnion();
   private long nextWarningTimeNanos = System.nanoTime();
   private final Set<Delivery> deliveries = new HashSet<>();
   private boolean isAborted;
@@ -62,6 +63,11 @@ final class BatchSender implements AutoCloseable {
     Delivery delivery = new Delivery(batch, resultHandler);
     deliveries.add(delivery);
     delivery.advance();
+  }
+
+  /** Returns the log position of all saved batches. Thread-safe. */
+  String getPosition() {
+    return positions.getPosition();
   }
 
   /** Fails all current and future deliveries. */
@@ -180,7 +186,8 @@ final class BatchSender implements AutoCloseable {
         return;
       }
       try {
-        List<SendResult> results = batch.parseResults(new ApiResponse(response, response.body()));
+        List<SendResult> results =
+            batch.parseResults(new ApiResponse(response, response.body()), positions);
         attemptsByNode.keySet().stream()
             .takeWhile(earlierNode -> !earlierNode.equals(node))
             .forEach(selector::markSlow);

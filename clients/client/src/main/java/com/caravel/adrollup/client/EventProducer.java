@@ -107,6 +107,14 @@ public final class EventProducer implements AutoCloseable {
     runLocked(() -> activeFlushCount--);
   }
 
+  /**
+   * Returns a log position that covers every event with the result SAVED so far. A query that
+   * passes it as {@code min_watermark} includes them. It is also available after {@link #close()}.
+   */
+  public String getMinWatermark() {
+    return sender.getPosition();
+  }
+
   public ProducerStats getStats() {
     lock.lock();
     try {

@@ -52,11 +52,11 @@ final class ProducerBatch {
   }
 
   /**
-   * Returns each event's result according to response.
+   * Returns each event's result according to response, and adds its log position to positions.
    *
    * @throws IOException unless the response accounts for every event of this batch
    */
-  List<SendResult> parseResults(ApiResponse response) throws IOException {
+  List<SendResult> parseResults(ApiResponse response, PositionUnion positions) throws IOException {
     if (response.getStatus() != 200 && response.getStatus() != 422) {
       throw ApiException.fromResponse(response);
     }
@@ -76,6 +76,7 @@ final class ProducerBatch {
       throw new IOException(
           "the response has accepted=%s; expected %d".formatted(body.get("accepted"), savedCount));
     }
+    positions.addPosition(body.path("min_watermark").asText());
     return results;
   }
 

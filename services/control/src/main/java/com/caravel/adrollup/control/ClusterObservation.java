@@ -1,6 +1,7 @@
 package com.caravel.adrollup.control;
 
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.model.topology.Topology;
@@ -18,6 +19,8 @@ public record ClusterObservation(
     long wallTimeMs,
     Map<String, SiteNode> siteNodes,
     Map<String, ReplicaNode> replicas) {
+  private static final long RETRY_AFTER_MS = 1_000;
+
   /** The inventory of a site node. */
   public record SiteNode(boolean caughtUp, Coverage stored, Coverage released) {}
 
@@ -47,6 +50,26 @@ public record ClusterObservation(
         .flatMap(name -> Stream.ofNullable(siteNodes.get(name)))
         .map(part)
         .reduce(Coverage.EMPTY, Coverage::union);
+  }
+
+  /**
+   * Returns every batch that a site had acknowledged before this observation.
+   *
+   * @throws ServiceException {@code site_unreachable} if a site group has no quorum
+   */
+  public Coverage collectAcknowledged() {
+    Coverage batches = Coverage.EMPTY;
+    for (SiteGroup group : topology.getReportedGroups()) {
+      if (!hasQuorum(group)) {
+        throw ServiceException.unavailable(
+            "site_unreachable",
+            "Fewer than two caught-up nodes of group=%s answer".formatted(group.name()),
+            RETRY_AFTER_MS);
+      }
+      batches =
+          batches.union(uniteInventories(group, node -> node.stored().union(node.released())));
+    }
+    return batches;
   }
 
   /** Returns the replicas of shard that answered. */

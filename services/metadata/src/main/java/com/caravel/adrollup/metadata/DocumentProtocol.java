@@ -1,8 +1,8 @@
 package com.caravel.adrollup.metadata;
 
-import com.caravel.adrollup.model.topology.ShardState;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.topology.NodeSpec;
+import com.caravel.adrollup.model.topology.ShardState;
 import com.caravel.adrollup.transport.Access;
 import com.caravel.adrollup.transport.Empty;
 import com.caravel.adrollup.transport.Endpoint;
@@ -77,17 +77,21 @@ final class DocumentProtocol {
   }
 
   /** Returns the other central nodes that count toward quorums. */
-static List<String> listPeers(NodeEnvironment environment) {
-List<String> joiningNodes = listJoiningNodes(environment);
-return environment.topology().getCentralNodes().stream()
-.map(NodeSpec::name)
-.filter(name -> !name.equals(environment.nodeName()) && !joiningNodes.contains(name))
-.toList(); }
+  static List<String> listPeers(NodeEnvironment environment) {
+    List<String> joiningNodes = listJoiningNodes(environment);
+    return environment.topology().getCentralNodes().stream()
+        .map(NodeSpec::name)
+        .filter(name -> !name.equals(environment.nodeName()) && !joiningNodes.contains(name))
+        .toList();
+  }
 
-/** Returns the new nodes of pending splits, which may be unstarted, or be removed again. */
-static List<String> listJoiningNodes(NodeEnvironment environment) {
-return environment.topology().shards().stream().filter(shard -> shard.state() == ShardState.JOINING)
-.flatMap(shard -> shard.replicas().stream()).toList(); }
+  /** Returns the new nodes of pending splits, which may be unstarted, or be removed again. */
+  static List<String> listJoiningNodes(NodeEnvironment environment) {
+    return environment.topology().shards().stream()
+        .filter(shard -> shard.state() == ShardState.JOINING)
+        .flatMap(shard -> shard.replicas().stream())
+        .toList();
+  }
 
   static String computeFingerprint(List<DocumentId> ids) {
     return DocumentId.computeDigest(Json.toBytes(ids));

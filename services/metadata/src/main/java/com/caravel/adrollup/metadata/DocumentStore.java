@@ -85,10 +85,19 @@ public final class DocumentStore implements AutoCloseable {
     Message<DocumentId> request = new Message<>(id, ByteBuffer.wrap(content));
     documents.writeContent(id, content);
     for (String nodeName : DocumentProtocol.listJoiningNodes(environment)) {
-if (!nodeName.equals(environment.nodeName())) {
-var _ = environment.rpc().call(nodeName, Lane.BACKLOG, DocumentProtocol.PUT, request, TIMEOUT_MS);
-}}
-callPeers(DocumentProtocol.listPeers(environment), isJoining() ? 2 : 1, 0, DocumentProtocol.PUT, request);
+      if (!nodeName.equals(environment.nodeName())) {
+        var _ =
+            environment
+                .rpc()
+                .call(nodeName, Lane.BACKLOG, DocumentProtocol.PUT, request, TIMEOUT_MS);
+      }
+    }
+    callPeers(
+        DocumentProtocol.listPeers(environment),
+        isJoining() ? 2 : 1,
+        0,
+        DocumentProtocol.PUT,
+        request);
   }
 
   /**
@@ -195,10 +204,13 @@ callPeers(DocumentProtocol.listPeers(environment), isJoining() ? 2 : 1, 0, Docum
 
   private void synchronizeWithCluster(String keyPrefix) throws IOException, InterruptedException {
     List<String> peers = DocumentProtocol.listPeers(environment);
-    copyNewerRevisions(peers, peers.size() / 2 + (isJoining() ? 1 : 0), keyPrefix); }
+    copyNewerRevisions(peers, peers.size() / 2 + (isJoining() ? 1 : 0), keyPrefix);
+  }
 
-/** A joining node's own copy counts toward no quorum, so it needs one more peer. */
-private boolean isJoining() { return DocumentProtocol.listJoiningNodes(environment).contains(environment.nodeName()); }
+  /** A joining node's own copy counts toward no quorum, so it needs one more peer. */
+  private boolean isJoining() {
+    return DocumentProtocol.listJoiningNodes(environment).contains(environment.nodeName());
+  }
 
   private List<PeerResponse<DocumentProtocol.ListResponse>> copyNewerRevisions(
       List<String> peers, int requiredCount, String keyPrefix)

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.log;
 
 import com.caravel.adrollup.log.LogNode.RecoveredState;
+import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
@@ -8,6 +9,8 @@ import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -26,6 +29,7 @@ public final class SiteLog {
 
   private final NodeEnvironment environment;
   private final StreamId stream;
+  private final AcknowledgedRuns acknowledgedRuns = new AcknowledgedRuns();
   private final AtomicLong pendingBytes = new AtomicLong();
   private final AtomicLong refusedBatchCount = new AtomicLong();
   private volatile SiteLogStatus status = SiteLogStatus.STARTING;
@@ -85,10 +89,12 @@ public final class SiteLog {
     // The copy keeps a caller's cancellation from skipping the accounting.
     return result
         .whenComplete(
-            (_, failure) -> {
+            (offset, failure) -> {
               pendingBytes.addAndGet(-reservedBytes);
               if (failure != null) {
                 refusedBatchCount.incrementAndGet();
+              } else {
+                acknowledgedRuns.addOffset(offset);
               }
             })
         .copy();
@@ -101,6 +107,12 @@ public final class SiteLog {
    */
   public CompletableFuture<Void> extendOutage(long untilWallTimeMs) {
     return callOnLoop(started -> started.extendOutage(untilWallTimeMs));
+  }
+
+  /** Returns acknowledged batches that include offsets, the results of appends. Thread-safe. */
+  public Coverage getPosition(List<Long> offsets) {
+    return Coverage.of(
+        Map.of(stream, offsets.stream().map(acknowledgedRuns::getRunEndingWith).toList()));
   }
 
   /** Returns the stream to which this incarnation appends. Thread-safe. */

@@ -5,6 +5,7 @@ import com.caravel.adrollup.cli.query.TextTable;
 import com.caravel.adrollup.client.ApiClient;
 import com.caravel.adrollup.client.EventProducer;
 import com.caravel.adrollup.client.SendResult;
+import com.caravel.adrollup.client.report.ReportClient;
 import com.caravel.adrollup.model.Json;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -12,8 +13,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.math.BigInteger;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,9 +27,10 @@ final class Corrector implements AutoCloseable {
 
   private final ApiClient central;
   private final @Nullable EventProducer producer;
-  private final Instant startTime = Instant.now().truncatedTo(ChronoUnit.MILLIS);
+
   private final Map<Long, Map<String, BigInteger>> changesByAdvertiser = new TreeMap<>();
   private final AtomicReference<@Nullable SendResult> firstFailure = new AtomicReference<>();
+  private @Nullable String startPosition;
   private long changedCount;
 
   /** Creates a corrector that owns both clients. Without a producer it is a dry run. */
@@ -42,11 +42,14 @@ final class Corrector implements AutoCloseable {
   /** Passes each selected event to action. The events include every earlier run's corrections. */
   void readEvents(ObjectNode selection, Consumer<ObjectNode> action)
       throws IOException, InterruptedException {
+    if (startPosition == null) {
+      startPosition = new ReportClient(central).fetchMinWatermark();
+    }
     RawPages pages =
         new RawPages(
             central,
             "events",
-            selection.put("min_watermark", startTime.toString()).put("integers_as_strings", true));
+            selection.put("min_watermark", startPosition).put("integers_as_strings", true));
     while (pages.hasNextPage()) {
       pages
           .fetchNextPage(RawPages.PAGE_SIZE)

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.cli.query;
 
 import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.coverage.PositionCodec;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
@@ -84,8 +85,9 @@ public final class SelectionOptions {
 
   @Option(
       names = "--min-watermark",
-      paramLabel = "TIME",
-      description = "Wait briefly until the answer includes every event acknowledged before TIME.")
+      paramLabel = "POSITION|TIME",
+      description =
+          "Wait briefly for the events up to a log POSITION, or those acknowledged before TIME.")
   private @Nullable String minWatermark;
 
   /** Returns the request body. The server validates names and values. */
@@ -95,7 +97,11 @@ public final class SelectionOptions {
     setField(request, "advertiser", advertisers.size() == 1 ? advertisers.getFirst() : advertisers);
     setTime(request, "from", from);
     setTime(request, "to", to == null && !request.has("to") ? "now" : to);
-    setTime(request, "min_watermark", minWatermark);
+    if (minWatermark != null && PositionCodec.isPosition(minWatermark)) {
+      request.put("min_watermark", minWatermark);
+    } else {
+      setTime(request, "min_watermark", minWatermark);
+    }
     addFilters(request);
     setField(request, "require_complete", requireComplete);
     setField(request, "require_closed", requireClosed);

@@ -8,6 +8,7 @@ import com.caravel.adrollup.ingest.LineError;
 import com.caravel.adrollup.ingest.LocalTimeZone;
 import com.caravel.adrollup.ingest.ReadOptions;
 import com.caravel.adrollup.log.SiteLog;
+import com.caravel.adrollup.model.coverage.PositionCodec;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.settings.Settings;
@@ -31,9 +32,10 @@ import org.jspecify.annotations.Nullable;
 final class EventsHandler implements RouteHandler {
   private static final long RETRY_AFTER_MS = 100;
 
-  record Acceptance(int accepted) {}
+  record Acceptance(int accepted, String minWatermark) {}
 
-  record PartialAcceptance(int accepted, int rejected, List<LineError> errors) {}
+  record PartialAcceptance(
+      int accepted, int rejected, List<LineError> errors, String minWatermark) {}
 
   private final NodeEnvironment environment;
   private final SiteLog log;
@@ -57,14 +59,16 @@ final class EventsHandler implements RouteHandler {
       exchange.addAuditDetail("backfill_events", result.acceptedCount());
     }
     checkFloorUnchanged(floorMs);
-    Futures.await(
-        Futures.collectAll(
-            result.batches().stream()
-                .map(batch -> log.append(batch.bytes(), batch.eventCount()))
-                .toList()));
+    List<Long> offsets =
+        Futures.await(
+            Futures.collectAll(
+                result.batches().stream()
+                    .map(batch -> log.append(batch.bytes(), batch.eventCount()))
+                    .toList()));
     checkFloorUnchanged(floorMs);
+    String position = PositionCodec.encodePosition(log.getPosition(offsets));
     if (result.rejectedCount() == 0) {
-      exchange.sendJson(200, new Acceptance(result.acceptedCount()));
+      exchange.sendJson(200, new Acceptance(result.acceptedCount(), position));
       return;
     }
     senderMetrics.recordRejections(result.rejectedCountsByCode());
@@ -79,7 +83,8 @@ final class EventsHandler implements RouteHandler {
                 new TreeMap<>(result.rejectedCountsByCode()),
                 firstError.line(),
                 firstError.detail()),
-        new PartialAcceptance(result.acceptedCount(), result.rejectedCount(), result.errors()));
+        new PartialAcceptance(
+            result.acceptedCount(), result.rejectedCount(), result.errors(), position));
   }
 
   void collectMetrics(MetricSink sink) {

@@ -1,6 +1,8 @@
 package com.caravel.adrollup.server.topology;
 
 import com.caravel.adrollup.control.TopologyService;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.coverage.PositionCodec;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.Topology;
@@ -10,6 +12,7 @@ import com.caravel.adrollup.server.node.Feature;
 import com.caravel.adrollup.server.node.NodeContext;
 import com.caravel.adrollup.transport.Futures;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Objects;
 
 /** Lets the operator's commands observe the cluster and publish topologies, on central nodes. */
@@ -35,6 +38,9 @@ public final class TopologyFeature implements Feature {
     node.getRouter()
         .addRoute(
             "PUT", TOPOLOGY_PATH, Scope.ADMIN, exchange -> publishTopology(exchange, service));
+    node.getRouter()
+        .addRoute(
+            "GET", "/v1/watermark", Scope.BILLING, exchange -> sendWatermark(exchange, service));
   }
 
   private static void publishTopology(Exchange exchange, TopologyService service)
@@ -52,5 +58,12 @@ public final class TopologyFeature implements Feature {
     exchange.addAuditDetail(SKIP_VOTE_PARAMETER, skipVote);
     exchange.sendJson(
         200, Futures.await(service.publishTopology(candidate, Boolean.parseBoolean(skipVote))));
+  }
+
+  private static void sendWatermark(Exchange exchange, TopologyService service)
+      throws IOException, InterruptedException {
+    exchange.checkQueryParameters();
+    Coverage acknowledged = exchange.awaitResult(service.observeCluster()).collectAcknowledged();
+    exchange.sendJson(200, Map.of("min_watermark", PositionCodec.encodePosition(acknowledged)));
   }
 }

@@ -53,9 +53,10 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [accepted]
+                required: [accepted, min_watermark]
                 properties:
                   accepted: {type: integer, description: Repeats are included.}
+                  min_watermark: {$ref: "#/components/schemas/LogPosition"}
         "422":
           description: The valid events are saved, and the others are not.
           content:
@@ -64,6 +65,12 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
 components:
   schemas:
+    LogPosition:
+      type: string
+      pattern: ^log
+      description: >-
+        An opaque log position. A query that passes it as `min_watermark` includes the events that it covers.
+        To combine positions, join them with commas.
     EventInteger:
       description: A 64-bit integer, as a number or a decimal string.
       type: [integer, string, "null"]
@@ -114,6 +121,7 @@ components:
           properties:
             accepted: {type: integer}
             rejected: {type: integer}
+            min_watermark: {$ref: "#/components/schemas/LogPosition"}
             errors:
               type: array
               items:

@@ -151,7 +151,8 @@ components:
         filters: {type: array, items: {$ref: "#/components/schemas/Filter"}}
         require_complete: {type: boolean}
         require_closed: {type: boolean}
-        min_watermark: {$ref: "#/components/schemas/RequestTime"}
+        min_watermark:
+          anyOf: [{$ref: "#/components/schemas/LogPosition"}, {$ref: "#/components/schemas/RequestTime"}]
         integers_as_strings: {type: boolean}
     ReportQuery:
       allOf: [{$ref: "#/components/schemas/EventSelection"}]

@@ -24,6 +24,23 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Topology"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/watermark:
+    get:
+      operationId: getWatermark
+      summary: Returns a log position that covers every event acknowledged so far, on any central node.
+      description: It asks every site, and gives 503 `site_unreachable` while one is cut off.
+      security: [{token: [billing]}]
+      responses:
+        "200":
+          description: The position, to pass as a query's `min_watermark`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [min_watermark]
+                properties:
+                  min_watermark: {$ref: "#/components/schemas/LogPosition"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/topology/observation:
     get:
       operationId: observeCluster

@@ -52,6 +52,7 @@ final class RunningQuery<T> {
         new SessionOptions(
             query.advertiser(),
             query.options().requirement().minWatermarkMs(),
+            query.options().requirement().minPosition(),
             background,
             kind.hasMultipleCalls(),
             environment

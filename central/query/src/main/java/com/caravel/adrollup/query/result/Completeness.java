@@ -1,6 +1,7 @@
 package com.caravel.adrollup.query.result;
 
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.CompletenessRequirement;
 import com.caravel.adrollup.model.settings.CommonSettings;
@@ -171,6 +172,15 @@ public record Completeness(
         WATERMARK_NOT_REACHED,
         "The sites %s have not reached min_watermark=%s"
             .formatted(laggingSites, new Timestamp(minWatermarkMs)),
+        RETRY_AFTER_MS);
+  }
+
+  /** Returns the error for a snapshot that lacks the batches {@code missing} of a log position. */
+  public static ServiceException createPositionError(Coverage missing) {
+    return ServiceException.unavailable(
+        WATERMARK_NOT_REACHED,
+        "Events up to the log position in min_watermark have not arrived from the site groups %s"
+            .formatted(missing.getStreams().stream().map(StreamId::group).distinct().toList()),
         RETRY_AFTER_MS);
   }
 

@@ -85,6 +85,7 @@ public final class SessionManager {
         new SessionOptions(
             options.advertiser(),
             options.minWatermarkMs(),
+            options.minPosition(),
             options.background(),
             true,
             options.timeoutMs()));

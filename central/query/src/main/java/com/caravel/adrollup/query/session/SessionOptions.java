@@ -1,5 +1,6 @@
 package com.caravel.adrollup.query.session;
 
+import com.caravel.adrollup.model.coverage.Coverage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param advertiser selects the preferred replicas and the fair queue; null for all advertisers
  * @param minWatermarkMs a replica waits for this watermark before it pins its snapshot
+ * @param minPosition a replica also waits for these batches, unless they are declared lost
  * @param background whether no client waits for the result
  * @param multipleCalls keeps the snapshots pinned after the first call
  * @param timeoutMs the maximum lifetime of the session
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public record SessionOptions(
     @Nullable Long advertiser,
     @Nullable Long minWatermarkMs,
+    Coverage minPosition,
     boolean background,
     boolean multipleCalls,
     long timeoutMs) {}

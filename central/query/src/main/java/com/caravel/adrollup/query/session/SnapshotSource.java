@@ -1,6 +1,7 @@
 package com.caravel.adrollup.query.session;
 
 import com.caravel.adrollup.engine.schedule.Cancellation;
+import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.query.QuerySettings;
@@ -162,7 +163,14 @@ final class SnapshotSource implements SessionSource {
             .map(SiteGroup::site)
             .distinct()
             .toList();
-    if (laggingSites.isEmpty()) {
+    Coverage missing =
+        options.minPosition().isEmpty()
+            ? Coverage.EMPTY
+            : options
+                .minPosition()
+                .difference(snapshot.getCoverage())
+                .difference(environment.topology().getLostCoverage());
+    if (laggingSites.isEmpty() && missing.isEmpty()) {
       watermarks = List.of(snapshotWatermarks);
       pinnedSnapshot.complete(snapshot);
       return;
@@ -172,7 +180,9 @@ final class SnapshotSource implements SessionSource {
       environment.loop().schedule(WATERMARK_POLL_INTERVAL_MS, () -> pinSnapshot(deadlineMs));
     } else {
       pinnedSnapshot.completeExceptionally(
-          Completeness.createWatermarkError(minWatermarkMs, laggingSites));
+          missing.isEmpty()
+              ? Completeness.createWatermarkError(minWatermarkMs, laggingSites)
+              : Completeness.createPositionError(missing));
     }
   }
 

@@ -20,4 +20,13 @@ public final class ReportClient {
                 ApiRequest.of("POST", "/v1/query").withJsonBody(request.toJson()).asIdempotent())
             .parseJson());
   }
+
+  /**
+   * Returns a log position that covers every event acknowledged so far, for {@link
+   * ReportRequest#setMinWatermark(String)}. It needs the scope {@code billing}, and fails while a
+   * site is cut off.
+   */
+  public String fetchMinWatermark() throws IOException, InterruptedException {
+    return apiClient.getJson("/v1/watermark").required("min_watermark").asText();
+  }
 }

@@ -162,6 +162,12 @@ public final class ReportRequest {
     return this;
   }
 
+  /** Makes the query count the events up to a log position, such as a producer's, or fail. */
+  public ReportRequest setMinWatermark(String position) {
+    json.put("min_watermark", position);
+    return this;
+  }
+
   /** Returns a copy of the request body. */
   public ObjectNode toJson() {
     return json.deepCopy();

@@ -1,5 +1,7 @@
 package com.caravel.adrollup.model.query;
 
+import com.caravel.adrollup.model.coverage.Coverage;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,9 +10,35 @@ import org.jspecify.annotations.Nullable;
  * @param requireComplete the status must be {@code complete}
  * @param requireClosed the range must end at or before {@code closed_before}
  * @param minWatermarkMs every site's watermark must be at or after this time
+ * @param minPosition the log batches that the answer must include
  */
 public record CompletenessRequirement(
-    boolean requireComplete, boolean requireClosed, @Nullable Long minWatermarkMs) {
+    boolean requireComplete,
+    boolean requireClosed,
+    @Nullable Long minWatermarkMs,
+    Coverage minPosition) {
   public static final CompletenessRequirement NONE =
       new CompletenessRequirement(false, false, null);
+
+  public CompletenessRequirement(
+      boolean requireComplete, boolean requireClosed, @Nullable Long minWatermarkMs) {
+    this(requireComplete, requireClosed, minWatermarkMs, Coverage.EMPTY);
+  }
+
+  /** Returns a copy with a request's {@code min_watermark}: a log position, a time, or absent. */
+  public CompletenessRequirement withMinWatermark(
+      RequestValue value, ToLongFunction<RequestValue> timeParser) {
+    if (!value.isPresent()) {
+      return this;
+    }
+    Coverage position = value.findPosition();
+    return position == null
+        ? new CompletenessRequirement(requireComplete, requireClosed, timeParser.applyAsLong(value))
+        : new CompletenessRequirement(requireComplete, requireClosed, null, position);
+  }
+
+  /** Returns whether replicas may wait for events before they answer. */
+  public boolean hasMinWatermark() {
+    return minWatermarkMs != null || !minPosition.isEmpty();
+  }
 }

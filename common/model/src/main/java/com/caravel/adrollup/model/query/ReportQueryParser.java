@@ -145,9 +145,10 @@ public final class ReportQueryParser {
     RequestValue minWatermark = request.getField("min_watermark");
     CompletenessRequirement requirement =
         new CompletenessRequirement(
-            request.getField("require_complete").asFlag(),
-            request.getField("require_closed").asFlag(),
-            minWatermark.isPresent() ? RequestTimes.parseBoundMs(minWatermark, zone, null) : null);
+                request.getField("require_complete").asFlag(),
+                request.getField("require_closed").asFlag(),
+                null)
+            .withMinWatermark(minWatermark, time -> RequestTimes.parseBoundMs(time, zone, null));
     return ReportQuery.builder(range.fromMs(), range.toMs())
         .advertiser(advertisers.size() == 1 ? advertisers.getFirst() : null)
         .timeZone(zone)

@@ -1,6 +1,8 @@
 package com.caravel.adrollup.model.query;
 
 import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.coverage.PositionCodec;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.time.Zone;
@@ -18,6 +20,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A value of a JSON request with its path, such as {@code filters[0].op}. Each accessor returns the
@@ -60,6 +63,18 @@ public record RequestValue(String path, JsonNode node) {
 
   public boolean isPresent() {
     return !node.isMissingNode() && !node.isNull();
+  }
+
+  /** Returns the batches of a log position, or null if the value is of another kind. */
+  @Nullable Coverage findPosition() {
+    if (!node.isTextual() || !PositionCodec.isPosition(node.textValue())) {
+      return null;
+    }
+    try {
+      return PositionCodec.decodePosition(node.textValue());
+    } catch (IllegalArgumentException e) {
+      throw createMismatchError("log positions joined by commas (%s)".formatted(e.getMessage()));
+    }
   }
 
   public RequestValue getField(String name) {
