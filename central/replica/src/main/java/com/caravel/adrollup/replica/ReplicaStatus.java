@@ -59,11 +59,12 @@ public record ReplicaStatus(
   }
 
   ReplicaStatus withStore(StoreStatus newStore) {
+    String writeError = newStore.writeError();
     return new ReplicaStatus(
         shardId,
         answering,
-        ready,
-        notReadyReason,
+        ready && writeError == null,
+        writeError == null ? notReadyReason : "the store cannot write to its disk: " + writeError,
         groups,
         peers,
         repair,

@@ -60,7 +60,7 @@ final class RowPager implements SnapshotServer.Source {
   ByteBuffer readPage() {
     EventBatch batch = export == null ? null : export.readBatch(PAGE_ROWS);
     while (batch == null && !remainingRequests.isEmpty()) {
-      export = snapshot.exportRows(remainingRequests.remove());
+      export = snapshot.exportAllBodies(remainingRequests.remove());
       batch = export.readBatch(PAGE_ROWS);
     }
     return batch == null ? ByteBuffer.allocate(0) : BatchCodec.encode(batch);

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * loop. Once {@link #getCorruption} is set, folds, flushes and pins fail with {@link
  * CorruptStoreException} until {@link #installImport} succeeds.
  */
-public interface ShardStore extends AutoCloseable {
+public interface ShardStore {
   /**
    * Opens or creates the store in the directory {@code store}. A corrupt or missing file does not
    * fail the result: the store opens with {@link #getCorruption} set, and with the coverage that it
@@ -143,7 +143,9 @@ public interface ShardStore extends AutoCloseable {
   /** Verifies every file's checksum, one file at a time. Returns false if the store is corrupt. */
   CompletableFuture<Boolean> scrub();
 
-  /** Stops background work without flushing. Pinned snapshots stay readable. */
-  @Override
-  void close();
+  /**
+   * Stops background work without flushing. The result completes once no task of the store uses its
+   * directory. Pinned snapshots stay readable.
+   */
+  CompletableFuture<Boolean> close();
 }

@@ -1,12 +1,10 @@
 package com.caravel.adrollup.store;
 
-import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,12 +21,6 @@ public interface StoreSnapshot extends ScanSource, AutoCloseable {
   Map<String, Long> getWatermarksMs();
 
   /**
-   * Returns the conflicts that this replica has recorded, oldest first, for {@link
-   * Conflict#fromRow}. Call it on a worker.
-   */
-  Stream<EventBatch> streamConflicts();
-
-  /**
    * Returns the digests of all non-empty hours from the raw floor on, ascending. Call it on a
    * worker.
    */
@@ -40,8 +32,9 @@ public interface StoreSnapshot extends ScanSource, AutoCloseable {
   List<HourDigest> computeHourDigests(long fromMs, long toMs);
 
   /**
-   * Returns the hashes among probes that are not those of winning bodies, except where retention
-   * has dropped the rows. Call it on a worker.
+   * Returns the hashes among probes whose bodies are not stored with the same or an earlier time of
+   * saving, except where retention has dropped the rows. It may also return one whose body is
+   * stored with an earlier time, mostly if that is over 17 minutes earlier. Call it on a worker.
    */
   long[] findAbsentBodies(List<BodyProbes> probes);
 
@@ -50,6 +43,9 @@ public interface StoreSnapshot extends ScanSource, AutoCloseable {
    * after another. Call it on a worker.
    */
   void visitHashes(ExportRequest request, Consumer<RowHashes> visitor);
+
+  /** Works like {@link #visitHashes} for the superseded bodies. */
+  void visitSupersededHashes(ExportRequest request, Consumer<RowHashes> visitor);
 
   /**
    * Lists the rollups of one UTC day whose raw rows have not expired, except those in skippedFiles.
@@ -73,6 +69,18 @@ public interface StoreSnapshot extends ScanSource, AutoCloseable {
 
   /** Works like {@link #exportRows(ExportRequest)}, without the rows that filter rejects. */
   RowExport exportRows(ExportRequest request, @Nullable RowFilter filter);
+
+  /**
+   * Opens a cursor over the winning and the superseded bodies. Folding them gives another store the
+   * same contents. Call it on a worker.
+   */
+  RowExport exportAllBodies(ExportRequest request);
+
+  /**
+   * Works like {@link #exportAllBodies}, but reads only the milliseconds in which an advertiser has
+   * superseded bodies.
+   */
+  RowExport exportHistories(ExportRequest request, @Nullable RowFilter filter);
 
   /** Releases the files. No read may be running or follow. Idempotent. */
   @Override

@@ -1,6 +1,5 @@
 package com.caravel.adrollup.store;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param compactionBacklog partitions whose merge waits for a worker
  * @param pendingDayCount UTC days whose merges and rollups are running, waiting or not yet due
  * @param foldTotals the sum of all fold results
- * @param recentConflicts the latest conflicts, oldest first
+ * @param writeError why the store cannot flush or commit at present, as on a full disk; it keeps
+ *     trying
  */
 public record StoreStatus(
     long eventCount,
@@ -30,5 +30,5 @@ public record StoreStatus(
     int compactionBacklog,
     int pendingDayCount,
     FoldResult foldTotals,
-    List<Conflict> recentConflicts,
+    @Nullable String writeError,
     @Nullable String corruption) {}

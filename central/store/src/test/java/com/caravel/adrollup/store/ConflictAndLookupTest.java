@@ -9,20 +9,20 @@ import com.caravel.adrollup.model.settings.Settings;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ConflictAndLookupTest {
   @Test
-  void keepsSeveralChunksOfConflictsAcrossARestart() {
+  void keepsConflictsAcrossARestart() {
     StoreFixture fixture = new StoreFixture(1, Settings.DEFAULTS);
     List<Event> winners =
         IntStream.range(0, 2_500)
@@ -39,12 +39,7 @@ class ConflictAndLookupTest {
     fixture.restartAfterPowerCut();
     fixture.foldEvents(2, losers.subList(2_400, 2_500));
 
-    try (StoreSnapshot snapshot = fixture.getStore().pinSnapshot()) {
-      List<Conflict> conflicts =
-          snapshot.streamConflicts().map(Conflict::listConflicts).flatMap(List::stream).toList();
-      assertThat(conflicts).map(Conflict::winner).isEqualTo(winners);
-      assertThat(conflicts).map(Conflict::loser).isEqualTo(losers);
-    }
+    fixture.assertContents(Stream.concat(winners.stream(), losers.stream()).toList());
   }
 
   /** The step is large enough for several tasks, which share their lookups. */
@@ -52,7 +47,8 @@ class ConflictAndLookupTest {
   @ValueSource(longs = {1, 2, 3})
   void replaysFlushedEventsTogetherWithTheirCorrections(long seed) {
     StoreFixture fixture = new StoreFixture(seed, Settings.DEFAULTS);
-    List<Event> events = new RandomEvents(new SplittableRandom(seed)).createEvents(20_000);
+    List<Event> events =
+        new RandomEvents(new SplittableRandom(seed), seed > 1).createEvents(20_000);
     for (int offset = 0; offset < 2; offset++) {
       fixture.foldEvents(offset, events.subList(6_000 * offset, 6_000 * (offset + 1)));
       fixture.await(fixture.getStore().flush());
@@ -67,10 +63,10 @@ class ConflictAndLookupTest {
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
-  void findsExactlyTheBodiesThatAreNotWinners(long seed) {
+  void findsExactlyTheBodiesThatAreNotStored(long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     StoreFixture fixture = new StoreFixture(seed, StoreFixture.createSmallSettings(random));
-    List<Event> events = new RandomEvents(random).createEvents(2_000);
+    List<Event> events = new RandomEvents(random, true).createEvents(2_000);
     for (int offset = 0; offset < 9; offset++) {
       fixture.foldEvents(offset, events.subList(200 * offset, 200 * (offset + 1)));
     }
@@ -87,18 +83,31 @@ class ConflictAndLookupTest {
                     new BodyProbes(
                         batch.getAdvertisers()[0],
                         Arrays.copyOf(batch.getEventTimesMs(), batch.getRowCount()),
-                        RowHashes.computeBodyHashes(batch)))
+                        RowHashes.computeProbeHashes(batch)))
             .toList();
 
     try (StoreSnapshot snapshot = fixture.getStore().pinSnapshot()) {
-      Set<Event> winners = new HashSet<>(StoreModel.exportEvents(snapshot, ExportRequest.ALL));
+      Map<Event, Long> savedTimesMs =
+          events.stream()
+              .limit(1_800)
+              .collect(Collectors.toMap(Event::getBody, Event::savedAtMs, Math::min));
       assertThat(snapshot.findAbsentBodies(probes))
           .isNotEmpty()
           .hasSizeLessThan(probed.size())
           .containsExactlyInAnyOrder(
-              RowHashes.computeBodyHashes(
+              RowHashes.computeProbeHashes(
                   EventBatch.of(
-                      probed.stream().filter(event -> !winners.contains(event)).toList())));
+                      probed.stream()
+                          .filter(
+                              event ->
+                                  !precedesShortly(
+                                      savedTimesMs.getOrDefault(event.getBody(), Long.MAX_VALUE),
+                                      event))
+                          .toList())));
     }
+  }
+
+  private static boolean precedesShortly(long storedTimeMs, Event probe) {
+    return storedTimeMs <= probe.savedAtMs() && probe.savedAtMs() - storedTimeMs < 1_000_000;
   }
 }

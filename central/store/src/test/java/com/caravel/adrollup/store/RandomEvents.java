@@ -21,8 +21,15 @@ final class RandomEvents {
   private final List<Event> history = new ArrayList<>();
   private final long timeStepMs;
   private final boolean hasExtremeAmounts;
+  private final boolean hasSavedTimes;
 
   RandomEvents(SplittableRandom random) {
+    this(random, false);
+  }
+
+  /** With hasSavedTimes, copies also get times of saving and reasons, and a few events get many. */
+  RandomEvents(SplittableRandom random, boolean hasSavedTimes) {
+    this.hasSavedTimes = hasSavedTimes;
     this.random = random;
     timeStepMs = List.of(1L, 1L, 900_000L, 86_400_000L).get(random.nextInt(4));
     hasExtremeAmounts = random.nextInt(3) == 0;
@@ -32,6 +39,13 @@ final class RandomEvents {
     List<Event> events = new ArrayList<>();
     for (int index = 0; index < count; index++) {
       Event event = history.isEmpty() || random.nextInt(4) > 0 ? createEvent() : createVariant();
+      if (hasSavedTimes) {
+        event =
+            event.withSavedAtMs(
+                random.nextInt(8) == 0
+                    ? Event.UNKNOWN_SAVE_TIME
+                    : event.eventTimeMs() + random.nextInt(-3, 8));
+      }
       events.add(event);
       history.add(event);
     }
@@ -60,6 +74,13 @@ final class RandomEvents {
   }
 
   private Event createVariant() {
+    if (hasSavedTimes && random.nextBoolean()) {
+      return history.get(random.nextInt(Math.min(history.size(), 30))).toBuilder()
+          .setRevision(random.nextInt(5) / 4)
+          .setVoid(random.nextInt(20) == 0)
+          .setReason("é".repeat(random.nextInt(3)))
+          .build();
+    }
     Event original = history.get(random.nextInt(history.size()));
     EventBuilder variant = original.toBuilder();
     return switch (random.nextInt(10)) {

@@ -111,9 +111,9 @@ class RetentionTest {
       }
       assertThat(new StoreModel(StoreModel.exportEvents(snapshot, ExportRequest.ALL)).countEvents())
           .isEqualTo(countRawEvents(events));
-      assertThat(snapshot.streamConflicts().map(Conflict::listConflicts).flatMap(List::stream))
+      assertThat(StoreModel.readEvents(snapshot.exportHistories(ExportRequest.ALL, null)))
           .isNotEmpty()
-          .noneMatch(conflict -> conflict.winner().advertiser() == PURGED_ADVERTISER);
+          .noneMatch(event -> event.advertiser() == PURGED_ADVERTISER);
     }
   }
 

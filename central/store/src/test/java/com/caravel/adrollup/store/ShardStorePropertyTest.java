@@ -30,7 +30,7 @@ class ShardStorePropertyTest {
   @MethodSource("listSeeds")
   void matchesModelAcrossFlushesCompactionsAndCrashes(long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    RandomEvents events = new RandomEvents(random);
+    RandomEvents events = new RandomEvents(random, seed % 4 != 0);
     StoreFixture fixture = new StoreFixture(seed, StoreFixture.createSmallSettings(random));
     for (int step = 0; step < 20; step++) {
       try (StoreSnapshot earlierSnapshot = fixture.getStore().pinSnapshot()) {

@@ -17,6 +17,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShardStoreTest {
   private static final Event EVENT =
@@ -28,19 +30,20 @@ class ShardStoreTest {
   @Test
   void classifiesRowsAndRetainsConflictsAcrossRestart() {
     Event cheaper = EVENT.toBuilder().setCostMicros(40).build();
-    assertThat(fixture.foldEvents(0, List.of(EVENT, EVENT))).isEqualTo(new FoldResult(1, 1, 0, 0));
+    assertThat(fixture.foldEvents(0, List.of(EVENT, EVENT)))
+        .isEqualTo(new FoldResult(1, 1, 0, 0, 0));
     fixture.await(fixture.getStore().flush());
-    assertThat(fixture.foldEvents(1, List.of(cheaper))).isEqualTo(new FoldResult(0, 0, 1, 1));
+    assertThat(fixture.foldEvents(1, List.of(cheaper))).isEqualTo(new FoldResult(0, 0, 1, 1, 0));
     assertThat(
             fixture.foldEvents(
                 2, List.of(EVENT.toBuilder().setRevision(1).setVoid(true).build(), cheaper)))
-        .isEqualTo(new FoldResult(0, 1, 1, 0));
+        .isEqualTo(new FoldResult(0, 1, 1, 0, 0));
     fixture.await(fixture.getStore().flush());
     fixture.restartAfterPowerCut();
 
     assertThat(fixture.getStore().getStatus().eventCount()).isZero();
-    assertThat(fixture.getStore().getStatus().recentConflicts())
-        .containsExactly(new Conflict(cheaper, EVENT));
+    fixture.assertContents(
+        List.of(EVENT, cheaper, EVENT.toBuilder().setRevision(1).setVoid(true).build()));
   }
 
   @Test
@@ -60,7 +63,8 @@ class ShardStoreTest {
         fixture.getStore().fold(List.of(EventBatch.of(events)), Coverage.EMPTY, Map.of()));
     fixture.await(fixture.getStore().flush());
 
-    assertThat(fixture.foldEvents(0, events.reversed())).isEqualTo(new FoldResult(0, 20_000, 0, 0));
+    assertThat(fixture.foldEvents(0, events.reversed()))
+        .isEqualTo(new FoldResult(0, 20_000, 0, 0, 0));
   }
 
   @Test
@@ -157,6 +161,21 @@ class ShardStoreTest {
     fixture.restartAfterPowerCut();
 
     fixture.assertContents(events);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 5, 10, 20, 50})
+  void noFileChangesAfterClose(int delayMs) {
+    fixture.foldEvents(0, createEvents(500, 1000));
+    var _ = fixture.getStore().compact();
+    fixture.getSimulation().runFor(delayMs);
+    fixture.getStore().reportCorruption("A test's marker");
+
+    fixture.await(fixture.getStore().close());
+    List<String> paths = fixture.listPaths("");
+    fixture.getSimulation().runFor(60_000);
+
+    assertThat(fixture.listPaths("")).isEqualTo(paths).contains("store/corrupt");
   }
 
   private static List<Event> createEvents(int count, long stepMs) {

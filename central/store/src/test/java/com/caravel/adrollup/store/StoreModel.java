@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -31,7 +32,11 @@ import org.jspecify.annotations.Nullable;
 final class StoreModel {
   private final Map<EventIdentity, Event> winners = new HashMap<>();
 
+  private final Map<Event, Event> firstCopiesByBody = new HashMap<>();
+
   StoreModel(List<Event> foldedEvents) {
+    foldedEvents.forEach(
+        event -> firstCopiesByBody.merge(event.getBody(), event, ConflictOrder::selectWinner));
     foldedEvents.forEach(
         event -> winners.merge(event.getIdentity(), event, ConflictOrder::selectWinner));
   }
@@ -41,8 +46,11 @@ final class StoreModel {
   }
 
   static List<Event> exportEvents(StoreSnapshot snapshot, ExportRequest request) {
+    return readEvents(snapshot.exportRows(request));
+  }
+
+  static List<Event> readEvents(RowExport export) {
     List<Event> events = new ArrayList<>();
-    RowExport export = snapshot.exportRows(request);
     for (EventBatch batch = export.readBatch(700); batch != null; batch = export.readBatch(700)) {
       assertThat(batch.getRowCount()).isBetween(1, 700);
       events.addAll(batch.toEvents());
@@ -52,6 +60,7 @@ final class StoreModel {
 
   void assertMatches(StoreSnapshot snapshot, SplittableRandom random) {
     assertExport(snapshot, ExportRequest.ALL);
+    assertHistories(snapshot);
     ScanRequest range = createRequest(random);
     assertExport(
         snapshot,
@@ -111,6 +120,23 @@ final class StoreModel {
                   sums, key, Measure.REVENUE_MICROS, BigInteger.valueOf(event.revenueMicros()));
             });
     return sums;
+  }
+
+  private void assertHistories(StoreSnapshot snapshot) {
+    Function<Event, List<Long>> millisecond =
+        event -> List.of(event.advertiser(), event.eventTimeMs());
+    Set<List<Long>> selected =
+        firstCopiesByBody.values().stream()
+            .filter(event -> !event.equals(winners.get(event.getIdentity())))
+            .map(millisecond)
+            .collect(Collectors.toSet());
+    Set<Event> expected =
+        firstCopiesByBody.values().stream()
+            .filter(event -> selected.contains(millisecond.apply(event)))
+            .collect(Collectors.toSet());
+    List<Event> actual = readEvents(snapshot.exportHistories(ExportRequest.ALL, null));
+    assertThat(actual.size()).isEqualTo(expected.size());
+    assertThat(new HashSet<>(actual)).isEqualTo(expected);
   }
 
   private void assertExport(StoreSnapshot snapshot, ExportRequest request) {

@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -29,6 +30,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,8 +44,11 @@ class ThreadedStoreTest {
   private final SplittableRandom random = new SplittableRandom(11);
   private final RandomEvents generator = new RandomEvents(random);
 
+  private @Nullable ShardStore lastStore;
+
   @AfterEach
-  void stopLoop() {
+  void closeStore() throws Exception {
+    callOnLoop(Objects.requireNonNull(lastStore)::close).get();
     loop.close();
     assertThat(haltCause).isNotDone();
   }
@@ -159,15 +164,18 @@ class ThreadedStoreTest {
         new Simulation(1, Simulation.createTopology(List.of("us-east"), 1, settings))
             .getMachine("central-1")
             .start();
-    return ShardStore.open(
-            new NodeEnvironment(
-                "central-1",
-                loop,
-                Clock.SYSTEM,
-                new LocalDisk(directory),
-                simulated.rpc(),
-                simulated.topologyStore(),
-                new Random(1)))
-        .get();
+    ShardStore store =
+        ShardStore.open(
+                new NodeEnvironment(
+                    "central-1",
+                    loop,
+                    Clock.SYSTEM,
+                    new LocalDisk(directory),
+                    simulated.rpc(),
+                    simulated.topologyStore(),
+                    new Random(1)))
+            .get();
+    lastStore = store;
+    return store;
   }
 }

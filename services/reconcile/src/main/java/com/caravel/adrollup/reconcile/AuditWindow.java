@@ -51,7 +51,7 @@ final class AuditWindow {
       advertisers = batch.getAdvertisers();
       timesMs = batch.getEventTimesMs();
       routingHashes = BatchSplitter.getRoutingHashes(batch);
-      bodyHashes = RowHashes.computeBodyHashes(batch);
+      bodyHashes = RowHashes.computeProbeHashes(batch);
     }
   }
 

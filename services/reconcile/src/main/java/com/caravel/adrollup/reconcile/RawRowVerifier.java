@@ -30,6 +30,9 @@ final class RawRowVerifier {
     long toMs = VerifiedContents.getHourRange(hours.getLast().hourStartMs()).toMs();
     RawRowVerifier actual = new RawRowVerifier();
     snapshot.visitHashes(ExportRequest.ofTimeRange(fromMs, toMs), actual::addRows);
+    snapshot.visitSupersededHashes(
+        ExportRequest.ofTimeRange(fromMs, toMs),
+        rows -> actual.digest += rows.sumDigestTerms(/* areSuperseded= */ true));
     long expectedCount = hours.stream().mapToLong(HourDigest::rowCount).sum();
     long expectedDigest = hours.stream().mapToLong(HourDigest::digest).sum();
     long reportedCount =
@@ -58,8 +61,9 @@ final class RawRowVerifier {
 
   private void addRows(RowHashes rows) {
     voidCount += rows.getVoidCount();
+    digest += rows.sumDigestTerms(/* areSuperseded= */ false);
     for (int row = 0; row < rows.getRowCount(); row++) {
-      digest += rows.getBodyHashes()[row];
+
       identityCount += addIdentity(rows.getSortKey(row), rows.getIdentityHashes()[row]) ? 1 : 0;
     }
   }

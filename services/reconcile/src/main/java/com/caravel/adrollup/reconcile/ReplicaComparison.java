@@ -67,7 +67,7 @@ record ReplicaComparison(
     long missingCount = 0;
     try (StoreSnapshot snapshot = replica.pinSnapshot()) {
       RowExport export =
-          snapshot.exportRows(
+          snapshot.exportAllBodies(
               ExportRequest.ofTimeRange(
                   hourStartMs, VerifiedContents.getHourRange(hourStartMs).toMs()));
       for (EventBatch batch = export.readBatch(BATCH_ROW_COUNT);

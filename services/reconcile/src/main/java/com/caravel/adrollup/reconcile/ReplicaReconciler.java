@@ -127,7 +127,7 @@ final class ReplicaReconciler implements AutoCloseable {
             result -> {
               Message<Long> missingCount = Message.of(result.addedCount() + result.replacedCount());
               // No coverage names repaired rows, so no replay would restore them after a crash.
-              return missingCount.body() == 0
+              return missingCount.body() + result.historyCount() == 0
                   ? CompletableFuture.completedFuture(missingCount)
                   : replica.getStore().flush().thenApply(_ -> missingCount);
             });

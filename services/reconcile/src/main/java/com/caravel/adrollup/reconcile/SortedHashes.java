@@ -24,7 +24,7 @@ final class SortedHashes {
 
   /** Returns the rows of batch whose body hashes are in this set. */
   EventBatch selectRows(EventBatch batch) {
-    long[] bodyHashes = RowHashes.computeBodyHashes(batch);
+    long[] bodyHashes = RowHashes.computeProbeHashes(batch);
     int[] rows =
         IntStream.range(0, bodyHashes.length).filter(row -> contains(bodyHashes[row])).toArray();
     return batch.selectRows(rows, rows.length);

@@ -46,11 +46,11 @@ final class Samples {
   static NodeEnvironment createStore() {
     Simulation simulation = new Simulation(1, TOPOLOGY);
     NodeEnvironment environment = simulation.getMachine("central-1").start();
-    try (ShardStore store = simulation.await(ShardStore.open(environment))) {
-      simulation.await(
-          store.fold(List.of(createBatch(600)), Coverage.of(STREAM, 0, 1), Map.of("east", 1L)));
-      simulation.await(store.compact());
-    }
+    ShardStore store = simulation.await(ShardStore.open(environment));
+    simulation.await(
+        store.fold(List.of(createBatch(600)), Coverage.of(STREAM, 0, 1), Map.of("east", 1L)));
+    simulation.await(store.compact());
+    simulation.await(store.close());
     return environment;
   }
 

@@ -27,13 +27,14 @@ import picocli.CommandLine.Spec;
     name = "raw",
     sortOptions = false,
     description =
-        "Prints raw events, conflicts or repeated ids as NDJSON, and their completeness to standard error.")
+        "Prints raw events, conflicts, revisions or repeated ids as NDJSON, and their completeness to standard error.")
 public final class RawCommand implements Callable<Integer> {
-  private static final List<String> KINDS = List.of("events", "conflicts", "repeated-ids");
+  private static final List<String> KINDS =
+      List.of("events", "conflicts", "revisions", "repeated-ids");
 
   @Spec private CommandSpec command;
 
-  @Parameters(paramLabel = "events|conflicts|repeated-ids", description = "What to list.")
+  @Parameters(paramLabel = "events|conflicts|revisions|repeated-ids", description = "What to list.")
   private String kind;
 
   @Option(names = "--event-id", paramLabel = "ID", description = "Only events with this id.")

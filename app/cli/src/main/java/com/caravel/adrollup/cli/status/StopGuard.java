@@ -27,10 +27,12 @@ record StopGuard(ClusterView view) {
       peer.findLog().ifPresent(log -> blockers.addAll(findLogBlockers(node, peer.name(), log)));
     }
     for (SiteGroup group : topology.getReportedGroups()) {
-      if (isCurrent(group, List.of(nodeName)) && !isCurrent(group, peerNames)) {
-        blockers.add(
-            "%s is the only replica of its shard that is current with group %s"
-                .formatted(nodeName, group.name()));
+      for (String peerName : peerNames) {
+        if (isCurrent(group, nodeName) && !isCurrent(group, peerName)) {
+          blockers.add(
+              "%s is current with group %s, but %s is not"
+                  .formatted(nodeName, group.name(), peerName));
+        }
       }
     }
     return blockers;
@@ -49,8 +51,8 @@ record StopGuard(ClusterView view) {
     return blockers;
   }
 
-  private boolean isCurrent(SiteGroup group, List<String> replicaNames) {
-    return view.findBestProgress(group, replicaNames)
+  private boolean isCurrent(SiteGroup group, String replicaName) {
+    return view.findBestProgress(group, List.of(replicaName))
         .filter(progress -> !view.isDelayed(progress))
         .isPresent();
   }

@@ -26,6 +26,7 @@ final class RawRoutes {
   static void addRoutes(Router router, ReportRequests requests, RawEventService service) {
     addListRoute(router, requests, "events", service::listEvents);
     addListRoute(router, requests, "conflicts", service::listConflicts);
+    addListRoute(router, requests, "revisions", service::listRevisions);
     addListRoute(router, requests, "repeated_ids", service::listRepeatedIds);
   }
 
@@ -55,11 +56,11 @@ final class RawRoutes {
         });
   }
 
-  /** Rewrites, at any depth, event times as RFC 3339 and optionally 64-bit fields as strings. */
+  /** Rewrites, at any depth, times as RFC 3339 and optionally 64-bit fields as strings. */
   private static void formatEventFields(JsonNode node, boolean integersAsStrings) {
     node.forEach(child -> formatEventFields(child, integersAsStrings));
     for (Map.Entry<String, JsonNode> field : node.properties()) {
-      if (field.getKey().equals("event_time")) {
+      if (field.getKey().equals("event_time") || field.getKey().equals("saved_at")) {
         field.setValue(
             Json.MAPPER
                 .getNodeFactory()

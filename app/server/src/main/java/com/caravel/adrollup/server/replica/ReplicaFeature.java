@@ -3,7 +3,6 @@ package com.caravel.adrollup.server.replica;
 import com.caravel.adrollup.backup.storage.ObjectStorages;
 import com.caravel.adrollup.mirror.Mirror;
 import com.caravel.adrollup.mirror.MirrorSettings;
-import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.settings.Setting;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.replica.Replica;
@@ -16,8 +15,6 @@ import com.caravel.adrollup.store.archive.ArchiveSettings;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -33,6 +30,7 @@ public final class ReplicaFeature implements Feature {
   public static final String MIRROR_SECTION = "mirror";
 
   private static final long SHUTDOWN_FLUSH_TIMEOUT_SECONDS = 8;
+  private static final long SHUTDOWN_CLOSE_TIMEOUT_SECONDS = 5;
 
   @Override
   public List<Setting<?>> getSettings() {
@@ -56,14 +54,14 @@ public final class ReplicaFeature implements Feature {
     node.addComponent(Replica.class, replica);
     ObsoleteFiles.startDeletion(environment);
     node.addStatusSection(MIRROR_SECTION, mirror::getStatus);
-    node.addStatusSection(REPLICA_SECTION, () -> removeEventBodies(replica.getStatus()));
+    node.addStatusSection(REPLICA_SECTION, replica::getStatus);
     node.addReadinessCheck(() -> findNotReadyReason(replica.getStatus()));
     node.getMetrics()
         .addSource(
             sink ->
                 ReplicaMetrics.collectMetrics(
                     sink, replica.getStatus(), mirror.getStatus(), environment));
-    node.addResource(() -> flushStore(replica, environment.loop()));
+    node.addResource(() -> closeStore(replica, environment.loop()));
   }
 
   private static Optional<String> findNotReadyReason(ReplicaStatus status) {
@@ -72,22 +70,25 @@ public final class ReplicaFeature implements Feature {
         : Optional.of(Objects.requireNonNullElse(status.notReadyReason(), "catching up"));
   }
 
-  /** Conflicts hold advertisers' events, which the monitor scope must not see. */
-  private static JsonNode removeEventBodies(ReplicaStatus status) {
-    JsonNode json = Json.MAPPER.valueToTree(status);
-    if (json.path("store") instanceof ObjectNode store) {
-      store.putArray("recent_conflicts");
-    }
-    return json;
-  }
-
   /**
-   * Shortens the next catch-up. Skipping it loses nothing, because unflushed rows are unreleased.
+   * Flushes first, which shortens the next catch-up. Skipping it loses nothing, because unflushed
+   * rows are unreleased.
    */
-  private static void flushStore(Replica replica, EventLoop loop) throws Exception {
-    if (replica.getStatus().answering()) {
-      Futures.composeOn(loop, replica.getStore()::flush)
-          .get(SHUTDOWN_FLUSH_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  private static void closeStore(Replica replica, EventLoop loop) throws Exception {
+    ReplicaStatus status = replica.getStatus();
+    if (status.store() == null) {
+      return;
+    }
+    try {
+      if (status.answering() && status.store().writeError() == null) {
+        Futures.composeOn(loop, replica.getStore()::flush)
+            .get(SHUTDOWN_FLUSH_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      }
+    } finally {
+      // A long merge is not worth waiting for: the next start deletes its output.
+      Futures.composeOn(loop, replica.getStore()::close)
+          .completeOnTimeout(false, SHUTDOWN_CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+          .get();
     }
   }
 }

@@ -162,6 +162,10 @@ final class ReplicaMetrics {
     sink.addCounter(
         "adrollup_store_compactions_total", "Completed compactions.", store.compactionCount());
     sink.addFlag(
+        "adrollup_store_write_failing",
+        "Whether the store cannot write to its disk.",
+        store.writeError() != null);
+    sink.addFlag(
         "adrollup_store_corrupt",
         "Whether the store waits for the repair of a corrupt or missing file.",
         store.corruption() != null);

@@ -21,7 +21,7 @@ paths:
   /v1/raw/conflicts:
     post:
       operationId: listConflicts
-      summary: Lists recent differing bodies of one identity and revision.
+      summary: Lists differing bodies of one identity and revision.
       security: [{token: [report]}]
       requestBody:
         required: true
@@ -36,6 +36,25 @@ paths:
                 required: [conflicts]
                 properties:
                   conflicts: {type: array, items: {$ref: "#/components/schemas/EventConflict"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/raw/revisions:
+    post:
+      operationId: listRevisions
+      summary: Lists events with their earlier revisions and other superseded bodies.
+      security: [{token: [report]}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RawRequest"}}}
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                allOf: [{$ref: "#/components/schemas/RawPage"}]
+                required: [revisions]
+                properties:
+                  revisions: {type: array, items: {$ref: "#/components/schemas/EventHistory"}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/raw/repeated_ids:
     post:
@@ -176,6 +195,14 @@ components:
                  revenue_micros, revision, void]
       properties:
         event_time: {type: string, format: date-time}
+        saved_at: {type: string, format: date-time, description: When a site first saved this body.}
+        reason: {type: string}
+    EventHistory:
+      type: object
+      required: [current, superseded]
+      properties:
+        current: {$ref: "#/components/schemas/RawEvent"}
+        superseded: {type: array, maxItems: 99, items: {$ref: "#/components/schemas/RawEvent"}}
     EventConflict:
       type: object
       required: [winner, loser]

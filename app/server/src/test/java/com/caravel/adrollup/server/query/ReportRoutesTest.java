@@ -190,6 +190,7 @@ class ReportRoutesTest {
         "reports",
         "raw/events",
         "raw/conflicts",
+        "raw/revisions",
         "raw/repeated_ids"
       })
   void otherAdvertisersAreForbidden(String route) throws Exception {

@@ -17,7 +17,7 @@ record EventPageScan(EventSelector selector, @Nullable EventIdentity after, int 
   static final long DAY_MS = 86_400_000;
 
   /** The order in which a store exports its rows. */
-  private static final Comparator<EventIdentity> STORAGE_ORDER =
+  static final Comparator<EventIdentity> STORAGE_ORDER =
       Comparator.<EventIdentity>comparingLong(
               identity -> Math.floorDiv(identity.eventTimeMs(), DAY_MS))
           .thenComparingLong(EventIdentity::advertiser)
@@ -35,12 +35,7 @@ record EventPageScan(EventSelector selector, @Nullable EventIdentity after, int 
     return new Collector<>() {
       @Override
       public long getStartTimeMs(long advertiser) {
-        if (after == null || advertiser > after.advertiser()) {
-          return Long.MIN_VALUE;
-        }
-        return advertiser == after.advertiser()
-            ? after.eventTimeMs()
-            : (Math.floorDiv(after.eventTimeMs(), DAY_MS) + 1) * DAY_MS;
+        return getPageStartMs(advertiser);
       }
 
       @Override
@@ -81,5 +76,15 @@ record EventPageScan(EventSelector selector, @Nullable EventIdentity after, int 
 
   boolean isOnPage(EventIdentity identity) {
     return after == null || IDENTITY_ORDER.compare(identity, after) > 0;
+  }
+
+  /** Returns the time before which the events of advertiser precede the page. */
+  long getPageStartMs(long advertiser) {
+    if (after == null || advertiser > after.advertiser()) {
+      return Long.MIN_VALUE;
+    }
+    return advertiser == after.advertiser()
+        ? after.eventTimeMs()
+        : (Math.floorDiv(after.eventTimeMs(), DAY_MS) + 1) * DAY_MS;
   }
 }

@@ -32,6 +32,14 @@ interface EventScan<R> {
 
   EventSelector selector();
 
+  /**
+   * Returns whether the scan reads all bodies of the events that have several, instead of every
+   * winner.
+   */
+  default boolean readsHistories() {
+    return false;
+  }
+
   Collector<R> createCollector();
 
   /** Returns the result that one shard with the events of all {@code results} would have. */

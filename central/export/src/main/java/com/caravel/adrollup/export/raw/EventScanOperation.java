@@ -4,6 +4,7 @@ import com.caravel.adrollup.engine.ShardEngine;
 import com.caravel.adrollup.engine.schedule.Cancellation;
 import com.caravel.adrollup.export.StepLoop;
 import com.caravel.adrollup.model.batch.EventBatch;
+import com.caravel.adrollup.model.query.Filter;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.query.session.ClusterSession;
@@ -12,9 +13,11 @@ import com.caravel.adrollup.query.session.ShardOperation;
 import com.caravel.adrollup.query.session.ShardRequest;
 import com.caravel.adrollup.query.session.ShardTask;
 import com.caravel.adrollup.store.ExportRequest;
+import com.caravel.adrollup.store.RowExport;
 import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.WorkerPool;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
 
@@ -23,6 +26,7 @@ final class EventScanOperation<S extends EventScan<R>, R> extends ShardOperation
   private static final int BATCH_ROWS = 8_192;
   private static final int ROWS_PER_MICROSECOND = 4;
   private static final long MICROSECONDS_PER_IDENTITY = 20;
+  private static final long HISTORY_COST_MICROS = 10_000;
 
   private final ToLongFunction<R> sizeEstimator;
   private final EventLoop loop;
@@ -43,6 +47,11 @@ final class EventScanOperation<S extends EventScan<R>, R> extends ShardOperation
 
   @Override
   public CompletableFuture<ShardTask<R>> planTask(ShardRequest<S> request, StoreSnapshot snapshot) {
+    if (request.parameters().readsHistories()) {
+      return CompletableFuture.completedFuture(
+          new ShardTask<>(
+              HISTORY_COST_MICROS, cancellation -> scanRows(request, snapshot, cancellation)));
+    }
     return engine
         .planQuery(request.query().toBuilder().rawOnly(true).build(), snapshot)
         .thenApply(
@@ -74,12 +83,7 @@ final class EventScanOperation<S extends EventScan<R>, R> extends ShardOperation
     BatchMatcher matcher = new BatchMatcher(query, request.parameters().selector());
     EventScan.Collector<R> collector = request.parameters().createCollector();
     return engine
-        .runTask(
-            () ->
-                snapshot.exportRows(
-                    new ExportRequest(
-                        query.fromMs(), query.toMs(), query.advertiser(), HashRange.FULL),
-                    new ScanPrefilter(query.filter(), request.parameters().selector(), collector)))
+        .runTask(() -> openExport(request, snapshot, collector))
         .thenCompose(
             rows ->
                 StepLoop.repeatStep(
@@ -93,6 +97,19 @@ final class EventScanOperation<S extends EventScan<R>, R> extends ShardOperation
                       return batch != null && collector.addRows(batch, matcher.findRows(batch));
                     }))
         .thenCompose(_ -> loop.offload(WorkerPool.QUERY, collector::buildResult));
+  }
+
+  private RowExport openExport(
+      ShardRequest<S> request, StoreSnapshot snapshot, EventScan.Collector<R> collector) {
+    ReportQuery query = request.query();
+    EventSelector selector = request.parameters().selector();
+    ExportRequest rows =
+        new ExportRequest(query.fromMs(), query.toMs(), query.advertiser(), HashRange.FULL);
+    // A history includes the bodies that the filter rejects.
+    return request.parameters().readsHistories()
+        ? snapshot.exportHistories(
+            rows, new ScanPrefilter(new Filter.All(List.of()), selector, collector))
+        : snapshot.exportRows(rows, new ScanPrefilter(query.filter(), selector, collector));
   }
 
   private static long estimateCostMicros(EventSelector selector, long rowCount) {

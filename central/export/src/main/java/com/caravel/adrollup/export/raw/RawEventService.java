@@ -14,9 +14,11 @@ import com.caravel.adrollup.query.session.ShardRequest;
 import com.caravel.adrollup.store.Conflict;
 import com.caravel.adrollup.transport.EventLoop;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +37,9 @@ public final class RawEventService {
   private final EventScanOperation<EventPageScan, EventPageScan.Result> eventOperation;
   private final EventScanOperation<IdHashScan, IdHashSet> hashOperation;
   private final EventScanOperation<IdOccurrenceScan, IdOccurrenceScan.Result> occurrenceOperation;
-  private final ConflictOperation conflictOperation;
+  private final EventScanOperation<HistoryPageScan, HistoryPageScan.Result> historyOperation;
+  private final EventScanOperation<ConflictCountScan, ConflictCountScan.Result>
+      conflictCountOperation;
 
   public RawEventService(EventLoop loop, QueryService queries) {
     this(loop, queries, DEFAULT_IDS_PER_PAGE);
@@ -70,11 +74,31 @@ public final class RawEventService {
             result -> ITEM_BYTES * result.ids().size(),
             loop,
             engine);
-    conflictOperation = new ConflictOperation(engine);
+    historyOperation =
+        new EventScanOperation<>(
+            "histories",
+            HistoryPageScan.class,
+            Codec.ofJson(HistoryPageScan.Result.class),
+            result ->
+                ITEM_BYTES
+                    * result.histories().stream()
+                        .mapToLong(history -> 1L + history.superseded().size())
+                        .sum(),
+            loop,
+            engine);
+    conflictCountOperation =
+        new EventScanOperation<>(
+            "conflict_counts",
+            ConflictCountScan.class,
+            Codec.ofJson(ConflictCountScan.Result.class),
+            result -> ITEM_BYTES * result.countsByAdvertiser().size(),
+            loop,
+            engine);
     queries.registerOperation(eventOperation);
     queries.registerOperation(hashOperation);
     queries.registerOperation(occurrenceOperation);
-    queries.registerOperation(conflictOperation);
+    queries.registerOperation(historyOperation);
+    queries.registerOperation(conflictCountOperation);
   }
 
   /**
@@ -97,20 +121,57 @@ public final class RawEventService {
         });
   }
 
-  /** Returns the recorded conflicts whose winners match, in the order of {@link #listEvents}. */
+  /**
+   * Returns the conflicts of the events with a matching body, in the order of {@link #listEvents}.
+   */
   public CompletableFuture<RawPage<Conflict>> listConflicts(RawRequest request) {
+    return listHistories(request, /* requiresConflict= */ true, EventHistory::listConflicts);
+  }
+
+  /**
+   * Returns the events that have several bodies of which one matches, in the order of {@link
+   * #listEvents}.
+   */
+  public CompletableFuture<RawPage<EventHistory>> listRevisions(RawRequest request) {
+    return listHistories(request, /* requiresConflict= */ false, List::of);
+  }
+
+  /**
+   * Returns the number of conflicts of each advertiser that has any among the events that query
+   * selects. Replicas with equal digests give equal counts.
+   */
+  public CompletableFuture<Map<Long, Long>> countConflicts(ReportQuery query) {
+    ConflictCountScan scan =
+        new ConflictCountScan(new EventSelector(null, null, null, null, null, true));
+    return queries.runQuery(
+        query,
+        QueryKind.SINGLE_CALL,
+        attempt ->
+            conflictCountOperation
+                .gatherResult(new ShardRequest<>(query, scan), attempt.getSession())
+                .thenApply(
+                    result -> {
+                      var _ = attempt.checkCompleteness();
+                      return result.countsByAdvertiser();
+                    }));
+  }
+
+  private <T> CompletableFuture<RawPage<T>> listHistories(
+      RawRequest request, boolean requiresConflict, Function<EventHistory, List<T>> itemFactory) {
+    EventPageScan page = createPageScan(request);
     return fetchPage(
         request,
-        conflictOperation,
-        new ShardRequest<>(request.query(), createPageScan(request)),
+        historyOperation,
+        new ShardRequest<>(
+            narrowRange(request.query(), page.after()),
+            new HistoryPageScan(page, requiresConflict)),
         (result, completeness) -> {
-          List<Conflict> conflicts =
-              ConflictOperation.selectLeading(result.conflicts().stream(), request.limit())
-                  .conflicts();
+          List<EventHistory> histories =
+              result.histories().stream().limit(request.limit()).toList();
           return new RawPage<>(
-              conflicts,
-              conflicts.size() < result.conflicts().size()
-                  ? RawRequest.encodeCursor(conflicts.getLast().winner().getIdentity())
+              histories.stream().map(itemFactory).flatMap(List::stream).toList(),
+              histories.size() < result.histories().size()
+                  ? RawRequest.encodeCursor(histories.getLast().current().getIdentity())
                   : null,
               completeness);
         });
@@ -155,10 +216,10 @@ public final class RawEventService {
                     attempt.checkCompleteness()));
   }
 
-  private <R, T> CompletableFuture<RawPage<T>> fetchPage(
+  private <S, R, T> CompletableFuture<RawPage<T>> fetchPage(
       RawRequest request,
-      ShardOperation<EventPageScan, R> operation,
-      ShardRequest<EventPageScan> shardRequest,
+      ShardOperation<S, R> operation,
+      ShardRequest<S> shardRequest,
       BiFunction<R, Completeness, RawPage<T>> pageFactory) {
     return queries.runQuery(
         request.query(),

@@ -101,6 +101,11 @@ class RawEventServiceTest {
     assertThat(readAllPages(service::listConflicts, "'advertiser': 2, 'limit': 3"))
         .containsExactlyInAnyOrderElementsOf(
             conflicts.stream().filter(conflict -> conflict.winner().advertiser() == 2).toList());
+    assertThat(readAllPages(service::listRevisions, "'limit': 7"))
+        .containsExactlyInAnyOrderElementsOf(
+            conflicts.stream()
+                .map(conflict -> new EventHistory(conflict.winner(), List.of(conflict.loser())))
+                .toList());
   }
 
   @Test

@@ -40,6 +40,7 @@ public final class DictionaryRewrite {
   private final Retention retention;
   private final List<BitSet> usedCodesByGroup =
       DimensionGroup.ALL.stream().map(_ -> new BitSet()).toList();
+  private final BitSet usedReasonCodes = new BitSet();
   private final Set<String> markedFileNames = new HashSet<>();
   private final ReadBuffers buffers = new ReadBuffers();
 
@@ -80,6 +81,13 @@ public final class DictionaryRewrite {
     String placeholderPrefix =
         HexFormat.of().toHexDigits(directory.environment().random().nextLong());
     DimensionGroup.ALL.forEach(group -> copyGroup(group, target, placeholderPrefix));
+    for (int code = 1; code <= source.getReasons().getTupleCount(); code++) {
+      if (target.internReason(
+              usedReasonCodes.get(code) ? source.getReason(code) : placeholderPrefix + code)
+          != code) {
+        throw new IllegalStateException("reasonCode=%d is not unique".formatted(code));
+      }
+    }
     DictionaryFile file =
         DictionaryFile.createEmpty(directory, target).appendNewTuples(directory.getDisk());
     target.spillToDisk(directory);
@@ -120,6 +128,9 @@ public final class DictionaryRewrite {
   }
 
   private void markRows(RowBuffer rows) {
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      usedReasonCodes.set(rows.getReasonCode(row));
+    }
     for (int groupIndex = 0; groupIndex < DimensionGroup.COUNT; groupIndex++) {
       BitSet usedCodes = usedCodesByGroup.get(groupIndex);
       for (int row = 0; row < rows.getRowCount(); row++) {

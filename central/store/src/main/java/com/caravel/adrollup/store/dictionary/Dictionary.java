@@ -10,21 +10,58 @@ import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.DiskFile;
 import com.caravel.adrollup.transport.MappedFile;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Cleaner;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The off-heap implementation of {@link StoreDictionary}. Thread-safe. */
 public final class Dictionary implements StoreDictionary {
+  private static final Logger LOG = LoggerFactory.getLogger(Dictionary.class);
   private static final Cleaner CLEANER = Cleaner.create();
   private static final int WRITE_BYTES = 1 << 20;
 
+  /** The number of parts: one for each dimension group, and then one for reasons. */
+  public static final int PART_COUNT = DimensionGroup.COUNT + 1;
+
+  private final GroupDictionary reasons = new GroupDictionary(0, false);
   private final GroupDictionary[] groups =
-      DimensionGroup.ALL.stream().map(GroupDictionary::new).toArray(GroupDictionary[]::new);
+      Stream.concat(
+              DimensionGroup.ALL.stream()
+                  .map(group -> new GroupDictionary(group.getDimensionCount(), group.isNumeric())),
+              Stream.of(reasons))
+          .toArray(GroupDictionary[]::new);
   private final List<NativeBuffer> buffers =
       Arrays.stream(groups).flatMap(GroupDictionary::listBuffers).toList();
+
+  private volatile boolean spilled;
+
+  GroupDictionary getPart(int partIndex) {
+    return groups[partIndex];
+  }
+
+  /**
+   * Returns the part whose tuples are reasons in UTF-8. A reason's code is its tuple code plus 1.
+   */
+  public GroupDictionary getReasons() {
+    return reasons;
+  }
+
+  /** Returns the code of reason, which is 0 for the empty string. */
+  public int internReason(String reason) {
+    return reason.isEmpty() ? 0 : reasons.internTuple(reason.getBytes(StandardCharsets.UTF_8)) + 1;
+  }
+
+  public String getReason(int reasonCode) {
+    return reasonCode == 0
+        ? ""
+        : new String(reasons.getTuple(reasonCode - 1), StandardCharsets.UTF_8);
+  }
 
   public GroupDictionary getGroup(DimensionGroup group) {
     return groups[group.getIndex()];
@@ -43,6 +80,9 @@ public final class Dictionary implements StoreDictionary {
    * Readers may go on meanwhile, but no tuple may be added any more. Blocks.
    */
   public void spillToDisk(StoreDirectory directory) throws IOException {
+    if (spilled) {
+      return;
+    }
     Disk disk = directory.getDisk();
     String path = StoreDirectory.getPath(directory.createFileName(".tmp"));
     try (DiskFile file = disk.create(path)) {
@@ -58,14 +98,37 @@ public final class Dictionary implements StoreDictionary {
       file.sync();
       MappedFile mapping = disk.map(path);
       CLEANER.register(this, mapping::close);
-
       long offset = 0;
       for (NativeBuffer buffer : buffers) {
         buffer.setMemory(mapping.segment().asSlice(offset, buffer.getMemory().byteSize()));
         offset += buffer.getMemory().byteSize();
       }
+      spilled = true;
     } finally {
       disk.delete(path);
+    }
+  }
+
+  /**
+   * Works like {@link #spillToDisk}, but stays in memory if the file cannot be written, as on a
+   * full disk.
+   */
+  public void spillIfPossible(StoreDirectory directory) {
+    try {
+      spillToDisk(directory);
+    } catch (IOException e) {
+      LOG.warn(
+          "A dictionary of {} bytes stays in memory until the next start: {}",
+          getMemoryBytes(),
+          e.toString());
+      // Unlike an automatic arena, a shared one does not count toward the direct memory limit.
+      Arena arena = Arena.ofShared();
+      CLEANER.register(this, arena::close);
+      for (NativeBuffer buffer : buffers) {
+        MemorySegment memory = buffer.getMemory();
+        buffer.setMemory(
+            arena.allocate(memory.byteSize(), NativeBuffer.CACHE_LINE_BYTES).copyFrom(memory));
+      }
     }
   }
 

@@ -1,8 +1,7 @@
 package com.caravel.adrollup.store.dictionary;
 
 import com.caravel.adrollup.model.Checksums;
-import com.caravel.adrollup.model.event.Dimension;
-import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.column.ByteOutput;
 import com.caravel.adrollup.store.column.LittleEndian;
@@ -20,27 +19,31 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * The durable prefix of a dictionary's append-only file. The manifest records its length, so a torn
  * append is ignored. Adding the file's tuples in order reproduces all tuple and value codes.
  *
  * <p>Format, little-endian: a sequence of chunks. A chunk is int32 length of the chunk, int32 magic
- * {@code ADDC}, int32 format version, int32 group index, for each tuple an int32 length and its
- * bytes, and int32 CRC-32C of the chunk's preceding bytes.
+ * {@code ADDC}, int32 format version, int32 part index, for each tuple an int32 length and its
+ * bytes, and int32 CRC-32C of the chunk's preceding bytes. Version 2 adds the part for reasons.
  *
- * @param tupleCounts the number of tuples in the prefix, by group index
+ * @param tupleCounts the number of tuples in the prefix, by part index
  */
 public record DictionaryFile(Dictionary dictionary, FileEntry entry, List<Integer> tupleCounts) {
   public static final String EXTENSION = ".dictionary";
 
   private static final int MAGIC = 0x43444441;
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int HEADER_BYTES = 4 * Integer.BYTES;
   private static final int TARGET_CHUNK_BYTES = 1 << 18;
 
+  private static final List<Integer> PART_INDEXES =
+      IntStream.range(0, Dictionary.PART_COUNT).boxed().toList();
+
   private interface TupleVisitor {
-    void visitTuple(DimensionGroup group, int index, byte[] chunk, int start, int end);
+    void visitTuple(int partIndex, int index, byte[] chunk, int start, int end);
   }
 
   /** Returns the empty prefix of a new dictionary. The first append creates the file. */
@@ -48,7 +51,7 @@ public record DictionaryFile(Dictionary dictionary, FileEntry entry, List<Intege
     return new DictionaryFile(
         dictionary,
         new FileEntry(directory.createFileName(EXTENSION), 0),
-        Collections.nCopies(DimensionGroup.COUNT, 0));
+        Collections.nCopies(Dictionary.PART_COUNT, 0));
   }
 
   public static DictionaryFile load(Disk disk, FileEntry entry) throws IOException {
@@ -64,11 +67,11 @@ public record DictionaryFile(Dictionary dictionary, FileEntry entry, List<Intege
     Dictionary dictionary = new Dictionary();
     List<Callable<Boolean>> tasks = new ArrayList<>();
     AtomicInteger completedCount = new AtomicInteger();
-    for (DimensionGroup group : DimensionGroup.ALL) {
-      for (TupleVisitor loader : listColumnLoaders(group, dictionary.getGroup(group))) {
+    for (int partIndex : PART_INDEXES) {
+      for (TupleVisitor loader : listColumnLoaders(dictionary.getPart(partIndex))) {
         tasks.add(
             () -> {
-              readTuples(disk, entry, 0, List.of(group), loader);
+              readTuples(disk, entry, 0, List.of(partIndex), loader);
               if (completedCount.incrementAndGet() == tasks.size()) {
                 listener.accept(new DictionaryFile(dictionary, entry, getTupleCounts(dictionary)));
               }
@@ -86,7 +89,7 @@ public record DictionaryFile(Dictionary dictionary, FileEntry entry, List<Intege
 
   /** Reads the prefix and throws unless every checksum is right. */
   public static void verifyFile(Disk disk, FileEntry entry) throws IOException {
-    readTuples(disk, entry, 0, DimensionGroup.ALL, (_, _, _, _, _) -> {});
+    readTuples(disk, entry, 0, PART_INDEXES, (_, _, _, _, _) -> {});
   }
 
   /** Appends and syncs the tuples that were added since this prefix, and returns the new prefix. */
@@ -99,10 +102,10 @@ public record DictionaryFile(Dictionary dictionary, FileEntry entry, List<Intege
     try (DiskFile file = entry.sizeBytes() == 0 ? disk.create(path) : disk.open(path)) {
       checkSize(file, entry);
       file.truncate(entry.sizeBytes());
-      for (DimensionGroup group : DimensionGroup.ALL) {
-        int endCode = newCounts.get(group.getIndex());
-        for (int code = tupleCounts.get(group.getIndex()); code < endCode; ) {
-          code = appendChunk(file, group, code, endCode);
+      for (int partIndex : PART_INDEXES) {
+        int endCode = newCounts.get(partIndex);
+        for (int code = tupleCounts.get(partIndex); code < endCode; ) {
+          code = appendChunk(file, partIndex, code, endCode);
         }
       }
       file.sync();
@@ -119,43 +122,42 @@ public record DictionaryFile(Dictionary dictionary, FileEntry entry, List<Intege
         disk,
         entry,
         startOffset,
-        DimensionGroup.ALL,
-        (group, _, chunk, start, end) ->
-            dictionary.getGroup(group).internTuple(Arrays.copyOfRange(chunk, start, end)));
+        PART_INDEXES,
+        (partIndex, _, chunk, start, end) ->
+            dictionary.getPart(partIndex).internTuple(Arrays.copyOfRange(chunk, start, end)));
     return new DictionaryFile(dictionary, entry, getTupleCounts(dictionary));
   }
 
-  private static List<TupleVisitor> listColumnLoaders(
-      DimensionGroup group, GroupDictionary target) {
+  private static List<TupleVisitor> listColumnLoaders(GroupDictionary target) {
     List<TupleVisitor> loaders = new ArrayList<>();
     loaders.add(
         (_, _, chunk, start, end) ->
             target.addEntry(ByteDictionary.computeHash(chunk, start, end), chunk, start, end));
-    for (Dimension dimension : group.getDimensions()) {
-      loaders.add(
-          (_, code, chunk, start, _) ->
-              target.addValue(dimension.getIndexInGroup(), code, chunk, start));
+    for (int valueIndex : IntStream.range(0, target.getDimensionCount()).toArray()) {
+      loaders.add((_, code, chunk, start, _) -> target.addValue(valueIndex, code, chunk, start));
     }
     return loaders;
   }
 
   private static List<Integer> getTupleCounts(Dictionary dictionary) {
-    return DimensionGroup.ALL.stream().map(dictionary::getTupleCount).toList();
+    return PART_INDEXES.stream()
+        .map(partIndex -> dictionary.getPart(partIndex).getTupleCount())
+        .toList();
   }
 
   /**
    * Appends one chunk of the tuples in [startCode, endCode), and returns the first code left out.
    */
-  private int appendChunk(DiskFile file, DimensionGroup group, int startCode, int endCode)
+  private int appendChunk(DiskFile file, int partIndex, int startCode, int endCode)
       throws IOException {
     ByteOutput chunk = new ByteOutput();
     chunk.writeInt(0);
     chunk.writeInt(MAGIC);
     chunk.writeInt(FORMAT_VERSION);
-    chunk.writeInt(group.getIndex());
+    chunk.writeInt(partIndex);
     int code = startCode;
     while (code < endCode && chunk.getLength() < TARGET_CHUNK_BYTES) {
-      byte[] tuple = dictionary.getGroup(group).getTuple(code++);
+      byte[] tuple = dictionary.getPart(partIndex).getTuple(code++);
       chunk.writeInt(tuple.length);
       chunk.writeBytes(tuple, tuple.length);
     }
@@ -173,13 +175,9 @@ public record DictionaryFile(Dictionary dictionary, FileEntry entry, List<Intege
     }
   }
 
-  /** Verifies the chunks of groups, and visits their tuples, which it numbers from 0. */
+  /** Verifies the chunks of partIndexes, and visits their tuples, which it numbers from 0. */
   private static void readTuples(
-      Disk disk,
-      FileEntry entry,
-      long startOffset,
-      List<DimensionGroup> groups,
-      TupleVisitor visitor)
+      Disk disk, FileEntry entry, long startOffset, List<Integer> partIndexes, TupleVisitor visitor)
       throws IOException {
     String path = StoreDirectory.getPath(entry.name());
     try (DiskFile file = disk.open(path)) {
@@ -189,20 +187,21 @@ public record DictionaryFile(Dictionary dictionary, FileEntry entry, List<Intege
       for (long position = startOffset; position < entry.sizeBytes(); ) {
         file.read(position, ByteBuffer.wrap(header));
         int length = LittleEndian.getInt(header, 0);
-        int groupIndex = LittleEndian.getInt(header, 3 * Integer.BYTES);
+        int partIndex = LittleEndian.getInt(header, 3 * Integer.BYTES);
         if (length <= HEADER_BYTES
-            || length > Math.min(entry.sizeBytes() - position, 2 * TARGET_CHUNK_BYTES)
-            || groupIndex < 0
-            || groupIndex >= DimensionGroup.COUNT) {
+            || length > Math.min(entry.sizeBytes() - position, 2 * TARGET_CHUNK_BYTES)) {
           throw new CorruptFileException(
-              path,
-              "chunkLength=%d or groupIndex=%d at offset=%d is out of range"
-                  .formatted(length, groupIndex, position));
+              path, "chunkLength=%d at offset=%d is out of range".formatted(length, position));
         }
-        DimensionGroup group = DimensionGroup.ALL.get(groupIndex);
-        if (groups.contains(group)) {
+        if (!PART_INDEXES.contains(partIndex)) {
+          // An intact chunk of a later version fails with its own error.
+          readChunk(path, file, position, length);
+          throw new CorruptFileException(
+              path, "partIndex=%d at offset=%d is out of range".formatted(partIndex, position));
+        }
+        if (partIndexes.contains(partIndex)) {
           tupleCount =
-              visitChunk(readChunk(path, file, position, length), group, tupleCount, visitor);
+              visitChunk(readChunk(path, file, position, length), partIndex, tupleCount, visitor);
         }
         position += length;
       }
@@ -210,13 +209,12 @@ public record DictionaryFile(Dictionary dictionary, FileEntry entry, List<Intege
   }
 
   /** Returns the index that follows those of the chunk's tuples. */
-  private static int visitChunk(
-      byte[] chunk, DimensionGroup group, int firstIndex, TupleVisitor visitor) {
+  private static int visitChunk(byte[] chunk, int partIndex, int firstIndex, TupleVisitor visitor) {
     int index = firstIndex;
     for (int position = HEADER_BYTES; position < chunk.length - Integer.BYTES; ) {
       int start = position + Integer.BYTES;
       position = start + LittleEndian.getInt(chunk, position);
-      visitor.visitTuple(group, index++, chunk, start, position);
+      visitor.visitTuple(partIndex, index++, chunk, start, position);
     }
     return index;
   }
@@ -231,9 +229,11 @@ public record DictionaryFile(Dictionary dictionary, FileEntry entry, List<Intege
         Checksums.computeChecksum(chunk, 0, checksumOffset),
         LittleEndian.getInt(chunk, checksumOffset));
     int formatVersion = LittleEndian.getInt(chunk, 2 * Integer.BYTES);
-    if (LittleEndian.getInt(chunk, Integer.BYTES) != MAGIC || formatVersion != FORMAT_VERSION) {
-      throw new IOException(
-          "File %s is not a dictionary of formatVersion=%d".formatted(path, FORMAT_VERSION));
+    if (LittleEndian.getInt(chunk, Integer.BYTES) != MAGIC) {
+      throw new IOException("File %s is not a dictionary".formatted(path));
+    }
+    if (formatVersion > FORMAT_VERSION) {
+      throw new UnsupportedFormatException("File " + path, formatVersion, FORMAT_VERSION);
     }
     return chunk;
   }

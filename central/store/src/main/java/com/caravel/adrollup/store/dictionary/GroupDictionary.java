@@ -2,7 +2,6 @@ package com.caravel.adrollup.store.dictionary;
 
 import com.caravel.adrollup.model.batch.TupleTable;
 import com.caravel.adrollup.model.event.Dimension;
-import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.Tuples;
 import com.caravel.adrollup.store.column.LittleEndian;
 import java.lang.foreign.MemorySegment;
@@ -16,16 +15,16 @@ import java.util.stream.Stream;
 public final class GroupDictionary {
   private static final int PREFETCH_COUNT = 128;
 
-  private final DimensionGroup group;
+  private final boolean isNumeric;
   private final ByteDictionary tuples = new ByteDictionary();
   private final EntryCache tupleCache = new EntryCache();
   private final NativeBuffer tupleHashes = new NativeBuffer();
   private final ByteDictionary[] values;
   private final NativeBuffer[] projections;
 
-  GroupDictionary(DimensionGroup group) {
-    this.group = group;
-    values = new ByteDictionary[group.getDimensionCount()];
+  GroupDictionary(int dimensionCount, boolean isNumeric) {
+    this.isNumeric = isNumeric;
+    values = new ByteDictionary[dimensionCount];
     projections = new NativeBuffer[values.length];
     Arrays.setAll(values, _ -> new ByteDictionary());
     Arrays.setAll(projections, _ -> new NativeBuffer());
@@ -39,6 +38,10 @@ public final class GroupDictionary {
           ByteDictionary.computeHash(table.getBytes(), table.getStart(code), table.getEnd(code));
     }
     return hashes;
+  }
+
+  public static long hashTuple(byte[] tuple) {
+    return ByteDictionary.computeHash(tuple, 0, tuple.length);
   }
 
   public int getTupleCount() {
@@ -56,8 +59,7 @@ public final class GroupDictionary {
 
   /** Returns the code of tuple, which is added if it is new. */
   public int internTuple(byte[] tuple) {
-    return internHashedTuple(
-        ByteDictionary.computeHash(tuple, 0, tuple.length), tuple, 0, tuple.length);
+    return internHashedTuple(hashTuple(tuple), tuple, 0, tuple.length);
   }
 
   /**
@@ -96,6 +98,10 @@ public final class GroupDictionary {
                 hashes[index], table.getBytes(), table.getStart(index), table.getEnd(index));
       }
     }
+  }
+
+  int getDimensionCount() {
+    return values.length;
   }
 
   ByteDictionary getValues(Dimension dimension) {
@@ -160,10 +166,10 @@ public final class GroupDictionary {
 
   private int internValue(byte[] bytes, int tupleStart, int valueIndex) {
     int start =
-        group.isNumeric()
+        isNumeric
             ? tupleStart + valueIndex * Long.BYTES
             : Tuples.findStringStart(bytes, tupleStart, valueIndex);
-    int end = start + (group.isNumeric() ? Long.BYTES : Tuples.getStringLength(bytes, start));
+    int end = start + (isNumeric ? Long.BYTES : Tuples.getStringLength(bytes, start));
     long hash = ByteDictionary.computeHash(bytes, start, end);
     int code = values[valueIndex].findCode(hash, bytes, start, end);
     return code >= 0 ? code : values[valueIndex].addEntry(hash, bytes, start, end);

@@ -2,6 +2,7 @@ package com.caravel.adrollup.store.file;
 
 import com.caravel.adrollup.model.Checksums;
 import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.archive.Archive;
 import com.caravel.adrollup.store.archive.ArchiveId;
@@ -32,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DataFile {
   static final int MAGIC = 0x46524441;
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
+  private static final int MIN_FORMAT_VERSION = 2;
 
   private static final int TRAILER_BYTES = 5 * Integer.BYTES;
   private static final int MAX_METADATA_BYTES = 1 << 20;
@@ -195,7 +197,10 @@ public final class DataFile {
         LittleEndian.getInt(footer, checksumOffset));
     int formatVersion = LittleEndian.getInt(footer, length + Integer.BYTES);
     int magic = LittleEndian.getInt(footer, length + 2 * Integer.BYTES);
-    if (magic != MAGIC || formatVersion != FORMAT_VERSION) {
+    if (magic == MAGIC && formatVersion > FORMAT_VERSION) {
+      throw new UnsupportedFormatException("File " + path, formatVersion, FORMAT_VERSION);
+    }
+    if (magic != MAGIC || formatVersion < MIN_FORMAT_VERSION) {
       throw new IOException(
           "File %s has magic=%08x and formatVersion=%d, but this release reads %08x and %d"
               .formatted(path, magic, formatVersion, MAGIC, FORMAT_VERSION));

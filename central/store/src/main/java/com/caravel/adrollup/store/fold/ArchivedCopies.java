@@ -10,8 +10,10 @@ import com.caravel.adrollup.store.segment.IdentityFilter;
 import com.caravel.adrollup.store.segment.Segment;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * What some archived segments hold of the identities of some batches. It is read before their fold,
@@ -25,6 +27,8 @@ public final class ArchivedCopies {
 
   private final List<Segment> segments;
   private final Map<Long, List<Copies>> copiesByHash = new HashMap<>();
+
+  private final Map<Long, List<SupersededCopies>> supersededByHash = new HashMap<>();
 
   private ArchivedCopies(List<Segment> segments) {
     this.segments = segments;
@@ -55,6 +59,10 @@ public final class ArchivedCopies {
   void addTo(PreparedChunk chunk) {
     RowBuffer scratch = new RowBuffer(chunk.rows.getIdWordCount(), 1);
     for (int row = 0; row < chunk.rows.getRowCount(); row++) {
+      for (SupersededCopies superseded :
+          supersededByHash.getOrDefault(chunk.hashes[row], List.of())) {
+        superseded.addTo(chunk, row);
+      }
       for (Copies copies : copiesByHash.getOrDefault(chunk.hashes[row], List.of())) {
         if (copies.advertiser() == chunk.advertisers[row]
             && copies.rows().hasSameIdentity(0, chunk.rows, row)) {
@@ -68,15 +76,24 @@ public final class ArchivedCopies {
   private void searchSegment(
       Segment segment, RowBuffer rows, long[] advertisers, ReadBuffers buffers) {
     IdentityFilter filter = segment.getFilter();
+    Set<List<Long>> searchedKeys = new HashSet<>();
     for (int row = 0; row < rows.getRowCount(); row++) {
       if (!segment.overlapsRange(rows.getTimeMs(row), rows.getTimeMs(row) + 1)) {
         continue;
       }
       long hash = rows.computeIdentityHash(row, advertisers[row]);
       if (filter.mayContain(hash, filter.readWord(hash))) {
+        long sortKey = RowBuffer.createSortKey(rows.getTimeMs(row), hash);
+        for (CopyFinder finder : segment.createSupersededFinders(buffers, advertisers[row])) {
+          if (searchedKeys.add(List.of(advertisers[row], sortKey, hash))) {
+            supersededByHash
+                .computeIfAbsent(hash, _ -> new ArrayList<>(1))
+                .add(new SupersededCopies(segment, finder, advertisers[row], sortKey));
+          }
+        }
         RowBuffer copies = new RowBuffer(rows.getIdWordCount(), 1);
         for (CopyFinder finder : segment.createFinders(buffers, advertisers[row])) {
-          finder.findCopies(rows, row, RowBuffer.createSortKey(rows.getTimeMs(row), hash), copies);
+          finder.findCopies(rows, row, sortKey, copies);
         }
         if (copies.getRowCount() > 0) {
           copiesByHash

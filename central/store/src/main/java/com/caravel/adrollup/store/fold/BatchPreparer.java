@@ -132,6 +132,18 @@ public final class BatchPreparer {
         copies.appendRows(memtable.getChunk(reference), Memtable.getChunkRow(reference), 1);
         chunk.addStoredCopies(row, copies, memtable.getDictionary());
       }
+      if (!memtable.getSupersededIndex().isEmpty()) {
+        memtable
+            .getSupersededIndex()
+            .visitCandidates(
+                chunk.bodyHashes[row],
+                candidate ->
+                    chunk.addSupersededCopy(
+                        row,
+                        memtable.getChunk(candidate),
+                        Memtable.getChunkRow(candidate),
+                        memtable.getDictionary()));
+      }
     }
   }
 

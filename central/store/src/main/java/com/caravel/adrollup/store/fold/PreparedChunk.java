@@ -2,6 +2,7 @@ package com.caravel.adrollup.store.fold;
 
 import com.caravel.adrollup.model.event.ConflictOrder;
 import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.memtable.Memtable;
@@ -23,7 +24,10 @@ public final class PreparedChunk {
   /** The value in storedRowIndexes if no copy of the row's identity was found. */
   static final int ABSENT = -1;
 
-  /** The value in storedRowIndexes if an equal row was found, or retention drops the row. */
+  /**
+   * The value in storedRowIndexes if the body is stored with no later time of saving, or retention
+   * drops the row.
+   */
   static final int DUPLICATE = -2;
 
   final RowBuffer rows;
@@ -36,9 +40,13 @@ public final class PreparedChunk {
   final int[] sectionIds;
   final long[] sortKeys;
   final long[] hashes;
+  final long[] bodyHashes;
 
   /** For each row, the position in storedRows of the best stored body of its identity. */
   final int[] storedRowIndexes;
+
+  /** For each row, the position in storedRows of the earliest superseded copy of its body. */
+  final int[] supersededRowIndexes;
 
   final RowBuffer storedRows;
 
@@ -64,10 +72,12 @@ public final class PreparedChunk {
     hashes = new long[count];
     storedRowIndexes = new int[count];
     Arrays.fill(storedRowIndexes, ABSENT);
+    supersededRowIndexes = storedRowIndexes.clone();
     storedRows = new RowBuffer(idWordCount, 0);
     List<int[]> targetRows = encodeSlices(slices);
     computeKeys();
-    storedKeys = memtable.storeKeys(sortKeys, computeBodyHashes(slices, targetRows));
+    bodyHashes = computeBodyHashes(slices, targetRows);
+    storedKeys = memtable.storeKeys(sortKeys, bodyHashes);
   }
 
   /**
@@ -87,6 +97,11 @@ public final class PreparedChunk {
     for (CodedSlice slice : slices) {
       int[] targetRows = Arrays.copyOfRange(ranks, start, start + slice.getRowCount());
       RowCodec.encodeRows(slice.batch(), slice.startRow(), slice.storeCodes(), targetRows, rows);
+      for (int index = 0; slice.batch().hasReasons() && index < targetRows.length; index++) {
+        rows.setReasonCode(
+            targetRows[index],
+            dictionary.internReason(slice.batch().getReason(slice.startRow() + index)));
+      }
       slice.scatterAdvertisers(targetRows, advertisers, sectionIds);
       targetRowsBySlice.add(targetRows);
       start += targetRows.length;
@@ -96,14 +111,15 @@ public final class PreparedChunk {
 
   /** Hashing now, from the batches' small tables, spares the flush a cache miss per tuple. */
   private long[] computeBodyHashes(List<CodedSlice> slices, List<int[]> targetRows) {
-    long[] bodyHashes = hashes.clone();
+    long[] result = hashes.clone();
     for (int index = 0; index < slices.size(); index++) {
       CodedSlice slice = slices.get(index);
       BodyHasher.addTupleHashes(
-          slice.batch(), slice.startRow(), slice.tupleHashes(), targetRows.get(index), bodyHashes);
+          slice.batch(), slice.startRow(), slice.tupleHashes(), targetRows.get(index), result);
     }
-    BodyHasher.addHeadersAndAmounts(rows, bodyHashes);
-    return bodyHashes;
+    BodyHasher.addHeadersAndAmounts(rows, result);
+    BodyHasher.addReasons(rows, dictionary, result);
+    return result;
   }
 
   private void computeKeys() {
@@ -119,29 +135,67 @@ public final class PreparedChunk {
   }
 
   /**
-   * Records stored copies of a row's identity, and empties copies. A body is only ever displaced by
-   * a better one, so the best copy is the current one, whatever retractions exist. Threads may call
-   * this at once for different rows.
+   * Records present or former winners of a row's identity, and empties copies. A body is only ever
+   * displaced by a better one, so the best copy is the current one, whatever retractions exist.
+   * Threads may call this at once for different rows.
    */
   void addStoredCopies(int row, RowBuffer copies, Dictionary copyDictionary) {
     RowCodec.recodeRows(copies, copyDictionary, dictionary);
     for (int copy = 0; copy < copies.getRowCount() && storedRowIndexes[row] != DUPLICATE; copy++) {
-      if (rows.hasSameBody(row, copies, copy)) {
+      long savedAtMs = copies.getSavedAtMs(copy);
+      // A former winner without a time may have been displaced by release 0.1.0, which kept no
+      // superseded rows. The fold must not depend on whether compaction has removed it yet.
+      if (savedAtMs != Event.UNKNOWN_SAVE_TIME
+          && savedAtMs <= rows.getSavedAtMs(row)
+          && rows.hasSameBody(row, copies, copy)) {
         storedRowIndexes[row] = DUPLICATE;
       } else {
-        keepBestCopy(row, copies, copy);
+        keepBestCopy(storedRowIndexes, row, copies, copy);
       }
     }
     copies.setRowCount(0);
   }
 
-  private synchronized void keepBestCopy(int row, RowBuffer copies, int copy) {
-    if (storedRowIndexes[row] == ABSENT) {
-      storedRowIndexes[row] = storedRows.getRowCount();
-      storedRows.appendRows(copies, copy, 1);
-    } else if (isBetterBody(copies, copy, storedRows, storedRowIndexes[row])) {
-      storedRows.setRows(storedRowIndexes[row], copies, copy, 1);
+  /**
+   * Records a stored superseded row if it has the body of row. Threads may call this at once for
+   * different rows.
+   */
+  void addSupersededCopy(int row, RowBuffer source, int sourceRow, Dictionary sourceDictionary) {
+    if (!rows.hasSameIdentity(row, source, sourceRow)) {
+      return;
     }
+    RowBuffer copy = new RowBuffer(rows.getIdWordCount(), 1);
+    copy.appendRows(source, sourceRow, 1);
+    RowCodec.recodeRows(copy, sourceDictionary, dictionary);
+    if (!rows.hasSameBody(row, copy, 0)) {
+      return;
+    }
+    if (copy.getSavedAtMs(0) <= rows.getSavedAtMs(row)) {
+      storedRowIndexes[row] = DUPLICATE;
+    } else {
+      keepBestCopy(supersededRowIndexes, row, copy, 0);
+    }
+  }
+
+  private synchronized void keepBestCopy(int[] indexes, int row, RowBuffer copies, int copy) {
+    if (indexes[row] == ABSENT) {
+      indexes[row] = storedRows.getRowCount();
+      storedRows.appendRows(copies, copy, 1);
+    } else if (isBetterBody(copies, copy, storedRows, indexes[row])) {
+      storedRows.setRows(indexes[row], copies, copy, 1);
+    }
+  }
+
+  /**
+   * Returns whether row changes nothing, whatever the active memtable holds. All lookups must have
+   * ended.
+   */
+  boolean isStored(int row) {
+    int winner = storedRowIndexes[row];
+    return winner == DUPLICATE
+        || (winner >= 0
+            && storedRows.getSavedAtMs(winner) <= rows.getSavedAtMs(row)
+            && rows.hasSameBody(row, storedRows, winner));
   }
 
   void dropExpiredRows(Retention retention) {
@@ -156,6 +210,10 @@ public final class PreparedChunk {
   boolean isBetterBody(RowBuffer first, int firstRow, RowBuffer second, int secondRow) {
     if (first.getRevision(firstRow) != second.getRevision(secondRow)) {
       return first.getRevision(firstRow) > second.getRevision(secondRow);
+    }
+    if (first.isVoid(firstRow) == second.isVoid(secondRow)
+        && first.getSavedAtMs(firstRow) != second.getSavedAtMs(secondRow)) {
+      return first.getSavedAtMs(firstRow) < second.getSavedAtMs(secondRow);
     }
     return ConflictOrder.displaces(
         RowCodec.decodeEvent(first, firstRow, dictionary),

@@ -134,5 +134,14 @@ public final class SegmentLookups {
         chunk.addStoredCopies(rows[order[index]], copies, segment.getDictionary());
       }
     }
+    for (CopyFinder finder : segment.createSupersededFinders(READ_BUFFERS.get(), advertiser)) {
+      SupersededCopies superseded = null;
+      for (int index = start; index < end; index++) {
+        if (superseded == null || keys[index] != keys[index - 1]) {
+          superseded = new SupersededCopies(segment, finder, advertiser, keys[index]);
+        }
+        superseded.addTo(chunks[order[index]], rows[order[index]]);
+      }
+    }
   }
 }

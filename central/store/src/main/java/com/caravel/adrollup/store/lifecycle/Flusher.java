@@ -9,7 +9,6 @@ import com.caravel.adrollup.store.memtable.MemtableView;
 import com.caravel.adrollup.store.row.DigestAccumulator;
 import com.caravel.adrollup.store.row.RowRun;
 import com.caravel.adrollup.store.segment.SegmentBoundaries;
-import com.caravel.adrollup.store.version.ConflictLog;
 import com.caravel.adrollup.store.version.Partition;
 import com.caravel.adrollup.store.version.Progress;
 import com.caravel.adrollup.store.version.Recovery;
@@ -22,10 +21,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,17 +41,21 @@ final class Flusher {
   private final Consumer<List<Partition>> flushListener;
   private final AtomicLong flushCount = new AtomicLong();
   private Progress frozenProgress = Progress.EMPTY;
-  private ConflictLog writtenConflictLog;
+  private volatile @Nullable String writeError;
 
   Flusher(StoreState state, Consumer<List<Partition>> flushListener) {
     this.state = state;
     this.flushListener = flushListener;
-    writtenConflictLog = state.getView().conflictLog();
   }
 
   /** Thread-safe. */
   long getFlushCount() {
     return flushCount.get();
+  }
+
+  /** Returns why the frozen memtable could not be written, or null. Thread-safe. */
+  @Nullable String getWriteError() {
+    return state.getView().flushing() == null ? null : writeError;
   }
 
   /** Makes the active memtable the flushing one. No fold or flush may be in progress. */
@@ -62,6 +67,7 @@ final class Flusher {
       dictionary = new Dictionary();
     }
     frozenProgress = view.progress();
+    writeError = null;
     state.setView(
         view.withMemtables(
             view.active(), new Memtable(dictionary, view.active().getRowCount()).createView()));
@@ -71,8 +77,7 @@ final class Flusher {
    * Flushes the frozen memtable. One that has grown behind a slow flush is written by several
    * cores, but never in segments so small that they would be merged.
    *
-   * @return false if its segments cannot be written, as on a full disk, so that it must be tried
-   *     again
+   * @return false if its files cannot be written, as on a full disk, so that it must be tried again
    */
   CompletableFuture<Boolean> flushMemtable(MemtableView memtable) {
     if (memtable.getRowCount() == 0) {
@@ -136,9 +141,10 @@ final class Flusher {
   }
 
   /** Logs an I/O failure and returns false. Any other failure is rethrown. */
-  private static boolean reportFailure(Throwable failure) {
+  private boolean reportFailure(Throwable failure) {
     if (Futures.unwrap(failure) instanceof IOException cause) {
-      LOG.warn("Cannot write segments; folds wait until a retry succeeds: {}", cause.toString());
+      writeError = cause.toString();
+      LOG.warn("Cannot flush; folds wait until a retry succeeds: {}", cause.toString());
       return false;
     }
     throw new IllegalStateException("A flush failed", failure);
@@ -157,23 +163,18 @@ final class Flusher {
             .getContents()
             .findDictionaryFile(dictionary)
             .orElseGet(() -> DictionaryFile.createEmpty(state.getDirectory(), dictionary));
-    ConflictLog conflictLog = state.getView().conflictLog();
-    ConflictLog previousConflictLog = writtenConflictLog;
-    writtenConflictLog = conflictLog;
     return state
         .getLoop()
-        .offload(
-            WorkerPool.DISK,
-            () -> {
-              if (!conflictLog.equals(previousConflictLog)) {
-                conflictLog.write(state.getDirectory().getDisk(), previousConflictLog);
-              }
-              return partitions.isEmpty() ? oldFile : appendDictionary(oldFile);
-            })
+        .offload(WorkerPool.DISK, () -> partitions.isEmpty() ? oldFile : appendDictionary(oldFile))
+        .handle(
+            (newFile, failure) ->
+                failure == null || reportFailure(failure)
+                    ? Optional.of(newFile)
+                    : Optional.<DictionaryFile>empty())
         .thenCompose(
             newFile ->
-                state.isUsable()
-                    ? commitManifest(newFile, partitions)
+                newFile.isPresent() && state.isUsable()
+                    ? commitManifest(newFile.get(), partitions)
                     : discardPartitions(partitions));
   }
 
@@ -181,6 +182,9 @@ final class Flusher {
     try {
       return file.appendNewTuples(state.getDirectory().getDisk());
     } catch (IOException e) {
+      if (file.entry().sizeBytes() == 0) {
+        state.getDirectory().deleteLater(List.of(file.entry().name()));
+      }
       state.reportCorruption(Recovery.describeCorruption(e));
       return file;
     }

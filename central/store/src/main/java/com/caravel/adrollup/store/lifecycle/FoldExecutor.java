@@ -11,7 +11,6 @@ import com.caravel.adrollup.store.fold.PreparedChunk;
 import com.caravel.adrollup.store.fold.SegmentLookups;
 import com.caravel.adrollup.store.memtable.Memtable;
 import com.caravel.adrollup.store.memtable.MemtableView;
-import com.caravel.adrollup.store.version.ConflictLog;
 import com.caravel.adrollup.store.version.Progress;
 import com.caravel.adrollup.store.version.StoreView;
 import com.caravel.adrollup.transport.EventLoop;
@@ -38,10 +37,7 @@ final class FoldExecutor {
   private static final int MAX_LOGGED_CONFLICTS_PER_SECOND = 10;
 
   private record Outcome(
-      MemtableView memtable,
-      List<FoldResult> results,
-      List<Conflict> conflicts,
-      ConflictLog conflictLog) {}
+      MemtableView memtable, List<FoldResult> results, List<Conflict> conflicts) {}
 
   private final StoreState state;
   private volatile FoldResult totals = FoldResult.EMPTY;
@@ -68,10 +64,7 @@ final class FoldExecutor {
         groups.isEmpty()
             ? CompletableFuture.completedFuture(
                 new Outcome(
-                    active,
-                    Collections.nCopies(requests.size(), FoldResult.EMPTY),
-                    List.of(),
-                    state.getView().conflictLog()))
+                    active, Collections.nCopies(requests.size(), FoldResult.EMPTY), List.of()))
             : state.runPinned(view -> foldBatches(view, requests, groups));
     return outcome.thenApply(result -> publishOutcome(requests, result));
   }
@@ -139,7 +132,7 @@ final class FoldExecutor {
   private static Outcome insertChunks(
       StoreView view, List<FoldRequest> requests, List<List<PreparedChunk>> chunksByGroup) {
     Memtable memtable = view.active().getMemtable();
-    ChunkInserter inserter = new ChunkInserter(memtable, view.conflictLog());
+    ChunkInserter inserter = new ChunkInserter(memtable);
     List<FoldResult> results = new ArrayList<>();
     int start = 0;
     for (FoldRequest request : requests) {
@@ -147,14 +140,13 @@ final class FoldExecutor {
       results.add(inserter.insertChunks(concatenateLists(chunksByGroup.subList(start, end))));
       start = end;
     }
-    return new Outcome(
-        memtable.createView(), results, inserter.getConflicts(), inserter.buildConflictLog());
+    return new Outcome(memtable.createView(), results, inserter.getConflicts());
   }
 
   private List<FoldResult> publishOutcome(List<FoldRequest> requests, Outcome outcome) {
     Progress progress =
         requests.stream().map(FoldRequest::progress).reduce(Progress::union).orElseThrow();
-    state.setView(state.getView().addFold(outcome.memtable(), progress, outcome.conflictLog()));
+    state.setView(state.getView().addFold(outcome.memtable(), progress));
     totals = outcome.results().stream().reduce(getTotals(), FoldResult::plus);
     outcome.conflicts().forEach(this::logConflict);
     return outcome.results();

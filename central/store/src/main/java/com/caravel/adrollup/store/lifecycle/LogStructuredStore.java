@@ -2,7 +2,6 @@ package com.caravel.adrollup.store.lifecycle;
 
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
-import com.caravel.adrollup.store.Conflict;
 import com.caravel.adrollup.store.FileSnapshot;
 import com.caravel.adrollup.store.FoldResult;
 import com.caravel.adrollup.store.RepairPlan;
@@ -23,7 +22,6 @@ import com.caravel.adrollup.store.row.Grain;
 import com.caravel.adrollup.store.transfer.CorruptDays;
 import com.caravel.adrollup.store.transfer.PinnedFiles;
 import com.caravel.adrollup.store.transfer.StagedImport;
-import com.caravel.adrollup.store.version.ConflictLog;
 import com.caravel.adrollup.store.version.Contents;
 import com.caravel.adrollup.store.version.Manifest;
 import com.caravel.adrollup.store.version.Partition;
@@ -40,12 +38,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The implementation of {@link ShardStore}: memtables above immutable, compacted segments. */
 public final class LogStructuredStore implements ShardStore {
-  private static final int STATUS_CONFLICT_COUNT = 10;
 
   private final StoreState state;
   private final Set<String> unusableFileNames;
@@ -77,6 +75,7 @@ public final class LogStructuredStore implements ShardStore {
   public static CompletableFuture<ShardStore> open(
       NodeEnvironment environment, ObjectStorage.Factory storageFactory) {
     StoreState state = new StoreState(environment, storageFactory);
+    AtomicBoolean hasConflictFiles = new AtomicBoolean();
     CompletableFuture<Recovery> recovered =
         environment
             .loop()
@@ -86,17 +85,28 @@ public final class LogStructuredStore implements ShardStore {
                   Recovery recovery = Recovery.recoverStore(state.getDirectory());
                   Contents contents = recovery.contents();
                   state.setView(
-                      StoreView.createFlushed(
-                          new Version(contents),
-                          contents.progress(),
-                          ConflictLog.read(environment.disk())));
+                      StoreView.createFlushed(new Version(contents), contents.progress()));
                   Partition.listFiles(contents.partitions()).forEach(DataFile::release);
                   Optional.ofNullable(recovery.corruption()).ifPresent(state::reportCorruption);
+                  hasConflictFiles.set(
+                      !environment.disk().list(ConflictFileMigration.DIRECTORY).isEmpty());
                   return recovery;
                 });
     return recovered
         .thenApply(Recovery::unusableFileNames)
-        .thenApplyAsync(names -> new LogStructuredStore(state, names), environment.loop());
+        .thenApplyAsync(
+            names -> {
+              ShardStore store = new LogStructuredStore(state, names);
+              if (hasConflictFiles.get()) {
+                new PeriodicTask(
+                        state,
+                        "migration of conflict files",
+                        new ConflictFileMigration(store, state)::runStep)
+                    .runStep();
+              }
+              return store;
+            },
+            environment.loop());
   }
 
   @Override
@@ -155,7 +165,7 @@ public final class LogStructuredStore implements ShardStore {
   public StoreStatus getStatus() {
     StoreView view = state.getView();
     Version.Sizes sizes = view.version().getSizes();
-    List<Conflict> conflicts = view.conflictLog().latest();
+    String commitError = state.getCommitError();
     return new StoreStatus(
         sizes.eventCount()
             + view.listMemtables().stream().mapToLong(MemtableView::getEventCount).sum(),
@@ -171,7 +181,7 @@ public final class LogStructuredStore implements ShardStore {
         compactor.getBacklogSize(),
         compactor.getPendingDayCount(),
         foldExecutor.getTotals(),
-        conflicts.subList(Math.max(0, conflicts.size() - STATUS_CONFLICT_COUNT), conflicts.size()),
+        commitError == null ? flusher.getWriteError() : commitError,
         state.getCorruption());
   }
 
@@ -307,9 +317,10 @@ public final class LogStructuredStore implements ShardStore {
   }
 
   @Override
-  public void close() {
-    state.close();
+  public CompletableFuture<Boolean> close() {
+    CompletableFuture<Boolean> closed = state.close();
     scheduler.startWork();
+    return closed;
   }
 
   /** Runs task after earlier such tasks, while no compaction runs. */
@@ -353,8 +364,7 @@ public final class LogStructuredStore implements ShardStore {
                     view.version(),
                     containsLocal
                         ? view.progress().union(contents.progress())
-                        : contents.progress(),
-                    view.conflictLog()))
+                        : contents.progress()))
         .thenCompose(_ -> state.clearCorruption())
         .thenApply(
             _ -> {

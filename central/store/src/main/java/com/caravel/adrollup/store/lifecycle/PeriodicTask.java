@@ -15,7 +15,7 @@ record PeriodicTask(StoreState state, String name, Callable<CompletableFuture<Bo
     state.getLoop().schedule(state.getLimits().flushIntervalMs(), this::runStep);
   }
 
-  private void runStep() {
+  void runStep() {
     if (state.isClosed()) {
       return;
     }

@@ -5,7 +5,6 @@ import com.caravel.adrollup.store.CorruptStoreException;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.archive.Archive;
 import com.caravel.adrollup.store.file.StoreDirectory;
-import com.caravel.adrollup.store.version.ConflictLog;
 import com.caravel.adrollup.store.version.Contents;
 import com.caravel.adrollup.store.version.CorruptionMarker;
 import com.caravel.adrollup.store.version.Manifest;
@@ -21,6 +20,7 @@ import java.io.IOException;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -36,13 +36,16 @@ import org.slf4j.LoggerFactory;
 final class StoreState {
   private static final Logger LOG = LoggerFactory.getLogger(StoreState.class);
 
+  private static final long COMMIT_RETRY_DELAY_MS = 1000;
+
   private final NodeEnvironment environment;
+  private final TrackedLoop loop;
   private final StoreDirectory directory;
   private final Runnable mappingErrorListener = this::recordMappingError;
   private volatile StoreView view =
-      StoreView.createFlushed(
-          new Version(Contents.createEmpty(Progress.EMPTY)), Progress.EMPTY, ConflictLog.EMPTY);
+      StoreView.createFlushed(new Version(Contents.createEmpty(Progress.EMPTY)), Progress.EMPTY);
   private volatile @Nullable String corruption;
+  private volatile @Nullable String commitError;
   private volatile boolean closed;
   private CompletableFuture<?> lastCommit = CompletableFuture.completedFuture(true);
   private CompletableFuture<?> markerWrite = CompletableFuture.completedFuture(true);
@@ -51,16 +54,25 @@ final class StoreState {
 
   StoreState(NodeEnvironment environment, ObjectStorage.Factory storageFactory) {
     this.environment = environment;
+    loop = new TrackedLoop(environment.loop());
+    NodeEnvironment tracked =
+        new NodeEnvironment(
+            environment.nodeName(),
+            loop,
+            environment.clock(),
+            environment.disk(),
+            environment.rpc(),
+            environment.topologyStore(),
+            environment.random());
     directory =
-        new StoreDirectory(
-            environment, new Archive(environment, storageFactory), this::reportCorruption);
+        new StoreDirectory(tracked, new Archive(tracked, storageFactory), this::reportCorruption);
     settings = environment.settings();
     limits = StoreLimits.fromSettings(settings);
     environment.loop().addMappingErrorListener(mappingErrorListener);
   }
 
   EventLoop getLoop() {
-    return environment.loop();
+    return loop;
   }
 
   long getMonotonicMs() {
@@ -113,7 +125,8 @@ final class StoreState {
   /**
    * Durably replaces the contents by the result of change, after all earlier commits. Then
    * publishes the new version together with viewChange, and deletes the files that it no longer
-   * names. A failure halts the node, because the manifest's state is then unknown.
+   * names. A write that fails, as on a full disk, is repeated until it succeeds. Either manifest
+   * may be on the disk meanwhile, so the files of both stay.
    */
   CompletableFuture<?> commitChange(
       UnaryOperator<Contents> change, UnaryOperator<StoreView> viewChange) {
@@ -125,8 +138,7 @@ final class StoreState {
               }
               Contents oldContents = view.version().getContents();
               Version version = new Version(change.apply(oldContents));
-              return getLoop()
-                  .offload(WorkerPool.DISK, () -> writeManifest(oldContents, version.getContents()))
+              return writeManifestWithRetries(oldContents, version.getContents())
                   .thenAccept(
                       unusedNames -> {
                         setView(viewChange.apply(view.withVersion(version)));
@@ -135,6 +147,11 @@ final class StoreState {
             });
     getLoop().haltOnFailure(lastCommit);
     return lastCommit;
+  }
+
+  /** Returns why the manifest cannot be written at present, or null. Thread-safe. */
+  @Nullable String getCommitError() {
+    return commitError;
   }
 
   boolean isClosed() {
@@ -198,12 +215,42 @@ final class StoreState {
     return cleared;
   }
 
-  synchronized void close() {
+  /** Makes the store unusable. The result completes once its tasks have ended. */
+  synchronized CompletableFuture<Boolean> close() {
     if (!closed) {
       closed = true;
-      getLoop().removeMappingErrorListener(mappingErrorListener);
+      environment.loop().removeMappingErrorListener(mappingErrorListener);
       view.version().release();
     }
+    return loop.drainTasks();
+  }
+
+  private CompletableFuture<Set<String>> writeManifestWithRetries(
+      Contents oldContents, Contents newContents) {
+    CompletableFuture<Set<String>> result = new CompletableFuture<>();
+    attemptWrite(() -> writeManifest(oldContents, newContents), result);
+    return result;
+  }
+
+  private void attemptWrite(Callable<Set<String>> write, CompletableFuture<Set<String>> result) {
+    if (closed) {
+      return;
+    }
+    var _ =
+        loop.offload(WorkerPool.DISK, write)
+            .whenComplete(
+                (unusedNames, failure) -> {
+                  if (failure == null) {
+                    commitError = null;
+                    result.complete(unusedNames);
+                  } else if (Futures.unwrap(failure) instanceof IOException cause) {
+                    commitError = cause.toString();
+                    LOG.warn("Cannot write the manifest; retrying: {}", commitError);
+                    loop.schedule(COMMIT_RETRY_DELAY_MS, () -> attemptWrite(write, result));
+                  } else {
+                    result.completeExceptionally(failure);
+                  }
+                });
   }
 
   /** Writes the manifest of newContents, and returns the names that only oldContents has. */

@@ -32,6 +32,7 @@ public final class Memtable {
   private final Dictionary dictionary;
   private final WordArena arena;
   private final SectionRuns runs = new SectionRuns();
+  private final SupersededIndex supersededIndex = new SupersededIndex();
   private RowBuffer[] chunks = new RowBuffer[4];
   private LongBuffer[] chunkKeys = new LongBuffer[4];
   private int chunkCount;
@@ -61,6 +62,10 @@ public final class Memtable {
   /** Returns the position of the row with reference in its chunk. */
   public static int getChunkRow(int reference) {
     return reference & (MAX_CHUNK_ROWS - 1);
+  }
+
+  public SupersededIndex getSupersededIndex() {
+    return supersededIndex;
   }
 
   public Dictionary getDictionary() {
@@ -112,7 +117,7 @@ public final class Memtable {
     chunkKeys[chunkCount] = keys;
     idWordCount = Math.max(idWordCount, rows.getIdWordCount());
     while (3L * (identityCount + rows.getRowCount()) > 2L * slots.length) {
-      growSlots();
+      slots = Slots.growTable(slots);
     }
     return Math.multiplyExact(chunkCount++, MAX_CHUNK_ROWS);
   }
@@ -156,6 +161,13 @@ public final class Memtable {
     eventCount += Sections.getEventWeight(sectionId);
   }
 
+  /** Works like {@link #addRow} for a section of superseded rows, and indexes the row. */
+  public void addSupersededRow(int sectionId, int reference) {
+    addRow(sectionId, reference);
+    LongBuffer keys = chunkKeys[reference >>> CHUNK_ROW_BITS];
+    supersededIndex.addRow(keys.get(keys.capacity() / 2 + getChunkRow(reference)), reference);
+  }
+
   /** Returns an immutable view of the rows added so far. */
   public MemtableView createView() {
     return new MemtableView(
@@ -179,20 +191,5 @@ public final class Memtable {
             Dimension.ADVERTISER, chunk.getTupleCode(chunkRow, DimensionGroup.AD.getIndex()));
     return chunk.hasSameIdentity(chunkRow, rows, row)
         && dictionary.getLong(Dimension.ADVERTISER, advertiserCode) == advertiser;
-  }
-
-  private void growSlots() {
-    long[] grownSlots = new long[2 * slots.length];
-    int mask = grownSlots.length - 1;
-    for (long entry : slots) {
-      if (entry != 0) {
-        int slot = (int) (entry >>> Integer.SIZE) & mask;
-        while (grownSlots[slot] != 0) {
-          slot = (slot + 1) & mask;
-        }
-        grownSlots[slot] = entry;
-      }
-    }
-    slots = grownSlots;
   }
 }

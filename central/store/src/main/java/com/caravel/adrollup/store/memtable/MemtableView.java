@@ -105,16 +105,18 @@ public final class MemtableView {
 
   /** Adds all rows to digests, with the weights of their sections. */
   public void addDigests(DigestAccumulator digests) {
-    int[] weights = sections.listSections().map(Sections::getRowWeight).toArray();
+    int[] sectionIds = sections.listSections().toArray();
     sections.forEachRun(
         (sectionIndex, reference, count) -> {
           LongBuffer keys = chunkKeys[reference >>> Memtable.CHUNK_ROW_BITS];
+          RowBuffer rows = Memtable.getChunk(chunks, reference);
           int firstRow = Memtable.getChunkRow(reference);
           for (int row = firstRow; row < firstRow + count; row++) {
             digests.addRow(
                 keys.get(row) >> RowBuffer.KEY_HASH_BITS,
                 keys.get(keys.capacity() / 2 + row),
-                weights[sectionIndex]);
+                rows.getSavedAtMs(row),
+                sectionIds[sectionIndex]);
           }
         });
   }

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.memtable;
 
+import com.caravel.adrollup.store.row.Sections;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -95,14 +96,12 @@ final class SectionRuns {
   }
 
   private void startRun(int sectionId, int reference) {
-    if (sectionId >= indexTable.length || indexTable[sectionId] == 0) {
-      addSection(sectionId);
-    }
+
     if (runsEnd == runs.length) {
       runs = Arrays.copyOf(runs, 2 * runsEnd);
     }
     openSectionId = sectionId;
-    openSectionIndex = indexTable[sectionId] - 1;
+    openSectionIndex = findOrAddSection(sectionId);
     runs[runsEnd] = reference;
     runs[runsEnd + 2] = lastRuns[openSectionIndex];
     runs[runsEnd + 3] = openSectionIndex;
@@ -110,10 +109,22 @@ final class SectionRuns {
     runsEnd += RUN_INTS;
   }
 
-  private void addSection(int sectionId) {
+  private int findOrAddSection(int sectionId) {
+    if (Sections.isRetimed(sectionId) || Sections.isSuperseded(sectionId)) {
+      // These ids are too large for indexTable.
+      Integer index = indexesById.get(sectionId);
+      return index == null ? addSection(sectionId) : index;
+    }
     if (sectionId >= indexTable.length) {
       indexTable = Arrays.copyOf(indexTable, 2 * sectionId + 1);
     }
+    if (indexTable[sectionId] == 0) {
+      indexTable[sectionId] = addSection(sectionId) + 1;
+    }
+    return indexTable[sectionId] - 1;
+  }
+
+  private int addSection(int sectionId) {
     if (sectionCount == sectionIds.length) {
       sectionIds = Arrays.copyOf(sectionIds, 2 * sectionCount);
       lastRuns = Arrays.copyOf(lastRuns, 2 * sectionCount);
@@ -122,6 +133,6 @@ final class SectionRuns {
     sectionIds[sectionCount] = sectionId;
     lastRuns[sectionCount] = -1;
     indexesById.put(sectionId, sectionCount);
-    indexTable[sectionId] = ++sectionCount;
+    return sectionCount++;
   }
 }

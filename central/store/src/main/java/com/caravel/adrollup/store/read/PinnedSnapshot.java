@@ -1,6 +1,5 @@
 package com.caravel.adrollup.store.read;
 
-import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.store.BodyProbes;
 import com.caravel.adrollup.store.ExportRequest;
@@ -24,7 +23,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link StoreSnapshot} that owns one reference to its view's version. */
@@ -57,11 +55,6 @@ public final class PinnedSnapshot implements StoreSnapshot {
   }
 
   @Override
-  public Stream<EventBatch> streamConflicts() {
-    return view.conflictLog().streamBatches();
-  }
-
-  @Override
   public List<Scan> planScans(ScanRequest request) {
     return ScanPlanner.planScans(view, request);
   }
@@ -80,7 +73,12 @@ public final class PinnedSnapshot implements StoreSnapshot {
 
   @Override
   public void visitHashes(ExportRequest request, Consumer<RowHashes> visitor) {
-    ViewExport.visitHashes(view, request, visitor);
+    ViewExport.visitHashes(view, request, BodySelection.WINNERS, visitor);
+  }
+
+  @Override
+  public void visitSupersededHashes(ExportRequest request, Consumer<RowHashes> visitor) {
+    ViewExport.visitHashes(view, request, BodySelection.SUPERSEDED, visitor);
   }
 
   @Override
@@ -100,7 +98,17 @@ public final class PinnedSnapshot implements StoreSnapshot {
 
   @Override
   public RowExport exportRows(ExportRequest request, @Nullable RowFilter filter) {
-    return new ViewExport(view, request, filter);
+    return new ViewExport(view, request, BodySelection.WINNERS, filter);
+  }
+
+  @Override
+  public RowExport exportAllBodies(ExportRequest request) {
+    return new ViewExport(view, request, BodySelection.ALL, null);
+  }
+
+  @Override
+  public RowExport exportHistories(ExportRequest request, @Nullable RowFilter filter) {
+    return new ViewExport(view, request, BodySelection.HISTORIES, filter);
   }
 
   @Override

@@ -5,9 +5,13 @@ import com.caravel.adrollup.store.RowHashes;
 import java.util.stream.LongStream;
 
 /**
- * Counts the stored rows, less their retractions, that have the hash of each of {@link BodyProbes}.
+ * Counts the stored rows, less their retractions, that have the body of each of {@link BodyProbes}
+ * and were saved at the same time or shortly before.
  */
 final class ProbeCounts {
+  /** Twice the longest time by which a row may precede its probe, which is about 17 minutes. */
+  private static final long MAX_HASH_DISTANCE = 1 << 21;
+
   private final BodyProbes probes;
   private final long[] timesMs;
 
@@ -66,10 +70,16 @@ final class ProbeCounts {
 
   /** Adds weight to the count of each row that has a probe. */
   void countRows(RowHashes rows, int weight) {
-    long[] hashes = rows.getBodyHashes();
+    int mask = keys.length - 1;
     for (int row = 0; row < rows.getRowCount(); row++) {
-      int slot = findSlot(hashes[row]);
-      if (keys[slot] != 0) {
+      long key = rows.getProbeHash(row) | 1;
+      // The rare carry into the upper half only makes a probe seem absent.
+      for (int slot = (int) (key >>> Integer.SIZE) & mask;
+          keys[slot] != 0;
+          slot = (slot + 1) & mask) {
+        if (Long.compareUnsigned(keys[slot] - key, MAX_HASH_DISTANCE) > 0) {
+          continue;
+        }
         int oldCount = rowCounts[slot];
         rowCounts[slot] = oldCount + weight;
         absentCount += (oldCount > 0 ? 1 : 0) - (oldCount + weight > 0 ? 1 : 0);

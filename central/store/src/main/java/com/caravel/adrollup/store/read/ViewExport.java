@@ -21,17 +21,18 @@ import com.caravel.adrollup.store.version.Partition;
 import com.caravel.adrollup.store.version.StoreView;
 import com.caravel.adrollup.store.version.Version;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Exports the winning rows of a view by merging its segments and memtables, one day at a time. */
+/** Exports the rows of a view by merging its segments and memtables, one day at a time. */
 final class ViewExport implements RowExport {
   private static final long MAX_BATCH_BYTES = 12 << 20;
   private static final int MAX_FILTERED_BLOCK_COUNT = 128;
@@ -39,12 +40,16 @@ final class ViewExport implements RowExport {
   private final Version version;
   private final Retention retention;
   private final ExportRequest request;
+  private final BodySelection selection;
   private final @Nullable RowFilter filter;
   private final List<RowRun> memtableRuns = new ArrayList<>();
   private final EventBatchBuilder builder = new EventBatchBuilder();
 
   /** The current day's runs of the advertisers that are not started yet. */
   private final SequencedMap<Long, List<RowRun>> runsByAdvertiser;
+
+  /** The remaining runs of the current advertiser. */
+  private Iterator<List<RowRun>> windows = Collections.emptyIterator();
 
   private long nextDayFromMs;
   private @Nullable AdvertiserRows current;
@@ -53,18 +58,21 @@ final class ViewExport implements RowExport {
   private record AdvertiserRows(
       long advertiser, Dictionary dictionary, RowDifference rows, RowBuffer block) {}
 
-  ViewExport(StoreView view, ExportRequest request, @Nullable RowFilter filter) {
-    this(view, request, filter, new TreeMap<>());
+  ViewExport(
+      StoreView view, ExportRequest request, BodySelection selection, @Nullable RowFilter filter) {
+    this(view, request, selection, filter, new TreeMap<>());
   }
 
   private ViewExport(
       StoreView view,
       ExportRequest request,
+      BodySelection selection,
       @Nullable RowFilter filter,
       SequencedMap<Long, List<RowRun>> runsByAdvertiser) {
     this.runsByAdvertiser = runsByAdvertiser;
     this.filter = filter;
     this.request = request;
+    this.selection = selection;
     version = view.version();
     retention = view.progress().retention();
     nextDayFromMs = Math.max(request.fromMs(), retention.rawFloorMs());
@@ -95,8 +103,9 @@ final class ViewExport implements RowExport {
   }
 
   /** Visits advertisers in the order of their sections, so that every file is read sequentially. */
-  static void visitHashes(StoreView view, ExportRequest request, Consumer<RowHashes> visitor) {
-    ViewExport export = new ViewExport(view, request, null, new LinkedHashMap<>());
+  static void visitHashes(
+      StoreView view, ExportRequest request, BodySelection selection, Consumer<RowHashes> visitor) {
+    ViewExport export = new ViewExport(view, request, selection, null, new LinkedHashMap<>());
     RowHashes hashes = new RowHashes();
     for (AdvertiserRows source = export.readBlock(Table.BLOCK_ROW_COUNT);
         source != null;
@@ -109,7 +118,7 @@ final class ViewExport implements RowExport {
   /** Reads the next rows into the block of the result, which is null after the last row. */
   private @Nullable AdvertiserRows readBlock(int maxRowCount) {
     while (current == null || !current.rows().readRows(current.block(), maxRowCount)) {
-      if (!startNextAdvertiser()) {
+      if (!startNextWindow()) {
         return null;
       }
     }
@@ -140,27 +149,28 @@ final class ViewExport implements RowExport {
                 advertiser, block.getTypeCode(row), block.getTimeMs(row), id, 0, id.length));
   }
 
-  private boolean startNextAdvertiser() {
-    while (runsByAdvertiser.isEmpty()) {
-      if (!loadNextDay()) {
+  private boolean startNextWindow() {
+    while (!windows.hasNext()) {
+      if (!runsByAdvertiser.isEmpty()) {
+        windows = selection.selectWindows(runsByAdvertiser.pollFirstEntry().getValue());
+      } else if (!loadNextDay()) {
         return false;
       }
     }
-    Map.Entry<Long, List<RowRun>> entry = runsByAdvertiser.pollFirstEntry();
-    List<RowRun> runs = entry.getValue();
+    List<RowRun> runs = windows.next();
+    long advertiser = runs.getFirst().getAdvertiser();
     List<Dictionary> generations =
         runs.stream().map(run -> run.source().getDictionary()).distinct().toList();
     Dictionary dictionary = generations.size() == 1 ? generations.getFirst() : new Dictionary();
-    List<RowRun> retractions =
-        runs.stream().filter(run -> Sections.isRetraction(run.sectionId())).toList();
-    List<RowRun> rows =
-        runs.stream().filter(run -> !Sections.isRetraction(run.sectionId())).toList();
+    List<RowRun> retractions = RowRun.selectRuns(runs, Sections::isRetraction);
+    List<RowRun> rows = RowRun.selectRuns(runs, id -> !Sections.isRetraction(id));
     int idWordCount = RowRun.getMaxIdWordCount(runs);
     current =
         new AdvertiserRows(
-            entry.getKey(),
+            advertiser,
             dictionary,
-            new RowDifference(rows, retractions, entry.getKey(), dictionary, idWordCount),
+            new RowDifference(
+                rows, retractions, RowDifference.Part.ALL, advertiser, dictionary, idWordCount),
             new RowBuffer(idWordCount, 0));
     return true;
   }

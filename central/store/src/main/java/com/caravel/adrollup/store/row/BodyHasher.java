@@ -2,13 +2,18 @@ package com.caravel.adrollup.store.row;
 
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.store.column.LittleEndian;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.dictionary.GroupDictionary;
 import java.lang.foreign.MemorySegment;
+import java.nio.charset.StandardCharsets;
 import java.util.stream.IntStream;
 
-/** Computes a 64-bit hash of all fields of a row, which does not depend on dictionary codes. */
+/**
+ * Computes 64-bit hashes of rows, which do not depend on dictionary codes. A body hash covers every
+ * field but the time of saving.
+ */
 public final class BodyHasher {
   private BodyHasher() {}
 
@@ -19,6 +24,32 @@ public final class BodyHasher {
           rows, dictionary.getGroup(group).getTupleHashes(), group.getIndex(), hashes);
     }
     addHeadersAndAmounts(rows, hashes);
+    addReasons(rows, dictionary, hashes);
+  }
+
+  /**
+   * Returns what a row adds to its hour's digest. For a winner without a time of saving, that is
+   * its body hash.
+   */
+  public static long computeDigestTerm(long bodyHash, long savedAtMs, boolean isSuperseded) {
+    long term = savedAtMs == Event.UNKNOWN_SAVE_TIME ? bodyHash : addField(bodyHash, savedAtMs);
+    return isSuperseded ? addField(term, -1) : term;
+  }
+
+  /** The last step of {@link #hashRows}, which changes only the hashes of rows with a reason. */
+  public static void addReasons(RowBuffer rows, Dictionary dictionary, long[] hashes) {
+    MemorySegment reasonHashes = dictionary.getReasons().getTupleHashes();
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      int code = rows.getReasonCode(row);
+      if (code != 0) {
+        hashes[row] =
+            addField(hashes[row], reasonHashes.getAtIndex(LittleEndian.LONG_LAYOUT, code - 1L));
+      }
+    }
+  }
+
+  private static long addField(long hash, long value) {
+    return RowBuffer.mixHash(RowBuffer.mixHash(hash, value), 0);
   }
 
   /** Returns the body hash of each row of batch. */
@@ -32,6 +63,12 @@ public final class BodyHasher {
     addTupleHashes(
         batch, 0, hashTuples(batch), IntStream.range(0, hashes.length).toArray(), hashes);
     addHeadersAndAmounts(rows, hashes);
+    for (int row = 0; batch.hasReasons() && row < hashes.length; row++) {
+      byte[] reason = batch.getReason(row).getBytes(StandardCharsets.UTF_8);
+      if (reason.length > 0) {
+        hashes[row] = addField(hashes[row], GroupDictionary.hashTuple(reason));
+      }
+    }
     return hashes;
   }
 
@@ -45,7 +82,7 @@ public final class BodyHasher {
   }
 
   /**
-   * The first half of {@link #hashRows}, without a dictionary: adds the tuples of row (startRow +
+   * The first step of {@link #hashRows}, without a dictionary: adds the tuples of row (startRow +
    * i) of batch to hashes[targetRows[i]].
    */
   public static void addTupleHashes(
@@ -74,11 +111,11 @@ public final class BodyHasher {
     }
   }
 
-  /** The second half of {@link #hashRows}. */
+  /** The second step of {@link #hashRows}. */
   public static void addHeadersAndAmounts(RowBuffer rows, long[] hashes) {
     int rowCount = rows.getRowCount();
     for (int row = 0; row < rowCount; row++) {
-      long hash = RowBuffer.mixHash(hashes[row], rows.getWord(row, RowBuffer.HEADER_WORD));
+      long hash = RowBuffer.mixHash(hashes[row], rows.getHeaderWithoutReason(row));
       hash = RowBuffer.mixHash(hash, rows.getWord(row, RowBuffer.COST_WORD));
       hashes[row] =
           RowBuffer.mixHash(RowBuffer.mixHash(hash, rows.getWord(row, RowBuffer.REVENUE_WORD)), 0);

@@ -44,9 +44,14 @@ public final class DigestAccumulator {
     this.boundariesMs = boundariesMs;
   }
 
-  /** Adds one row with a weight of 1 or -1. */
-  public void addRow(long timeMs, long bodyHash, int weight) {
-    addSums(timeMs, weight, weight * bodyHash);
+  /** Adds one row of a section, or subtracts it if it is a retraction. */
+  public void addRow(long timeMs, long bodyHash, long savedAtMs, int sectionId) {
+    int weight = Sections.getRowWeight(sectionId);
+    boolean isSuperseded = Sections.isSuperseded(sectionId);
+    addSums(
+        timeMs,
+        isSuperseded ? 0 : weight,
+        weight * BodyHasher.computeDigestTerm(bodyHash, savedAtMs, isSuperseded));
   }
 
   public void addDigests(List<HourDigest> digests) {
@@ -54,42 +59,38 @@ public final class DigestAccumulator {
   }
 
   /**
-   * Adds rows, which ascend in time, with a weight of 1 or -1.
+   * Adds rows of a section, which ascend in time.
    *
    * @param hashes the rows' identity hashes, which are overwritten
    */
-  public void addRows(RowBuffer rows, long[] hashes, Dictionary dictionary, int weight) {
+  public void addRows(RowBuffer rows, long[] hashes, Dictionary dictionary, int sectionId) {
     int rowCount = rows.getRowCount();
     BodyHasher.hashRows(rows, dictionary, hashes);
     for (int row = 0; row < rowCount; row++) {
-      addRow(rows.getTimeMs(row), hashes[row], weight);
+      addRow(rows.getTimeMs(row), hashes[row], rows.getSavedAtMs(row), sectionId);
     }
   }
 
   /** Adds all rows of runs, with the weights of their sections. */
   public void addRuns(List<RowRun> runs) {
-    addWeightedRuns(runs, 1);
-  }
-
-  /** Reverses {@link #addRuns}. */
-  public void subtractRuns(List<RowRun> runs) {
-    addWeightedRuns(runs, -1);
-  }
-
-  private void addWeightedRuns(List<RowRun> runs, int weight) {
     RowBuffer block = new RowBuffer(RowRun.getMaxIdWordCount(runs), 0);
     long[] hashes = new long[Table.BLOCK_ROW_COUNT];
     for (RowRun run : runs) {
       for (int row = run.startRow(); row < run.endRow(); row += block.getRowCount()) {
         run.source().readRows(row, Math.min(Table.BLOCK_ROW_COUNT, run.endRow() - row), block);
         block.computeIdentityHashes(run.getAdvertiser(), hashes);
-        addRows(
-            block,
-            hashes,
-            run.source().getDictionary(),
-            weight * Sections.getRowWeight(run.sectionId()));
+        addRows(block, hashes, run.source().getDictionary(), run.sectionId());
       }
     }
+  }
+
+  /** Reverses {@link #addRuns}. */
+  public void subtractRuns(List<RowRun> runs) {
+    DigestAccumulator subtracted = new DigestAccumulator();
+    subtracted.addRuns(runs);
+    subtracted
+        .getDigests()
+        .forEach(digest -> addSums(digest.hourStartMs(), -digest.rowCount(), -digest.digest()));
   }
 
   /** Returns the digests that are not empty, in ascending order. */

@@ -4,19 +4,21 @@ import java.nio.LongBuffer;
 import java.util.Arrays;
 
 /**
- * Dictionary-coded rows in one row-major array. A row with an id of up to 16 bytes takes 64 bytes,
- * so reading a random row costs about one cache miss.
+ * Dictionary-coded rows in one row-major array. A row with an id of up to 16 bytes takes 72 bytes,
+ * which are two adjacent cache lines.
  *
- * <p>The words of a row are: time; header; cost; revenue; two pairs of tuple codes; and the id's
- * payload as big-endian integers of up to 8 bytes, followed by zeros. The header holds, from bit 0,
- * the type (2 bits), the id's tag (3), the payload's length (7), the void flag and the revision.
+ * <p>The words of a row are: time; header; cost; revenue; two pairs of tuple codes; time of saving;
+ * and the id's payload as big-endian integers of up to 8 bytes, followed by zeros. The header
+ * holds, from bit 0, the type (2 bits), the id's tag (3), the payload's length (7), the void flag,
+ * the revision (16), three bits that are reserved for more types, and the reason's code (32).
  */
 public final class RowBuffer {
   public static final int TIME_WORD = 0;
   public static final int HEADER_WORD = 1;
   public static final int COST_WORD = 2;
   public static final int REVENUE_WORD = 3;
-  public static final int FIRST_ID_WORD = 6;
+  public static final int SAVED_TIME_WORD = 6;
+  public static final int FIRST_ID_WORD = 7;
   public static final int TYPE_BITS = 2;
   public static final int TYPE_MASK = (1 << TYPE_BITS) - 1;
 
@@ -109,7 +111,24 @@ public final class RowBuffer {
   }
 
   public int getRevision(int row) {
-    return (int) (getWord(row, HEADER_WORD) >>> REVISION_SHIFT);
+    return (int) getWord(row, HEADER_WORD) >>> REVISION_SHIFT;
+  }
+
+  public long getSavedAtMs(int row) {
+    return getWord(row, SAVED_TIME_WORD);
+  }
+
+  /** Returns the result of {@code Dictionary.internReason} for the row's reason. */
+  public int getReasonCode(int row) {
+    return (int) (getWord(row, HEADER_WORD) >>> Integer.SIZE);
+  }
+
+  long getHeaderWithoutReason(int row) {
+    return getWord(row, HEADER_WORD) & 0xFFFFFFFFL;
+  }
+
+  public void setReasonCode(int row, int code) {
+    setWord(row, HEADER_WORD, getHeaderWithoutReason(row) | ((long) code << Integer.SIZE));
   }
 
   public boolean isVoid(int row) {
@@ -164,13 +183,13 @@ public final class RowBuffer {
     long headerDifference = getWord(row, HEADER_WORD) ^ other.getWord(otherRow, HEADER_WORD);
     return getTimeMs(row) == other.getTimeMs(otherRow)
         && (headerDifference & IDENTITY_HEADER_MASK) == 0
-        && hasSameWords(row, FIRST_ID_WORD, other, otherRow);
+        && hasSameId(row, other, otherRow);
   }
 
-  /** Returns whether two rows of one dictionary are equal in every field. */
+  /** Returns whether two rows of one dictionary differ at most in their times of saving. */
   public boolean hasSameBody(int row, RowBuffer other, int otherRow) {
-    return getWord(row, HEADER_WORD) == other.getWord(otherRow, HEADER_WORD)
-        && hasSameWords(row, 0, other, otherRow);
+    return hasSameWords(row, 0, SAVED_TIME_WORD, other, otherRow)
+        && hasSameId(row, other, otherRow);
   }
 
   /** Appends count rows of source from startRow. Their ids must fit this buffer's id words. */
@@ -178,6 +197,11 @@ public final class RowBuffer {
     int targetRow = rowCount;
     setRowCount(rowCount + count);
     setRows(targetRow, source, startRow, count);
+  }
+
+  /** Removes a row by moving the last row to its position. */
+  public void removeRow(int row) {
+    setRows(row, this, --rowCount, 1);
   }
 
   /** Overwrites count rows from targetRow with those of source from startRow. */
@@ -209,8 +233,12 @@ public final class RowBuffer {
     return (getIdLength(row) + Long.BYTES - 1) >>> 3;
   }
 
-  private boolean hasSameWords(int row, int startWord, RowBuffer other, int otherRow) {
-    int endWord = FIRST_ID_WORD + getUsedIdWordCount(row);
+  private boolean hasSameId(int row, RowBuffer other, int otherRow) {
+    return hasSameWords(
+        row, FIRST_ID_WORD, FIRST_ID_WORD + getUsedIdWordCount(row), other, otherRow);
+  }
+
+  private boolean hasSameWords(int row, int startWord, int endWord, RowBuffer other, int otherRow) {
     int rowOffset = offset + row * stride;
     int otherOffset = other.offset + otherRow * other.stride;
     return Arrays.equals(

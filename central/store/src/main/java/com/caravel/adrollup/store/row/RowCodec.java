@@ -26,6 +26,7 @@ public final class RowCodec {
 
   /**
    * Encodes row (startRow + i) of batch as row targetRows[i] of target, which must be zeroed.
+   * Leaves out the reasons.
    *
    * @param storeCodes for each group index, the store's code of each of the batch's tuple codes
    */
@@ -35,6 +36,7 @@ public final class RowCodec {
     long[] timesMs = batch.getEventTimesMs();
     long[] costs = batch.getCostMicros();
     long[] revenues = batch.getRevenueMicros();
+    long[] savedTimesMs = batch.getSavedTimesMs();
     int[] adCodes = batch.getCodes(DimensionGroup.AD);
     int[] inventoryCodes = batch.getCodes(DimensionGroup.INVENTORY);
     int[] geoCodes = batch.getCodes(DimensionGroup.GEO);
@@ -45,6 +47,7 @@ public final class RowCodec {
       target.setWord(row, RowBuffer.TIME_WORD, timesMs[batchRow]);
       target.setWord(row, RowBuffer.COST_WORD, costs[batchRow]);
       target.setWord(row, RowBuffer.REVENUE_WORD, revenues[batchRow]);
+      target.setWord(row, RowBuffer.SAVED_TIME_WORD, savedTimesMs[batchRow]);
       target.setTupleCodes(
           row,
           storeCodes[0][adCodes[batchRow]],
@@ -76,6 +79,8 @@ public final class RowCodec {
       byte[] tuple = dictionary.getGroup(group).getTuple(rows.getTupleCode(row, group.getIndex()));
       target.setTuple(group, tuple, 0, tuple.length);
     }
+    target.setReason(dictionary.getReason(rows.getReasonCode(row)));
+    target.setSavedAtMs(rows.getSavedAtMs(row));
     target.finishRow(
         rows.getTimeMs(row),
         rows.getTypeCode(row),
@@ -111,6 +116,9 @@ public final class RowCodec {
   public static void recodeRows(RowBuffer rows, Dictionary source, Dictionary target) {
     if (source == target) {
       return;
+    }
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      rows.setReasonCode(row, target.internReason(source.getReason(rows.getReasonCode(row))));
     }
     for (DimensionGroup group : DimensionGroup.ALL) {
       for (int row = 0; row < rows.getRowCount(); row++) {

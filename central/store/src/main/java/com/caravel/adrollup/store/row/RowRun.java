@@ -2,6 +2,7 @@ package com.caravel.adrollup.store.row;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /** The rows [startRow, endRow) of source, which belong to one section. */
 public record RowRun(SortedRows source, int sectionId, int startRow, int endRow) {
@@ -28,6 +29,11 @@ public record RowRun(SortedRows source, int sectionId, int startRow, int endRow)
       }
     }
     return firstMs;
+  }
+
+  /** Returns the runs whose section ids meet condition. */
+  public static List<RowRun> selectRuns(List<RowRun> runs, IntPredicate condition) {
+    return runs.stream().filter(run -> condition.test(run.sectionId)).toList();
   }
 
   public static long countRows(List<RowRun> runs) {

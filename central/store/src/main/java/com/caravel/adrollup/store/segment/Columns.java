@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.segment;
 
+import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.store.column.Table;
 
@@ -28,4 +29,17 @@ public final class Columns {
   static final int FIRST_ID_WORD = 9;
 
   private Columns() {}
+
+  /**
+   * Returns the stored form of a time of saving: 0 if it is unknown, and otherwise the delay after
+   * the event time, plus 1 unless it is negative. Delays need few bits.
+   */
+  static long encodeSavedTime(long savedAtMs, long eventTimeMs) {
+    long delayMs = savedAtMs - eventTimeMs;
+    return savedAtMs == Event.UNKNOWN_SAVE_TIME ? 0 : delayMs < 0 ? delayMs : delayMs + 1;
+  }
+
+  static long decodeSavedTime(long value, long eventTimeMs) {
+    return value == 0 ? Event.UNKNOWN_SAVE_TIME : eventTimeMs + (value < 0 ? value : value - 1);
+  }
 }

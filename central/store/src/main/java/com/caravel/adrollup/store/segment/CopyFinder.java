@@ -14,6 +14,7 @@ public final class CopyFinder {
   private static final int INTERPOLATED_PROBE_COUNT = 6;
 
   private final EventTable source;
+  private final SegmentMetadata metadata;
   private final ReadBuffers buffers;
   private final long advertiser;
   private final int startRow;
@@ -30,7 +31,7 @@ public final class CopyFinder {
 
   CopyFinder(
       EventTable source,
-      int idWordCount,
+      SegmentMetadata metadata,
       ReadBuffers buffers,
       long advertiser,
       int startRow,
@@ -40,20 +41,27 @@ public final class CopyFinder {
     this.advertiser = advertiser;
     this.startRow = startRow;
     this.endRow = endRow;
-    stored = new RowBuffer(idWordCount, 1);
+    this.metadata = metadata;
+    stored = new RowBuffer(metadata.getIdWordCount(), 1);
     stored.setRowCount(1);
   }
 
   /** Appends to target the rows with the identity of a candidate, whose sort key is key. */
   public void findCopies(RowBuffer candidates, int candidateRow, long key, RowBuffer target) {
-    if (candidates.getTimeMs(candidateRow) != timeMs) {
-      seekTime(candidates.getTimeMs(candidateRow));
-    }
+
     for (int row = findKey(key); row < timeEndRow && readSortKey(row) == key; row++) {
       if (stored.hasSameIdentity(0, candidates, candidateRow)) {
-        readAmountsAndCodes(row);
+        readRemainingFields(row);
         target.appendRows(stored, 0, 1);
       }
+    }
+  }
+
+  /** Appends to target all rows whose sort key is key. */
+  public void findRows(long key, RowBuffer target) {
+    for (int row = findKey(key); row < timeEndRow && readSortKey(row) == key; row++) {
+      readRemainingFields(row);
+      target.appendRows(stored, 0, 1);
     }
   }
 
@@ -90,6 +98,9 @@ public final class CopyFinder {
 
   /** Returns the first row of the current time that has key, or any of them if none has it. */
   private int findKey(long key) {
+    if (key >> RowBuffer.KEY_HASH_BITS != timeMs) {
+      seekTime(key >> RowBuffer.KEY_HASH_BITS);
+    }
     int low = timeStartRow;
     int high = timeEndRow - 1;
     long lowKey = RowBuffer.createSortKey(timeMs, 0);
@@ -130,7 +141,13 @@ public final class CopyFinder {
     return storedKey;
   }
 
-  private void readAmountsAndCodes(int row) {
+  private void readRemainingFields(int row) {
+    if (metadata.hasSavedTimes()) {
+      stored.setWord(
+          0,
+          RowBuffer.SAVED_TIME_WORD,
+          Columns.decodeSavedTime(readValue(metadata.savedTimeColumn(), row), timeMs));
+    }
     stored.setWord(0, RowBuffer.COST_WORD, readValue(Columns.COST, row));
     stored.setWord(0, RowBuffer.REVENUE_WORD, readValue(Columns.REVENUE, row));
     for (int groupIndex = 0; groupIndex < DimensionGroup.COUNT; groupIndex++) {

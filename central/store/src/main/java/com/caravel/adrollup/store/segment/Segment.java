@@ -141,7 +141,7 @@ public final class Segment {
 
   /** Works like {@link #createRuns(Long)}, with runs that read through buffers. */
   public List<RowRun> createRuns(@Nullable Long advertiser, ReadBuffers buffers) {
-    SortedRows reader = new SortedSegmentRows(rows, getIdWordCount(), buffers);
+    SortedRows reader = new SortedSegmentRows(rows, metadata, buffers);
     IntStream sectionIds =
         advertiser == null
             ? listSections(buffers)
@@ -158,20 +158,33 @@ public final class Segment {
     return runs;
   }
 
-  /** Returns a finder for the live rows of advertiser and one for its void rows, if it has any. */
+  /** Returns a finder for each section that has present or former winners of advertiser. */
   public List<CopyFinder> createFinders(ReadBuffers buffers, long advertiser) {
     int advertiserCode = getDictionary().findValueCode(Dimension.ADVERTISER, advertiser);
-    List<CopyFinder> finders = new ArrayList<>(2);
-    for (int sectionId :
-        new int[] {
-          Sections.getLiveSection(advertiserCode), Sections.getSection(advertiserCode, true)
-        }) {
+    return createSectionFinders(
+        buffers,
+        advertiser,
+        Sections.getLiveSection(advertiserCode),
+        Sections.getSection(advertiserCode, true),
+        Sections.getRetimedSection(advertiserCode));
+  }
+
+  /** Returns a finder for the superseded rows of advertiser, if it has any. */
+  public List<CopyFinder> createSupersededFinders(ReadBuffers buffers, long advertiser) {
+    int advertiserCode = getDictionary().findValueCode(Dimension.ADVERTISER, advertiser);
+    return createSectionFinders(buffers, advertiser, Sections.getSupersededSection(advertiserCode));
+  }
+
+  private List<CopyFinder> createSectionFinders(
+      ReadBuffers buffers, long advertiser, int... sectionIds) {
+    List<CopyFinder> finders = new ArrayList<>(sectionIds.length);
+    for (int sectionId : sectionIds) {
       int entry = findSection(buffers, sectionId);
       if (entry >= 0) {
         finders.add(
             new CopyFinder(
                 rows,
-                getIdWordCount(),
+                metadata,
                 buffers,
                 advertiser,
                 getFirstRow(buffers, entry),
@@ -182,7 +195,7 @@ public final class Segment {
   }
 
   public int getIdWordCount() {
-    return metadata.rows().columnCount() - Columns.FIRST_ID_WORD;
+    return metadata.getIdWordCount();
   }
 
   /** Returns the row of sectionId in the section table, or -1. */

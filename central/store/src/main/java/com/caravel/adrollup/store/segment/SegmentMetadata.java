@@ -12,8 +12,11 @@ import org.jspecify.annotations.Nullable;
  * @param sections locates a table with one row per section: its id, first row and row count
  * @param maxTimeMs inclusive
  * @param eventCount live rows minus their retractions
- * @param retractionCount retractions of live and void rows
+ * @param retractionCount retractions of all kinds
  * @param archivedRows the row blocks, unless they are in the file. They then have negative offsets
+ * @param savedTimeColumn the column of the times of saving, which follows the id's words; 0 before
+ *     format version 3. Any further column follows it and is located by a field of its own
+ * @param maxSavedAtMs the latest time of saving of any row
  */
 public record SegmentMetadata(
     TableLocation rows,
@@ -26,7 +29,9 @@ public record SegmentMetadata(
     long eventCount,
     long retractionCount,
     List<HourDigest> digests,
-    @Nullable ArchivedRange archivedRows) {
+    @Nullable ArchivedRange archivedRows,
+    int savedTimeColumn,
+    long maxSavedAtMs) {
   /** Returns the metadata of a file that lacks the first bytes of this one, which are range. */
   public SegmentMetadata withArchivedRows(ArchivedRange range) {
     return new SegmentMetadata(
@@ -40,6 +45,16 @@ public record SegmentMetadata(
         eventCount,
         retractionCount,
         digests,
-        range);
+        range,
+        savedTimeColumn,
+        maxSavedAtMs);
+  }
+
+  boolean hasSavedTimes() {
+    return savedTimeColumn > 0;
+  }
+
+  int getIdWordCount() {
+    return (hasSavedTimes() ? savedTimeColumn : rows.columnCount()) - Columns.FIRST_ID_WORD;
   }
 }

@@ -16,9 +16,12 @@ import com.caravel.adrollup.store.row.RowRun;
 import com.caravel.adrollup.store.row.Sections;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /**
@@ -35,8 +38,10 @@ public final class SegmentWriter {
   private final long[] hashes;
   private final DigestAccumulator digests = new DigestAccumulator();
   private final List<long[]> sectionEntries = new ArrayList<>();
+  private final Set<Integer> groupsWithPairs = new HashSet<>();
   private long minTimeMs = Long.MAX_VALUE;
   private long maxTimeMs = Long.MIN_VALUE;
+  private long maxSavedAtMs;
   private long eventCount;
   private long retractionCount;
 
@@ -46,7 +51,7 @@ public final class SegmentWriter {
     this.dictionary = dictionary;
     long maxRowCount = RowRun.countRows(runs);
     idWordCount = RowRun.getMaxIdWordCount(runs);
-    table = new TableWriter(Columns.FIRST_ID_WORD + idWordCount, maxRowCount);
+    table = new TableWriter(getSavedTimeColumn() + 1, maxRowCount);
     hashes = new long[(int) Math.min(maxRowCount, Table.BLOCK_ROW_COUNT)];
     block = new RowBuffer(idWordCount, hashes.length);
     filter = new FilterBuilder(maxRowCount);
@@ -72,18 +77,15 @@ public final class SegmentWriter {
   }
 
   private SegmentMetadata writeBody(List<RowRun> runs, ByteSink sink) throws IOException {
-    NavigableMap<Integer, List<RowRun>> runsBySection =
+    Map<Integer, List<RowRun>> runsByGroup =
         runs.stream()
-            .collect(Collectors.groupingBy(RowRun::sectionId, TreeMap::new, Collectors.toList()));
+            .collect(Collectors.groupingBy(run -> Sections.getCancellationGroup(run.sectionId())));
+    NavigableSet<Integer> sectionIds = new TreeSet<>();
+    runs.forEach(run -> addOutputSections(run.sectionId(), sectionIds));
     table.startTable(sink);
-    for (int sectionId :
-        runsBySection.keySet().stream().map(Sections::getRetractedSection).distinct().toList()) {
-      int retractionSectionId = Sections.getRetractionSection(sectionId);
-      List<RowRun> rows = runsBySection.getOrDefault(sectionId, List.of());
-      List<RowRun> retractions = runsBySection.getOrDefault(retractionSectionId, List.of());
-      if (writeSection(sectionId, rows, retractions) < RowRun.countRows(retractions)) {
-        writeSection(retractionSectionId, retractions, rows);
-      }
+    for (int sectionId : sectionIds) {
+      writeSection(
+          sectionId, runsByGroup.getOrDefault(Sections.getCancellationGroup(sectionId), List.of()));
     }
     TableLocation rowLocation = table.finishTable();
     TableLocation sectionLocation =
@@ -93,7 +95,7 @@ public final class SegmentWriter {
     return new SegmentMetadata(
         rowLocation,
         sectionLocation,
-        runsBySection.lastKey(),
+        sectionEntries.isEmpty() ? 0 : (int) sectionEntries.getLast()[0],
         filterOffset,
         filter.getWordCount(),
         minTimeMs,
@@ -101,12 +103,50 @@ public final class SegmentWriter {
         eventCount,
         retractionCount,
         digests.getDigests(),
-        /* archivedRows= */ null);
+        /* archivedRows= */ null,
+        getSavedTimeColumn(),
+        maxSavedAtMs);
   }
 
-  /** Writes runs minus subtractedRuns as one section, and returns the number of rows left out. */
-  private long writeSection(int sectionId, List<RowRun> runs, List<RowRun> subtractedRuns)
-      throws IOException {
+  private int getSavedTimeColumn() {
+    return Columns.FIRST_ID_WORD + idWordCount;
+  }
+
+  /**
+   * Adds the sections that an input section can cause. A live row and a retraction of its body with
+   * another time of saving become retimed.
+   */
+  private static void addOutputSections(int inputSectionId, Set<Integer> target) {
+    int group = Sections.getCancellationGroup(inputSectionId);
+    target.add(group);
+    if (Sections.isRetraction(inputSectionId)) {
+      target.add(Sections.getRetractionSection(group));
+      if (Sections.getEventWeight(group) != 0) {
+        int retimedSection = Sections.getRetimedSection(Sections.getAdvertiserCode(group));
+        target.add(retimedSection);
+        target.add(Sections.getRetractionSection(retimedSection));
+      }
+    }
+  }
+
+  /** Writes the rows of one section, given all runs of its cancellation group. */
+  private void writeSection(int sectionId, List<RowRun> groupRuns) throws IOException {
+    int group = Sections.getCancellationGroup(sectionId);
+    if (Sections.isRetimed(sectionId) && !groupsWithPairs.contains(group)) {
+      return;
+    }
+    List<RowRun> runs =
+        RowRun.selectRuns(
+            groupRuns, id -> Sections.isRetraction(id) == Sections.isRetraction(sectionId));
+    List<RowRun> subtractedRuns =
+        RowRun.selectRuns(
+            groupRuns, id -> Sections.isRetraction(id) != Sections.isRetraction(sectionId));
+    RowDifference.Part part =
+        Sections.isRetimed(sectionId)
+            ? RowDifference.Part.PAIRED
+            : Sections.getEventWeight(sectionId) == 0
+                ? RowDifference.Part.ALL
+                : RowDifference.Part.UNPAIRED;
     long advertiser = Sections.getAdvertiser(dictionary, sectionId);
     int firstRow = table.getRowCount();
     if (runs.size() == 1
@@ -115,10 +155,13 @@ public final class SegmentWriter {
       copyRun(runs.getFirst(), sectionId, advertiser);
     } else {
       RowDifference difference =
-          new RowDifference(runs, subtractedRuns, advertiser, dictionary, idWordCount);
+          new RowDifference(runs, subtractedRuns, part, advertiser, dictionary, idWordCount);
       while (difference.readRows(block, table.getFreeRowCount())) {
         indexBlock(sectionId, advertiser);
         appendBlock();
+      }
+      if (difference.hasFoundPairs()) {
+        groupsWithPairs.add(group);
       }
     }
     long rowCount = table.getRowCount() - (long) firstRow;
@@ -127,7 +170,6 @@ public final class SegmentWriter {
       eventCount += Sections.getEventWeight(sectionId) * rowCount;
       retractionCount += Sections.isRetraction(sectionId) ? rowCount : 0;
     }
-    return RowRun.countRows(runs) - rowCount;
   }
 
   private void copyRun(RowRun run, int sectionId, long advertiser) throws IOException {
@@ -145,7 +187,7 @@ public final class SegmentWriter {
     block.computeIdentityHashes(advertiser, hashes);
     filter.addHashes(hashes, count);
     if (computesDigests) {
-      digests.addRows(block, hashes, dictionary, Sections.getRowWeight(sectionId));
+      digests.addRows(block, hashes, dictionary, sectionId);
     }
   }
 
@@ -170,8 +212,12 @@ public final class SegmentWriter {
       }
     }
     long[] typeCodes = table.getColumn(Columns.TYPE);
+    long[] savedTimes = table.getColumn(getSavedTimeColumn());
     long[] headers = table.getColumn(Columns.HEADER);
     for (int row = 0; row < count; row++) {
+      savedTimes[start + row] =
+          Columns.encodeSavedTime(block.getSavedAtMs(row), block.getTimeMs(row));
+      maxSavedAtMs = Math.max(maxSavedAtMs, block.getSavedAtMs(row));
       typeCodes[start + row] = block.getTypeCode(row);
       headers[start + row] = block.getWord(row, RowBuffer.HEADER_WORD) >>> RowBuffer.TYPE_BITS;
     }

@@ -12,14 +12,16 @@ import java.util.Arrays;
 final class SortedSegmentRows implements SortedRows {
   private final EventTable source;
   private final Table table;
+  private final SegmentMetadata metadata;
   private final int idWordCount;
   private final ReadBuffers buffers;
   private long[] words = new long[0];
   private int[][] codes = new int[0][];
 
-  SortedSegmentRows(EventTable source, int idWordCount, ReadBuffers buffers) {
+  SortedSegmentRows(EventTable source, SegmentMetadata metadata, ReadBuffers buffers) {
     this.source = source;
-    this.idWordCount = idWordCount;
+    this.metadata = metadata;
+    idWordCount = metadata.getIdWordCount();
     this.buffers = buffers;
     table = source.table();
   }
@@ -58,6 +60,7 @@ final class SortedSegmentRows implements SortedRows {
     copyColumn(Columns.REVENUE, startRow, target, RowBuffer.REVENUE_WORD);
     copyHeaders(startRow, target);
     copyCodes(startRow, target);
+    copySavedTimes(startRow, target);
     for (int index = 0; index < target.getIdWordCount(); index++) {
       if (index < idWordCount) {
         copyColumn(
@@ -92,6 +95,21 @@ final class SortedSegmentRows implements SortedRows {
     }
     for (int row = 0; row < count; row++) {
       target.setTupleCodes(row, codes[0][row], codes[1][row], codes[2][row], codes[3][row]);
+    }
+  }
+
+  private void copySavedTimes(int startRow, RowBuffer target) {
+    int count = target.getRowCount();
+    if (metadata.hasSavedTimes()) {
+      table.readLongs(buffers, metadata.savedTimeColumn(), startRow, count, words);
+    } else {
+      Arrays.fill(words, 0, count, 0);
+    }
+    for (int row = 0; row < count; row++) {
+      target.setWord(
+          row,
+          RowBuffer.SAVED_TIME_WORD,
+          Columns.decodeSavedTime(words[row], target.getTimeMs(row)));
     }
   }
 }

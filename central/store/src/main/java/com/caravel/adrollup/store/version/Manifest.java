@@ -138,7 +138,7 @@ public record Manifest(
               ? loaded.loadRemainder(directory.getDisk(), entry)
               : DictionaryFile.load(directory.getDisk(), entry));
       if (generations.size() < dictionaries.size()) {
-        generations.getLast().dictionary().spillToDisk(directory);
+        generations.getLast().dictionary().spillIfPossible(directory);
       }
     }
     List<Partition> opened = new ArrayList<>();

@@ -22,11 +22,14 @@ import org.jspecify.annotations.Nullable;
  */
 public record Recovery(
     Contents contents, @Nullable String corruption, List<String> unusableFileNames) {
+  /** The directory in which release 0.1.0 kept conflicts. */
+  public static final String CONFLICT_DIRECTORY_NAME = "conflicts";
+
   /** Startup verifies the newest files up to this size. Reads and scrubs verify the rest. */
   private static final long VERIFIED_BYTES = 256 << 20;
 
   private static final Set<String> STATE_FILE_NAMES =
-      Set.of(Manifest.FILE_NAME, ConflictLog.DIRECTORY_NAME, CorruptionMarker.FILE_NAME);
+      Set.of(Manifest.FILE_NAME, CONFLICT_DIRECTORY_NAME, CorruptionMarker.FILE_NAME);
 
   /** Opens the files that the manifest names, and deletes all others. */
   public static Recovery recoverStore(StoreDirectory directory) throws IOException {

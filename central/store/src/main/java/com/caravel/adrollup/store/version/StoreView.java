@@ -16,22 +16,16 @@ import org.jspecify.annotations.Nullable;
  * @param active the memtable that receives folds
  */
 public record StoreView(
-    Version version,
-    @Nullable MemtableView flushing,
-    MemtableView active,
-    Progress progress,
-    ConflictLog conflictLog) {
+    Version version, @Nullable MemtableView flushing, MemtableView active, Progress progress) {
   /** Creates a view without unflushed rows, which continues the newest dictionary of version. */
-  public static StoreView createFlushed(
-      Version version, Progress progress, ConflictLog conflictLog) {
+  public static StoreView createFlushed(Version version, Progress progress) {
     List<DictionaryFile> dictionaries = version.getContents().dictionaries();
     Dictionary dictionary =
         dictionaries.isEmpty()
                 || progress.retention().hasPurgedAdvertiser(dictionaries.getLast().dictionary())
             ? new Dictionary()
             : dictionaries.getLast().dictionary();
-    return new StoreView(
-        version, null, new Memtable(dictionary, 0).createView(), progress, conflictLog);
+    return new StoreView(version, null, new Memtable(dictionary, 0).createView(), progress);
   }
 
   public List<MemtableView> listMemtables() {
@@ -47,20 +41,14 @@ public record StoreView(
   }
 
   public StoreView withVersion(Version newVersion) {
-    return new StoreView(newVersion, flushing, active, progress, conflictLog);
+    return new StoreView(newVersion, flushing, active, progress);
   }
 
   public StoreView withMemtables(@Nullable MemtableView newFlushing, MemtableView newActive) {
-    return new StoreView(version, newFlushing, newActive, progress, conflictLog);
+    return new StoreView(version, newFlushing, newActive, progress);
   }
 
-  public StoreView addFold(
-      MemtableView newActive, Progress addedProgress, ConflictLog newConflictLog) {
-    return new StoreView(
-        version,
-        flushing,
-        newActive,
-        progress.union(addedProgress),
-        newConflictLog.removePurged(addedProgress.retention()));
+  public StoreView addFold(MemtableView newActive, Progress addedProgress) {
+    return new StoreView(version, flushing, newActive, progress.union(addedProgress));
   }
 }

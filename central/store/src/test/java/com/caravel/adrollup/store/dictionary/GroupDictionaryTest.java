@@ -22,7 +22,8 @@ class GroupDictionaryTest {
   private static final int TABLE_COUNT = 40;
   private static final int NEW_TUPLES_PER_TABLE = 250;
 
-  private final GroupDictionary dictionary = new GroupDictionary(DimensionGroup.INVENTORY);
+  private final GroupDictionary dictionary =
+      new GroupDictionary(DimensionGroup.INVENTORY.getDimensionCount(), false);
 
   /** The tuples share cache lines, are shorter and longer than a line, and make the cache grow. */
   @Test

@@ -104,12 +104,15 @@ public final class ReferenceEvaluator {
         Comparator.comparingInt(Event::revision)
             .thenComparing(Event::isVoid)
             .reversed()
+            .thenComparingLong(Event::savedAtMs)
             .thenComparingLong(Event::costMicros);
     for (String dimension :
         "campaign ad_group creative publisher placement country region device os browser ad_format"
             .split(" ", -1)) {
       order = order.thenComparing(EventFields.getAccessor(dimension), EventFields::compareValues);
     }
-    return order.thenComparingLong(Event::revenueMicros);
+    return order
+        .thenComparingLong(Event::revenueMicros)
+        .thenComparing(Event::reason, EventFields::compareValues);
   }
 }

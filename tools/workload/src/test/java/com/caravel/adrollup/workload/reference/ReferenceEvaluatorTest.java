@@ -27,6 +27,10 @@ class ReferenceEvaluatorTest {
     Event voided = createBuilder("a").setCostMicros(8).setRevision(1).setVoid(true).build();
     assertThat(ReferenceEvaluator.deduplicateEvents(List.of(original, lowerCost)))
         .containsExactly(lowerCost);
+    assertThat(
+            ReferenceEvaluator.deduplicateEvents(
+                List.of(lowerCost.withSavedAtMs(2), original.withSavedAtMs(1))))
+        .containsExactly(original.withSavedAtMs(1));
     assertThat(ReferenceEvaluator.deduplicateEvents(List.of(repriced, lowerCost)))
         .containsExactly(repriced);
     assertThat(ReferenceEvaluator.deduplicateEvents(List.of(repriced, voided)))

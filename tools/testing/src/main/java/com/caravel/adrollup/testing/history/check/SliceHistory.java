@@ -17,9 +17,11 @@ final class SliceHistory {
     final String site;
     final long sentTimeMs;
     final int eventCount;
+    final long maxClockOffsetMs;
     long acknowledgedTimeMs = Long.MAX_VALUE;
 
-    Attempt(String site, long sentTimeMs, int eventCount) {
+    Attempt(String site, long sentTimeMs, int eventCount, long maxClockOffsetMs) {
+      this.maxClockOffsetMs = maxClockOffsetMs;
       this.site = site;
       this.sentTimeMs = sentTimeMs;
       this.eventCount = eventCount;
@@ -34,7 +36,19 @@ final class SliceHistory {
    */
   record Outcomes(Set<Variant> variants, boolean mayBeAbsent) {}
 
-  private record Copy(Variant variant, Attempt attempt) {}
+  private record Copy(Variant variant, Attempt attempt) {
+    /**
+     * Returns whether this copy, once acknowledged, wins against other at any possible times of
+     * saving.
+     */
+    boolean displaces(Copy other) {
+      if (variant.getRevision() != other.variant.getRevision() || attempt == other.attempt) {
+        return variant.getRank() > other.variant.getRank();
+      }
+      return attempt.acknowledgedTimeMs
+          < other.attempt.sentTimeMs - attempt.maxClockOffsetMs - other.attempt.maxClockOffsetMs;
+    }
+  }
 
   final Block block;
   final int index;
@@ -52,20 +66,16 @@ final class SliceHistory {
 
   /** Returns the outcomes for an answer that has watermarks and arrived at answerTimeMs. */
   Outcomes getOutcomes(Map<String, Long> watermarks, long answerTimeMs) {
-    int requiredRank = -1;
-    for (Copy copy : copies) {
-      if (copy.attempt.acknowledgedTimeMs < watermarks.getOrDefault(copy.attempt.site, 0L)) {
-        requiredRank = Math.max(requiredRank, copy.variant.getRank());
-      }
-    }
-    Set<Variant> variants = EnumSet.noneOf(Variant.class);
-    for (Copy copy : copies) {
-      if (copy.attempt.sentTimeMs <= answerTimeMs && copy.variant.getRank() >= requiredRank) {
-        variants.add(copy.variant);
-      }
-    }
+    List<Copy> required =
+        copies.stream()
+            .filter(
+                copy ->
+                    copy.attempt.acknowledgedTimeMs
+                        < watermarks.getOrDefault(copy.attempt.site, 0L))
+            .toList();
+    Set<Variant> variants = findPossibleWinners(required, answerTimeMs);
     boolean mayBeVoid = variants.remove(Variant.VOID);
-    return new Outcomes(variants, mayBeVoid || requiredRank < 0);
+    return new Outcomes(variants, mayBeVoid || required.isEmpty());
   }
 
   /** Returns the request that sent this slice, or null unless there is exactly one. */
@@ -75,9 +85,35 @@ final class SliceHistory {
 
   /** Returns the body that counts once every copy is saved; VOID if none does. */
   Variant getWinner() {
-    return copies.isEmpty()
-        ? Variant.VOID
-        : Collections.max(copies.stream().map(Copy::variant).toList());
+    Set<Variant> winners = findFinalWinners();
+
+    return winners.isEmpty() ? Variant.VOID : Collections.max(winners);
+  }
+
+  /**
+   * Returns whether conflicting requests overlapped, so that the client cannot know which was saved
+   * first.
+   */
+  boolean hasUnknownWinner() {
+    Set<Variant> winners = findFinalWinners();
+    return winners.size() > 1 && Collections.max(winners).getRevision() == 0;
+  }
+
+  private Set<Variant> findFinalWinners() {
+    return findPossibleWinners(
+        copies.stream().filter(copy -> copy.attempt.acknowledgedTimeMs != Long.MAX_VALUE).toList(),
+        Long.MAX_VALUE);
+  }
+
+  private Set<Variant> findPossibleWinners(List<Copy> required, long answerTimeMs) {
+    Set<Variant> variants = EnumSet.noneOf(Variant.class);
+    for (Copy copy : copies) {
+      if (copy.attempt.sentTimeMs <= answerTimeMs
+          && required.stream().noneMatch(other -> other.displaces(copy))) {
+        variants.add(copy.variant);
+      }
+    }
+    return variants;
   }
 
   /** Returns the variants that were sent but never acknowledged. */

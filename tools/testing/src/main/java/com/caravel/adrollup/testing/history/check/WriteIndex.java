@@ -25,6 +25,8 @@ public final class WriteIndex {
   private final NavigableMap<Integer, List<SliceHistory>> slicesByBlock = new TreeMap<>();
   private final NavigableMap<Long, SliceHistory.Attempt> attempts = new TreeMap<>();
 
+  private long maxClockOffsetMs;
+
   private WriteIndex() {}
 
   public static WriteIndex readHistory(Path historyPath) throws IOException {
@@ -41,11 +43,17 @@ public final class WriteIndex {
     return attempts.isEmpty() ? 0 : attempts.lastKey() + 1;
   }
 
-  /** Returns what was sent but never acknowledged, one slice per part. */
-  public List<Part> findUnacknowledgedParts() {
+  /**
+   * Returns what was sent but never acknowledged, and a revision of each slice whose winner is
+   * unknown, one slice per part. Saving them determines the final state.
+   */
+  public List<Part> findFinalParts() {
     List<Part> parts = new ArrayList<>();
     for (List<SliceHistory> slices : getBlocks()) {
       for (SliceHistory slice : slices) {
+        if (slice.hasUnknownWinner()) {
+          parts.add(new Part(slice.block, Variant.REVISION, 1 << slice.index));
+        }
         for (Variant variant : slice.findUnacknowledgedVariants()) {
           parts.add(new Part(slice.block, variant, 1 << slice.index));
         }
@@ -88,7 +96,9 @@ public final class WriteIndex {
   }
 
   private void addEntry(HistoryEntry entry) {
-    if (entry instanceof HistoryEntry.Write write) {
+    if (entry instanceof HistoryEntry.Header header) {
+      maxClockOffsetMs = header.maxClockOffsetMs();
+    } else if (entry instanceof HistoryEntry.Write write) {
       addWrite(write);
     } else if (entry instanceof HistoryEntry.WriteResult result
         && result.response().isSuccessful()) {
@@ -98,7 +108,8 @@ public final class WriteIndex {
 
   private void addWrite(HistoryEntry.Write write) {
     int eventCount = write.parts().stream().mapToInt(Part::getEventCount).sum();
-    var attempt = new SliceHistory.Attempt(write.site(), write.timeMs(), eventCount);
+    var attempt =
+        new SliceHistory.Attempt(write.site(), write.timeMs(), eventCount, maxClockOffsetMs);
     attempts.put(write.id(), attempt);
     for (Part part : write.parts()) {
       List<SliceHistory> slices =

@@ -3,16 +3,16 @@ package com.caravel.adrollup.testing.history.record;
 import java.util.List;
 
 /**
- * The bodies that are sent for one identity, in the documented order of precedence: a later
- * constant wins.
+ * The bodies that are sent for one identity, in their order of precedence at equal times of saving:
+ * a later constant wins.
  *
  * <p>Each variant's revenue is a different power of two, so a block's revenue sum consists of one
  * bit field per variant, which holds the number of events that were counted with that body.
  */
 public enum Variant {
-  LOSING_CONFLICT(0, 7),
+  COSTLIER_CONFLICT(0, 7),
   ORIGINAL(0, 0),
-  WINNING_CONFLICT(0, -5),
+  CHEAPER_CONFLICT(0, -5),
   REVISION(1, 11),
   VOID(2, 13);
 

@@ -96,7 +96,7 @@ public final class HistoryRun {
         }
       }
       // Acknowledged events are not sent again, because that would conceal their loss.
-      writes.sendUntilAcknowledged(WriteIndex.readHistory(historyPath).findUnacknowledgedParts());
+      writes.sendUntilAcknowledged(WriteIndex.readHistory(historyPath).findFinalParts());
       cluster.waitUntilReady(cluster.readClusterFile().nodes(), client);
       new FinalReads(cluster, client, history).readAllReplicas();
     }

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Everything that clients have sent, and what the sites have acknowledged. */
@@ -43,6 +44,7 @@ public final class History {
   static final Comparator<Event> WINNER_FIRST =
       Comparator.<Event>comparingInt(event -> -event.revision())
           .thenComparing(event -> !event.isVoid())
+          .thenComparingLong(Event::savedAtMs)
           .thenComparingLong(Event::costMicros);
 
   private final Map<EventIdentity, Set<Event>> sentBodies = new LinkedHashMap<>();
@@ -111,14 +113,25 @@ public final class History {
    * ignores the events that retention allows the system to drop.
    */
   Map<EventIdentity, Event> selectWinners(Predicate<SavedBatch> predicate) {
-    Map<EventIdentity, Event> winners = new LinkedHashMap<>();
+    return selectBestCopies(predicate, Event::getIdentity);
+  }
+
+  /** Works like {@link #selectWinners}, but returns the first saved copy of each body. */
+  Map<Event, Event> selectFirstCopies(Predicate<SavedBatch> predicate) {
+    return selectBestCopies(predicate, Event::getBody);
+  }
+
+  private <K> Map<K, Event> selectBestCopies(
+      Predicate<SavedBatch> predicate, Function<Event, K> keyFunction) {
+    Map<K, Event> winners = new LinkedHashMap<>();
     for (SavedBatch batch : savedBatches) {
       if (predicate.test(batch)) {
         batch.events().stream()
             .filter(event -> isRetained(batch, event))
             .forEach(
                 event ->
-                    winners.merge(event.getIdentity(), event, BinaryOperator.minBy(WINNER_FIRST)));
+                    winners.merge(
+                        keyFunction.apply(event), event, BinaryOperator.minBy(WINNER_FIRST)));
       }
     }
     return winners;

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Checks the invariants of the shard replicas after every task of a central node. */
 public final class ReplicaChecker {
@@ -136,18 +137,40 @@ public final class ReplicaChecker {
       Map<EventIdentity, Event> rows = readRows(node, snapshot, fromMs);
       history
           .selectWinners(batch -> coverage.contains(batch.stream(), batch.offset()))
-          .forEach(
-              (identity, expected) -> {
-                Event actual = rows.get(identity);
-                if (actual == null
-                    ? expected.eventTimeMs() >= fromMs
-                        && node.getHashRange().contains(IdentityHash.compute(expected))
-                    : History.WINNER_FIRST.compare(actual, expected) > 0) {
-                  throw new InvariantViolation(
-                      Invariant.REPLICA_CONTENTS,
-                      "node=%s covers %s but holds %s".formatted(node.getName(), expected, actual));
-                }
-              });
+          .forEach((identity, expected) -> checkCopy(node, expected, rows.get(identity), fromMs));
+      checkAllBodies(node, snapshot, fromMs);
+    }
+  }
+
+  /** Checks that the replica has each covered body once, with its first time of saving. */
+  private void checkAllBodies(SimulatedNode node, StoreSnapshot snapshot, long fromMs) {
+    Map<Event, Event> copiesByBody = new HashMap<>();
+    RowExport export = snapshot.exportAllBodies(ExportRequest.ofTimeRange(fromMs, Long.MAX_VALUE));
+    for (EventBatch batch = export.readBatch(1_000);
+        batch != null;
+        batch = export.readBatch(1_000)) {
+      for (Event event : batch.toEvents()) {
+        if (copiesByBody.put(event.getBody(), event) != null) {
+          throw new InvariantViolation(
+              Invariant.REPLICA_CONTENTS,
+              "node=%s holds the body %s twice".formatted(node.getName(), event));
+        }
+      }
+    }
+    history
+        .selectFirstCopies(batch -> snapshot.getCoverage().contains(batch.stream(), batch.offset()))
+        .forEach((body, expected) -> checkCopy(node, expected, copiesByBody.get(body), fromMs));
+  }
+
+  private static void checkCopy(
+      SimulatedNode node, Event expected, @Nullable Event actual, long fromMs) {
+    if (actual == null
+        ? expected.eventTimeMs() >= fromMs
+            && node.getHashRange().contains(IdentityHash.compute(expected))
+        : History.WINNER_FIRST.compare(actual, expected) > 0) {
+      throw new InvariantViolation(
+          Invariant.REPLICA_CONTENTS,
+          "node=%s covers %s but holds %s".formatted(node.getName(), expected, actual));
     }
   }
 

@@ -19,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -28,6 +29,7 @@ import java.util.stream.Stream;
  */
 public final class IngestClient {
   private static final long TIMEOUT_MS = 3_000;
+  private static final long MAX_SKEW_MS = 10_000;
   private static final int MAX_RETRIED_EVENTS_PER_BATCH = 12;
 
   private final SimulatedCluster cluster;
@@ -68,12 +70,19 @@ public final class IngestClient {
     return unresolvedBatchCount == 0 && eventsToRetry.isEmpty();
   }
 
-  private CompletableFuture<Long> sendEvents(SimulatedNode node, SiteLog log, List<Event> events) {
+  private CompletableFuture<Long> sendEvents(SimulatedNode node, SiteLog log, List<Event> bodies) {
     String site = Objects.requireNonNull(node.getSite());
     long sentAtMs = simulation.getTimeMs();
+    // Each node has its own skew, so copies reach the replicas in any order of their times.
+    long savedAtMs =
+        sentAtMs
+            + new SplittableRandom(node.getName().hashCode()).nextLong(-MAX_SKEW_MS, MAX_SKEW_MS);
+    List<Event> events = bodies.stream().map(body -> body.withSavedAtMs(savedAtMs)).toList();
     history.addSentEvents(events);
     CompletableFuture<Long> result =
-        log.append(BatchCodec.encode(EventBatch.of(events)), events.size());
+        log.append(
+            BatchCodec.addSavedTime(BatchCodec.encode(EventBatch.of(bodies)), savedAtMs),
+            events.size());
     CompletableFuture<Boolean> saved =
         result
             .handle(
@@ -102,7 +111,7 @@ public final class IngestClient {
             acknowledged -> {
               unresolvedBatchCount--;
               if (!acknowledged) {
-                eventsToRetry.addAll(events);
+                eventsToRetry.addAll(bodies);
               }
             });
     return result;

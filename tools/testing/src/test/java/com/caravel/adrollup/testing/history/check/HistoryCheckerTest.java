@@ -45,11 +45,11 @@ class HistoryCheckerTest {
   private static final long START_MS = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
   private static final Block BLOCK = new Block(1, 42, 5, START_MS, 1_000_000);
   private static final Part ORIGINAL = new Part(BLOCK, Variant.ORIGINAL, Part.ALL_SLICES);
-  private static final Part LOSER = new Part(BLOCK, Variant.LOSING_CONFLICT, 0b1);
-  private static final Part WINNER = new Part(BLOCK, Variant.WINNING_CONFLICT, 0b10);
+  private static final Part COSTLIER = new Part(BLOCK, Variant.COSTLIER_CONFLICT, 0b1);
+  private static final Part CHEAPER = new Part(BLOCK, Variant.CHEAPER_CONFLICT, 0b10);
   private static final Part REVISED = new Part(BLOCK, Variant.REVISION, 0b100);
   private static final Part VOIDED = new Part(BLOCK, Variant.VOID, 0b1000);
-  private static final Part UNCHANGED = ORIGINAL.selectSlices(~0b1110);
+  private static final Part UNCHANGED = ORIGINAL.selectSlices(~0b1100);
 
   @TempDir private Path directory;
   private final List<HistoryEntry> entries = new ArrayList<>();
@@ -59,11 +59,11 @@ class HistoryCheckerTest {
   void recordCorrectHistory() throws IOException {
     entries.add(new HistoryEntry.Header(List.of("east"), 5000, 0));
     addWrite(10, 40, ORIGINAL);
-    addWrite(20, 20, LOSER, WINNER, REVISED, VOIDED);
+    addWrite(20, 20, COSTLIER, CHEAPER, REVISED, VOIDED);
     addRead(13, formatAnswer(Grouping.CREATIVE, 12, parseEvents(ORIGINAL)));
     for (Grouping grouping : Grouping.values()) {
-      addFinalRead(grouping, false, parseEvents(UNCHANGED, WINNER, REVISED));
-      addFinalRead(grouping, true, parseEvents(UNCHANGED, WINNER, REVISED));
+      addFinalRead(grouping, false, parseEvents(UNCHANGED, REVISED));
+      addFinalRead(grouping, true, parseEvents(UNCHANGED, REVISED));
     }
     entries.add(new HistoryEntry.ReplicaCount(List.of("central-1"), 35));
     entries.add(new HistoryEntry.End(List.of("central-1")));
@@ -74,8 +74,23 @@ class HistoryCheckerTest {
     addRead(13, formatAnswer(Grouping.CREATIVE, 11, List.of()));
     addRead(13, formatAnswer(Grouping.CREATIVE, 11, parseEvents(ORIGINAL).subList(3, 17)));
     addRead(22, formatAnswer(Grouping.CREATIVE, 19, parseEvents(ORIGINAL)));
-    addRead(22, formatAnswer(Grouping.CREATIVE, 19, parseEvents(UNCHANGED, WINNER, REVISED)));
+    addRead(22, formatAnswer(Grouping.CREATIVE, 19, parseEvents(UNCHANGED, REVISED)));
     assertThat(findViolations()).isEmpty();
+  }
+
+  @Test
+  void rejectsOriginalThatWasSavedAfterAConflict() throws IOException {
+    addWrite(8, 5, COSTLIER);
+
+    assertThat(findViolations()).contains(EXCESS_EVENTS, DIVERGED_REPLICA);
+  }
+
+  @Test
+  void revisesSliceWhoseConflictingRequestsOverlapped() throws IOException {
+    addWrite(9, 5, COSTLIER);
+
+    assertThat(WriteIndex.readHistory(writeHistory()).findFinalParts())
+        .containsExactly(new Part(BLOCK, Variant.REVISION, 0b1));
   }
 
   @Test
@@ -140,10 +155,10 @@ class HistoryCheckerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1,LOSING_CONFLICT", "2,ORIGINAL", "4,ORIGINAL", "8,ORIGINAL", "8,VOID"})
+  @CsvSource({"1,COSTLIER_CONFLICT", "2,CHEAPER_CONFLICT", "4,ORIGINAL", "8,ORIGINAL", "8,VOID"})
   void rejectsDisplacedBody(int mask, Variant counted) throws IOException {
     List<JsonNode> events = parseEvents(new Part(BLOCK, counted, mask));
-    for (Part part : List.of(UNCHANGED, WINNER, REVISED)) {
+    for (Part part : List.of(UNCHANGED, REVISED)) {
       events.addAll(parseEvents(part.selectSlices(~mask)));
     }
     addRead(23, formatAnswer(Grouping.CREATIVE, 22, events));
@@ -205,7 +220,7 @@ class HistoryCheckerTest {
   @ParameterizedTest
   @EnumSource
   void rejectsEventInWrongGroupOfFinalRollup(Grouping grouping) throws IOException {
-    List<JsonNode> events = parseEvents(UNCHANGED, WINNER, REVISED);
+    List<JsonNode> events = parseEvents(UNCHANGED, REVISED);
     ((ObjectNode) events.getFirst()).put(grouping.getFieldName(), "0");
     addFinalRead(grouping, false, events);
     assertThat(findViolations()).contains(DIVERGED_REPLICA);
@@ -239,8 +254,7 @@ class HistoryCheckerTest {
       history.appendEntry(
           new HistoryEntry.Write(99, START_MS, "east", "east-1", List.of(VOIDED, unacknowledged)));
     }
-    assertThat(WriteIndex.readHistory(path).findUnacknowledgedParts())
-        .containsExactly(unacknowledged);
+    assertThat(WriteIndex.readHistory(path).findFinalParts()).containsExactly(unacknowledged);
   }
 
   private Set<Findings.Violation> findViolations() throws IOException {

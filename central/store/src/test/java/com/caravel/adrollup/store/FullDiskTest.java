@@ -1,0 +1,56 @@
+package com.caravel.adrollup.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.simulation.SimulatedDisk;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class FullDiskTest {
+  private final StoreFixture fixture = new StoreFixture(1, Settings.DEFAULTS);
+  private final List<Event> events =
+      new RandomEvents(new SplittableRandom(1), true).createEvents(200);
+
+  /** Space returns in small steps, so the segments, the dictionary and the manifest each fail. */
+  @Test
+  void flushSurvivesAFullDiskAtEachWrite() {
+    SimulatedDisk disk = fixture.getMachine().getDisk();
+    disk.setTotalBytes(disk.getTotalBytes() - disk.getUsableBytes());
+    fixture.foldEvents(0, events);
+
+    CompletableFuture<Coverage> flush = fixture.getStore().flush();
+    fixture.getSimulation().runFor(2_000);
+    assertThat(flush).isNotDone();
+    for (int step = 0; step < 1_000 && !flush.isDone(); step++) {
+      assertThat(fixture.getStore().getStatus().writeError()).contains("No space left");
+      disk.setTotalBytes(disk.getTotalBytes() + 300);
+      fixture.getSimulation().runFor(2_000);
+    }
+
+    assertThat(flush).isCompleted();
+    assertThat(fixture.getStore().getStatus().writeError()).isNull();
+    fixture.restartAfterPowerCut();
+    fixture.assertContents(events);
+  }
+
+  @Test
+  void opensSeveralDictionaryGenerationsOnAFullDisk() {
+    StoreFixture small =
+        new StoreFixture(1, Settings.DEFAULTS.with(StoreSettings.DICTIONARY_SIZE.key(), "1KB"));
+    for (int offset = 0; offset < 2; offset++) {
+      small.foldEvents(offset, events.subList(100 * offset, 100 * (offset + 1)));
+      small.await(small.getStore().compact());
+    }
+    assertThat(small.listPaths(".dictionary")).hasSize(2);
+    small.getMachine().getDisk().setTotalBytes(0);
+
+    small.restartAfterPowerCut();
+
+    small.assertContents(events);
+  }
+}
