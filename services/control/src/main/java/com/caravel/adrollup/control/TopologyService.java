@@ -1,8 +1,9 @@
 package com.caravel.adrollup.control;
 
-import com.caravel.adrollup.control.PaxosProtocol.Ballot;
 import com.caravel.adrollup.log.LogClient;
 import com.caravel.adrollup.mirror.CoverageDelta;
+import com.caravel.adrollup.mirror.MirrorSettings;
+import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.topology.NodeRole;
@@ -12,6 +13,9 @@ import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Lane;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.paxos.PaxosAcceptor;
+import com.caravel.adrollup.transport.paxos.PaxosProposer;
+import com.caravel.adrollup.transport.paxos.PaxosProtocol;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,19 +28,31 @@ public final class TopologyService {
   private static final Logger LOGGER = LoggerFactory.getLogger(TopologyService.class);
   private static final long OBSERVATION_TIMEOUT_MS = 3_000;
   private static final int MAX_ROUND_COUNT = 2;
+  private static final long CATCH_UP_RETRY_DELAY_MS = 500;
+  private static final PaxosProtocol PROTOCOL = new PaxosProtocol("topology");
 
   private final NodeEnvironment environment;
   private final LogClient logClient;
-  private long highestRound;
+  private final PaxosProposer proposer;
 
   public TopologyService(NodeEnvironment environment) {
     this.environment = environment;
     logClient = new LogClient(environment.rpc());
+    proposer = new PaxosProposer(environment, PROTOCOL);
   }
 
   /** Starts this node's acceptor. */
   public CompletableFuture<Void> start() {
-    return new TopologyAcceptor(environment).start();
+    return new PaxosAcceptor(
+            environment,
+            PROTOCOL,
+            () -> MirrorSettings.scaleTimeoutMs(environment.topology(), CATCH_UP_RETRY_DELAY_MS),
+            version -> version == environment.topology().version() + 1,
+            proposal ->
+                environment
+                    .topologyStore()
+                    .verifySignature(Json.MAPPER.convertValue(proposal, Topology.class)))
+        .start();
   }
 
   /**
@@ -110,16 +126,11 @@ public final class TopologyService {
     } else if (skipVote) {
       return CompletableFuture.completedFuture(candidate);
     }
-    PaxosRound round =
-        new PaxosRound(
-            environment,
-            PaxosProtocol.getAcceptors(current),
-            new Ballot(candidate.version(), ++highestRound, environment.random().nextLong()));
-    return round
-        .chooseTopology(candidate)
+    return proposer
+        .chooseValue(
+            PaxosProtocol.getAcceptors(current), candidate.version(), candidate, Topology.class)
         .exceptionallyCompose(
             failure -> {
-              highestRound = Math.max(highestRound, round.getHighestRound());
               boolean decided = environment.topology().version() >= candidate.version();
               return decided || remainingRoundCount > 1
                   ? chooseSuccessor(candidate, false, remainingRoundCount - 1)

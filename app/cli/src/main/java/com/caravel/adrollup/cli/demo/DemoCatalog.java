@@ -42,6 +42,7 @@ final class DemoCatalog {
                   "Advertiser " + (rank + 1),
                   "USD",
                   catalog.getTimeZone(rank).getId(),
+                  false,
                   createNames(rows, "campaign", "Campaign "),
                   createNames(rows, "ad_group", "Ad group "),
                   createNames(rows, "creative", "Creative ")));

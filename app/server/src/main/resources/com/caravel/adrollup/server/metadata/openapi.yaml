@@ -50,6 +50,7 @@ components:
         name: {type: string}
         currency: {type: string, description: An ISO 4217 code.}
         time_zone: {type: string, description: An IANA name.}
+        accept_repeats: {type: boolean, description: Statements bill events that look like copies with another time.}
         campaigns: {$ref: "#/components/schemas/NamesById"}
         ad_groups: {$ref: "#/components/schemas/NamesById"}
         creatives: {$ref: "#/components/schemas/NamesById"}

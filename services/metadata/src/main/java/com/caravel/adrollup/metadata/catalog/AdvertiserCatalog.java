@@ -62,13 +62,30 @@ public final class AdvertiserCatalog {
    */
   public List<AdvertiserEntry> listEntries(Predicate<Long> isVisible)
       throws IOException, InterruptedException {
+    return readSummaries(documents.listDocuments(DOCUMENT_KIND), isVisible);
+  }
+
+  /**
+   * Works like {@link #listEntries}, but throws unless the result reflects every completed upload.
+   */
+  public List<AdvertiserEntry> listAllEntries() throws IOException, InterruptedException {
+    return readSummaries(documents.listCompletely(DOCUMENT_KIND), _ -> true);
+  }
+
+  private List<AdvertiserEntry> readSummaries(List<DocumentId> revisions, Predicate<Long> isVisible)
+      throws IOException, InterruptedException {
     List<AdvertiserEntry> entries = new ArrayList<>();
-    for (DocumentId revision : documents.listDocuments(DOCUMENT_KIND)) {
+    for (DocumentId revision : revisions) {
       long advertiser = Long.parseLong(revision.name());
       if (isVisible.test(advertiser)) {
         Summary summary = summariesById.get(revision.name());
         if (summary == null || !summary.revision().equals(revision)) {
-          summary = new Summary(revision, getEntry(advertiser).withoutAdNames());
+          byte[] content = documents.readLocalContent(revision);
+          AdvertiserEntry entry =
+              content == null
+                  ? getEntry(advertiser)
+                  : Json.fromBytes(ByteBuffer.wrap(content), AdvertiserEntry.class);
+          summary = new Summary(revision, entry.withoutAdNames());
           summariesById.put(revision.name(), summary);
         }
         entries.add(summary.entry());

@@ -1,8 +1,8 @@
 package com.caravel.adrollup.metadata.catalog;
 
+import com.caravel.adrollup.model.time.Zone;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.DateTimeException;
-import java.time.ZoneId;
 import java.util.Collections;
 import java.util.Currency;
 import java.util.Map;
@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param currency an ISO 4217 code
  * @param timeZone an IANA name
+ * @param acceptRepeats whether statements bill events that look like copies with another time
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record AdvertiserEntry(
@@ -23,6 +24,7 @@ public record AdvertiserEntry(
     @Nullable String name,
     @Nullable String currency,
     @Nullable String timeZone,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean acceptRepeats,
     Map<String, String> campaigns,
     Map<String, String> adGroups,
     Map<String, String> creatives) {
@@ -50,11 +52,13 @@ public record AdvertiserEntry(
 
   /** Returns the entry of an advertiser that the catalog does not list. */
   static AdvertiserEntry createUnnamed(long id) {
-    return new AdvertiserEntry(Long.toString(id), null, null, null, Map.of(), Map.of(), Map.of());
+    return new AdvertiserEntry(
+        Long.toString(id), null, null, null, false, Map.of(), Map.of(), Map.of());
   }
 
   AdvertiserEntry withoutAdNames() {
-    return new AdvertiserEntry(id, name, currency, timeZone, Map.of(), Map.of(), Map.of());
+    return new AdvertiserEntry(
+        id, name, currency, timeZone, acceptRepeats, Map.of(), Map.of(), Map.of());
   }
 
   /** Parses an id, or throws an IllegalArgumentException that names field. */
@@ -92,7 +96,7 @@ public record AdvertiserEntry(
 
   private static void checkTimeZone(String timeZone) {
     try {
-      var _ = ZoneId.of(timeZone);
+      var _ = Zone.of(timeZone);
     } catch (DateTimeException e) {
       throw new IllegalArgumentException(
           "time_zone=%s is not an IANA name such as Asia/Kolkata".formatted(timeZone), e);

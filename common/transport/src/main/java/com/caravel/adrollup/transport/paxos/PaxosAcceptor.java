@@ -1,45 +1,62 @@
-package com.caravel.adrollup.control;
+package com.caravel.adrollup.transport.paxos;
 
-import com.caravel.adrollup.control.PaxosProtocol.AcceptorState;
-import com.caravel.adrollup.control.PaxosProtocol.Ballot;
-import com.caravel.adrollup.control.PaxosProtocol.Vote;
-import com.caravel.adrollup.control.PaxosProtocol.VoteRequest;
-import com.caravel.adrollup.mirror.MirrorSettings;
 import com.caravel.adrollup.model.error.ServiceException;
-import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.transport.Empty;
 import com.caravel.adrollup.transport.Lane;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
-import com.caravel.adrollup.transport.StateFile;
 import com.caravel.adrollup.transport.WorkerPool;
+import com.caravel.adrollup.transport.paxos.PaxosProtocol.AcceptorState;
+import com.caravel.adrollup.transport.paxos.PaxosProtocol.Ballot;
+import com.caravel.adrollup.transport.paxos.PaxosProtocol.Vote;
+import com.caravel.adrollup.transport.paxos.PaxosProtocol.VoteRequest;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Votes on topology versions. A started node may have an old or empty disk, so it votes only after
- * it has merged the state of both peers. Event loop only.
+ * Votes on the versions of one {@link PaxosProtocol}. A started node may have an old or empty disk,
+ * so it votes only after it has merged the state of both peers. Event loop only.
  */
-final class TopologyAcceptor {
-  private static final Logger LOGGER = LoggerFactory.getLogger(TopologyAcceptor.class);
-  private static final StateFile<AcceptorState> FILE =
-      new StateFile<>("topology-votes", 1, AcceptorState.class);
-  private static final long RETRY_DELAY_MS = 500;
+public final class PaxosAcceptor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PaxosAcceptor.class);
 
   private final NodeEnvironment environment;
+  private final PaxosProtocol protocol;
+  private final LongSupplier retryDelayMs;
+  private final LongPredicate isVersionOpen;
+  private final Consumer<JsonNode> proposalValidator;
   private final long incarnation;
   private final Set<String> awaitedPeers;
   private AcceptorState state = AcceptorState.EMPTY;
   private CompletableFuture<?> lastWrite = CompletableFuture.allOf();
 
-  TopologyAcceptor(NodeEnvironment environment) {
+  /**
+   * Creates an acceptor that votes only on versions for which isVersionOpen holds.
+   *
+   * @param retryDelayMs the delay between attempts to read a peer's state
+   * @param proposalValidator throws if a value must not be accepted
+   */
+  public PaxosAcceptor(
+      NodeEnvironment environment,
+      PaxosProtocol protocol,
+      LongSupplier retryDelayMs,
+      LongPredicate isVersionOpen,
+      Consumer<JsonNode> proposalValidator) {
+    this.protocol = protocol;
+    this.retryDelayMs = retryDelayMs;
+    this.isVersionOpen = isVersionOpen;
+    this.proposalValidator = proposalValidator;
     this.environment = environment;
     incarnation = environment.random().nextLong();
     awaitedPeers =
@@ -50,7 +67,7 @@ final class TopologyAcceptor {
                 .getPeers(environment.nodeName()));
   }
 
-  CompletableFuture<Void> start() {
+  public CompletableFuture<Void> start() {
     return environment
         .loop()
         .offload(WorkerPool.DISK, this::readState)
@@ -60,11 +77,11 @@ final class TopologyAcceptor {
               environment
                   .rpc()
                   .register(
-                      PaxosProtocol.GET_ACCEPTOR_STATE,
+                      protocol.getStateEndpoint(),
                       (_, _) -> CompletableFuture.completedFuture(Message.of(state)));
               environment
                   .rpc()
-                  .register(PaxosProtocol.VOTE, (_, request) -> castVote(request.body()));
+                  .register(protocol.getVoteEndpoint(), (_, request) -> castVote(request.body()));
               List.copyOf(awaitedPeers).forEach(this::mergePeerState);
             },
             environment.loop());
@@ -72,9 +89,10 @@ final class TopologyAcceptor {
 
   private AcceptorState readState() throws IOException {
     try {
-      return Objects.requireNonNullElse(FILE.read(environment.disk()), AcceptorState.EMPTY);
+      return Objects.requireNonNullElse(
+          protocol.getStateFile().read(environment.disk()), AcceptorState.EMPTY);
     } catch (CorruptFileException e) {
-      LOGGER.warn("Copying the topology votes from the peers: {}", e.getMessage());
+      LOGGER.warn("Copying the {} votes from the peers: {}", protocol.name(), e.getMessage());
       return AcceptorState.EMPTY;
     }
   }
@@ -86,7 +104,7 @@ final class TopologyAcceptor {
             .call(
                 peerName,
                 Lane.CONTROL,
-                PaxosProtocol.GET_ACCEPTOR_STATE,
+                protocol.getStateEndpoint(),
                 Empty.MESSAGE,
                 PaxosProtocol.REQUEST_TIMEOUT_MS)
             .whenComplete(
@@ -97,9 +115,7 @@ final class TopologyAcceptor {
                   } else {
                     environment
                         .loop()
-                        .schedule(
-                            MirrorSettings.scaleTimeoutMs(environment.topology(), RETRY_DELAY_MS),
-                            () -> mergePeerState(peerName));
+                        .schedule(retryDelayMs.getAsLong(), () -> mergePeerState(peerName));
                   }
                 });
   }
@@ -109,14 +125,13 @@ final class TopologyAcceptor {
       throw ServiceException.unavailable(
           "acceptor_catching_up",
           "it has not reached %s since it started".formatted(String.join(" and ", awaitedPeers)),
-          RETRY_DELAY_MS);
+          retryDelayMs.getAsLong());
     }
     Ballot ballot = request.ballot();
-    if (ballot.version() == environment.topology().version() + 1
-        && ballot.compareTo(state.promisedBallot()) >= 0) {
-      Topology proposal = request.proposal();
+    if (isVersionOpen.test(ballot.version()) && ballot.compareTo(state.promisedBallot()) >= 0) {
+      JsonNode proposal = request.proposal();
       if (proposal != null) {
-        environment.topologyStore().verifySignature(proposal);
+        proposalValidator.accept(proposal);
       }
       state =
           state.mergeWith(
@@ -133,7 +148,7 @@ final class TopologyAcceptor {
                         .offload(
                             WorkerPool.DISK,
                             () -> {
-                              FILE.write(environment.disk(), vote.state());
+                              protocol.getStateFile().write(environment.disk(), vote.state());
                               return Message.of(vote);
                             }));
     lastWrite = write;

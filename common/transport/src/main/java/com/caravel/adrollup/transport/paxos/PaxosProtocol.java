@@ -1,29 +1,41 @@
-package com.caravel.adrollup.control;
+package com.caravel.adrollup.transport.paxos;
 
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.transport.Access;
 import com.caravel.adrollup.transport.Empty;
 import com.caravel.adrollup.transport.Endpoint;
+import com.caravel.adrollup.transport.StateFile;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.NullNode;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Single-decree Paxos on the successor of each topology version. The acceptors are the replicas of
- * that version's first active shard.
+ * Single-decree Paxos on each version of a sequence of JSON values. A version is proposed only once
+ * its predecessor is chosen and stored elsewhere, so acceptors keep only their latest vote.
+ *
+ * @param name the prefix of the sequence's endpoints, state file and error code
  */
-final class PaxosProtocol {
-  static final Endpoint<VoteRequest, Vote> VOTE =
-      new Endpoint<>("topology.vote", VoteRequest.class, Vote.class, Access.CENTRAL);
-  static final Endpoint<Empty, AcceptorState> GET_ACCEPTOR_STATE =
-      new Endpoint<>(
-          "topology.get_acceptor_state", Empty.class, AcceptorState.class, Access.CENTRAL);
+public record PaxosProtocol(String name) {
   static final long REQUEST_TIMEOUT_MS = 2_000;
 
-  private PaxosProtocol() {}
+  Endpoint<VoteRequest, Vote> getVoteEndpoint() {
+    return new Endpoint<>(name + ".vote", VoteRequest.class, Vote.class, Access.CENTRAL);
+  }
 
-  static List<String> getAcceptors(Topology topology) {
+  Endpoint<Empty, AcceptorState> getStateEndpoint() {
+    return new Endpoint<>(
+        name + ".get_acceptor_state", Empty.class, AcceptorState.class, Access.CENTRAL);
+  }
+
+  StateFile<AcceptorState> getStateFile() {
+    return new StateFile<>(name + "-votes", 1, AcceptorState.class);
+  }
+
+  /** Returns the replicas of the first active shard. */
+  public static List<String> getAcceptors(Topology topology) {
     return topology.getActiveShards().getFirst().replicas();
   }
 
@@ -41,10 +53,14 @@ final class PaxosProtocol {
     }
   }
 
-  record AcceptorState(Ballot promisedBallot, Ballot acceptedBallot, @Nullable Topology accepted) {
+  record AcceptorState(Ballot promisedBallot, Ballot acceptedBallot, @Nullable JsonNode accepted) {
     static final AcceptorState EMPTY = new AcceptorState(Ballot.NONE, Ballot.NONE, null);
 
-    /** Returns the higher promise together with the more recently accepted topology. */
+    AcceptorState {
+      accepted = accepted instanceof NullNode ? null : accepted;
+    }
+
+    /** Returns the higher promise together with the more recently accepted value. */
     AcceptorState mergeWith(AcceptorState other) {
       AcceptorState latest = acceptedBallot.compareTo(other.acceptedBallot) >= 0 ? this : other;
       return new AcceptorState(
@@ -55,7 +71,11 @@ final class PaxosProtocol {
   }
 
   /** Asks for a promise if proposal is null, and otherwise for its acceptance. */
-  record VoteRequest(Ballot ballot, @Nullable Topology proposal) {}
+  record VoteRequest(Ballot ballot, @Nullable JsonNode proposal) {
+    VoteRequest {
+      proposal = proposal instanceof NullNode ? null : proposal;
+    }
+  }
 
   /** An acceptor's durable state after a request. incarnation identifies its process. */
   record Vote(long incarnation, AcceptorState state) {}

@@ -1,0 +1,137 @@
+package com.caravel.adrollup.metadata;
+
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * An append-only list of short texts on whose order all central nodes agree. Thread-safe; methods
+ * block.
+ *
+ * <p>Paxos chooses each entry, which is then stored as a document named by its sequence number. A
+ * topology change can replace the acceptors without transferring their votes. So the document's
+ * version is the topology version of the vote, and an append succeeds only if that version is still
+ * current after the document is stored. See journal/statement-chains.md.
+ */
+public final class Ledger {
+  public static final String DOCUMENT_KIND = "ledger";
+
+  /** All entries, oldest first, as they were under topology. */
+  public record Snapshot(Topology topology, List<String> entries) {}
+
+  private final NodeEnvironment environment;
+  private final DocumentStore documents;
+  private final LedgerAgreement agreement;
+  private final Map<String, String> entriesByDigest = new ConcurrentHashMap<>();
+  private volatile long announcedTopologyVersion = -1;
+
+  public Ledger(NodeEnvironment environment, DocumentStore documents) {
+    this.environment = environment;
+    this.documents = documents;
+    agreement = new LedgerAgreement(environment);
+  }
+
+  /** Starts this node's acceptor. */
+  public CompletableFuture<Void> start() {
+    return Futures.composeOn(environment.loop(), agreement::start);
+  }
+
+  /** Returns the entries, oldest first. They include every append that has succeeded. */
+  public List<String> listEntries() throws IOException, InterruptedException {
+    return readEntries(documents.listCompletely(DOCUMENT_KIND));
+  }
+
+  /** Works like {@link #listEntries}, and also makes the last entry final. */
+  public Snapshot takeSnapshot() throws IOException, InterruptedException {
+    while (true) {
+      Topology topology = environment.topology();
+      if (announcedTopologyVersion != topology.version()) {
+        // Requests carry the topology, so no append of an older version can succeed after this
+        // listing, and the next listing has all that did.
+        documents.listCompletely(DOCUMENT_KIND);
+        announcedTopologyVersion = topology.version();
+      }
+      List<DocumentId> ids = documents.listCompletely(DOCUMENT_KIND);
+      if (!ids.isEmpty() && ids.getLast().version() < topology.version()) {
+        commitEntry(topology, ids.size(), readEntries(ids).getLast());
+        ids = documents.listCompletely(DOCUMENT_KIND);
+      }
+      if (environment.topology().version() == topology.version()) {
+        return new Snapshot(topology, readEntries(ids));
+      }
+    }
+  }
+
+  /**
+   * Appends entry directly after the entries of snapshot.
+   *
+   * @return false if another append or a topology change intervened. A new snapshot then shows
+   *     whether entry was appended.
+   */
+  public boolean appendEntry(Snapshot snapshot, String entry)
+      throws IOException, InterruptedException {
+    Topology topology = snapshot.topology();
+    int entryCount = snapshot.entries().size();
+    if (entryCount > 0) {
+      // The vote erases the acceptors' copies of the last entry, whose writer may have stopped
+      // after one disk.
+      storeEntry(topology, entryCount, snapshot.entries().getLast());
+    }
+    commitEntry(topology, entryCount + 1, entry);
+    List<String> entries = listEntries();
+    return environment.topology().version() == topology.version()
+        && entries.size() > entryCount
+        && entries.get(entryCount).equals(entry);
+  }
+
+  private void commitEntry(Topology topology, int sequence, String candidate)
+      throws IOException, InterruptedException {
+    Optional<String> chosen =
+        Futures.await(
+            Futures.composeOn(
+                environment.loop(), () -> agreement.chooseEntry(topology, sequence, candidate)));
+    if (chosen.isPresent()) {
+      storeEntry(topology, sequence, chosen.get());
+    }
+  }
+
+  private void storeEntry(Topology topology, int sequence, String entry)
+      throws IOException, InterruptedException {
+    documents.putDocument(
+        DOCUMENT_KIND,
+        String.format(Locale.ROOT, "%010d", sequence),
+        topology.version(),
+        entry.getBytes(StandardCharsets.UTF_8));
+  }
+
+  private List<String> readEntries(List<DocumentId> ids) throws IOException {
+    List<String> entries = new ArrayList<>();
+    for (DocumentId id : ids) {
+      byte[] content =
+          entriesByDigest.containsKey(id.digest()) ? null : documents.readLocalContent(id);
+      if (content != null) {
+        entriesByDigest.put(id.digest(), new String(content, StandardCharsets.UTF_8));
+      }
+      String entry = entriesByDigest.get(id.digest());
+      if (entry == null || Integer.parseInt(id.name()) != entries.size() + 1) {
+        throw ServiceException.unavailable(
+            "documents_unavailable",
+            "This node has not yet copied the ledger entry with sequence=%d"
+                .formatted(entries.size() + 1),
+            1_000);
+      }
+      entries.add(entry);
+    }
+    return entries;
+  }
+}
