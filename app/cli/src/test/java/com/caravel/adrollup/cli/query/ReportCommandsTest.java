@@ -1,27 +1,28 @@
 package com.caravel.adrollup.cli.query;
 
-import org.junit.jupiter.api.AfterEach;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.caravel.adrollup.cli.Main;
+import com.caravel.adrollup.model.Json;
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import com.caravel.adrollup.model.Json;
-import com.caravel.adrollup.cli.Main;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.stream.Stream;
-import java.io.StringWriter;
-import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import picocli.CommandLine;
-import com.sun.net.httpserver.HttpServer;
 
 /** Runs the report commands against a server whose every answer is partial. */
 class ReportCommandsTest {
-  private static final String ANSWER = """
+  private static final String ANSWER =
+      """
       {"id": "r", "run_id": "1", "state": "succeeded", "events": [], "next_cursor": null,
        "rows": [{"campaign": 1, "clicks": 0, "previous": {"clicks": 900}}],
        "totals": {"clicks": 0, "previous": {"clicks": 931}},
@@ -36,20 +37,30 @@ class ReportCommandsTest {
 
   ReportCommandsTest() throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
-    server.createContext("/", exchange -> {
-      exchange.getResponseHeaders().add("Adrollup-Status", "partial");
-      exchange.sendResponseHeaders(200, 0);
-      exchange.getResponseBody().write(ANSWER.getBytes(StandardCharsets.UTF_8));
-      exchange.close();
-    });
+    server.createContext(
+        "/",
+        exchange -> {
+          exchange.getResponseHeaders().add("Adrollup-Status", "partial");
+          exchange.sendResponseHeaders(200, 0);
+          exchange.getResponseBody().write(ANSWER.getBytes(StandardCharsets.UTF_8));
+          exchange.close();
+        });
     server.start();
   }
 
   @AfterEach
-  void stopServer() { server.stop(0); }
+  void stopServer() {
+    server.stop(0);
+  }
 
   @ParameterizedTest
-  @ValueSource(strings = {"query --format csv", "raw events", "report run --output DIRECTORY/a.csv", "report run --output DIRECTORY/a.ndjson"})
+  @ValueSource(
+      strings = {
+        "query --format csv",
+        "raw events",
+        "report run --output DIRECTORY/a.csv",
+        "report run --output DIRECTORY/a.ndjson"
+      })
   void formatsWithoutCompletenessNeedAllowPartial(String command) {
     assertThat(runCommand(command)).isOne();
     assertThat(directory).isEmptyDirectory();
@@ -58,17 +69,26 @@ class ReportCommandsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"query", "query --format json", "report run --output DIRECTORY/a.xlsx"})
-  void formatsWithCompletenessAcceptAPartialAnswer(String command) { assertThat(runCommand(command)).isZero(); }
+  void formatsWithCompletenessAcceptAPartialAnswer(String command) {
+    assertThat(runCommand(command)).isZero();
+  }
 
   @Test
   void tableHasPreviousValuesTotalsAndUnmatchedTimes() throws IOException {
     StringWriter output = new StringWriter();
     ReportPrinter.printReport(Json.MAPPER.readTree(ANSWER), new PrintWriter(output));
-    assertThat(output.toString()).containsSubsequence("previous_clicks", "900", "totals", "931", "2026-01-31", "31");
+    assertThat(output.toString())
+        .containsSubsequence("previous_clicks", "900", "totals", "931", "2026-01-31", "31");
   }
 
   private int runCommand(String command) {
-    String arguments = command + " --from 2026-02-01 --token x --url http://127.0.0.1:" + server.getAddress().getPort();
-    return Main.runCommand(Stream.of(arguments.split(" ", -1)).map(argument -> argument.replace("DIRECTORY", directory.toString())).toArray(String[]::new));
+    String arguments =
+        command
+            + " --from 2026-02-01 --token x --url http://127.0.0.1:"
+            + server.getAddress().getPort();
+    return Main.runCommand(
+        Stream.of(arguments.split(" ", -1))
+            .map(argument -> argument.replace("DIRECTORY", directory.toString()))
+            .toArray(String[]::new));
   }
 }

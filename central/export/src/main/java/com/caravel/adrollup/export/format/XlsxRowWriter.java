@@ -30,9 +30,12 @@ final class XlsxRowWriter implements RowWriter {
   private static final int TEXT_WIDTH = 28;
   private static final int NUMBER_WIDTH = 14;
 
-  /** Characters that XML drops or normalizes, and text that looks like their escape sequence. */
+  /**
+   * Characters that XML drops, text that looks like their escape sequence, and white space that a
+   * spreadsheet would trim.
+   */
   private static final Pattern ESCAPED_CHARACTER =
-      Pattern.compile("[\\x00-\\x08\\x0B-\\x1F\\uFFFE\\uFFFF]|_(?=x\\p{XDigit}{4}_)");
+      Pattern.compile("[\\x00-\\x08\\x0B-\\x1F\\uFFFE\\uFFFF]|_(?=x\\p{XDigit}{4}_)|^\\s|\\s\\z");
 
   private final ReportMetadata metadata;
   private final List<ReportColumn> columns;

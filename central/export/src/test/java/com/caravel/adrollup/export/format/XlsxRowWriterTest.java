@@ -58,7 +58,7 @@ class XlsxRowWriterTest {
       assertThat(rows.subList(1, 8))
           .extracting(row -> describeCell(row, 0))
           .containsExactly(
-              "STRING  007 ",
+              "STRING _x0020_007_x0020_",
               "STRING -1",
               "STRING 1E5",
               "STRING =1+1",

@@ -14,7 +14,8 @@ import java.util.stream.Stream;
  * @param unit {@code MONTHS}, {@code DAYS} or {@code MILLIS}
  */
 public record TimeShift(ChronoUnit unit, long amount, TimeRange target) {
-  private static final int MONTHS_PER_YEAR = 12; private static final long DAY_MS = Duration.ofDays(1).toMillis();
+  private static final int MONTHS_PER_YEAR = 12;
+  private static final long DAY_MS = Duration.ofDays(1).toMillis();
 
   /**
    * Returns the shift that moves the start of {@code source} to the first day of {@code target}.
@@ -25,10 +26,14 @@ public record TimeShift(ChronoUnit unit, long amount, TimeRange target) {
     LocalDateTime targetFrom = toWallTime(target.fromMs(), zone);
     LocalDateTime targetTo = toWallTime(target.toMs(), zone);
     // No number of days aligns the last six hours with the six hours before them. But times of day
-// that differ only by a change of the zone's offset are still whole days apart.
-if (!sourceFrom.toLocalTime().equals(targetFrom.toLocalTime()) && source.toMs() - source.fromMs() == target.toMs() - target.fromMs()) {
-long distanceMs = target.fromMs() - source.fromMs();
-return distanceMs % DAY_MS == 0 ? new TimeShift(ChronoUnit.DAYS, distanceMs / DAY_MS, target) : new TimeShift(ChronoUnit.MILLIS, distanceMs, target); }
+    // that differ only by a change of the zone's offset are still whole days apart.
+    if (!sourceFrom.toLocalTime().equals(targetFrom.toLocalTime())
+        && source.toMs() - source.fromMs() == target.toMs() - target.fromMs()) {
+      long distanceMs = target.fromMs() - source.fromMs();
+      return distanceMs % DAY_MS == 0
+          ? new TimeShift(ChronoUnit.DAYS, distanceMs / DAY_MS, target)
+          : new TimeShift(ChronoUnit.MILLIS, distanceMs, target);
+    }
     long monthCount =
         ChronoUnit.MONTHS.between(YearMonth.from(sourceFrom), YearMonth.from(targetFrom));
     boolean countsMonths =
