@@ -27,7 +27,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -254,13 +253,13 @@ class AccessControlTest {
                 sendRequest(
                     "east-1", "POST", "/v1/outage-extension", token, "{\"duration\":\"31d\"}")))
         .isEqualTo("400 invalid_json");
-    Callable<List<String>> readEntries =
-        () ->
-            Files.readAllLines(cluster.getAuditLogFile("east-1")).stream()
-                .filter(line -> line.contains(TokenIssuer.readTokenId(token)))
-                .toList();
-    TestCluster.waitUntil(() -> readEntries.call().size() == 2);
-    assertThat(readEntries.call())
+    List<String> entries =
+        Files.readAllLines(cluster.getAuditLogFile("east-1")).stream()
+            .filter(line -> line.contains(TokenIssuer.readTokenId(token)))
+            .toList();
+    assertThat(entries)
+        .as("entries are written before their responses")
+        .hasSize(2)
         .anySatisfy(
             line ->
                 assertThat(line)

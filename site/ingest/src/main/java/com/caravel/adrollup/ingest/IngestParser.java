@@ -14,11 +14,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.zip.ZipException;
 
 /** Converts a request body to encoded batches and per-line errors. Thread-safe. */
 public final class IngestParser {
+  private static final int MAX_LISTED_REASONS = 100;
   private static final ObjectPool<EventBatchBuilder> BUILDER_POOL =
       new ObjectPool<>(EventBatchBuilder::new);
 
@@ -64,6 +67,7 @@ public final class IngestParser {
     private final List<EncodedBatch> batches = new ArrayList<>();
     private final List<LineError> errors = new ArrayList<>();
     private final Map<String, Integer> rejectedCountsByCode = new HashMap<>();
+    private final Set<String> reasons = new TreeSet<>();
     private int acceptedCount;
     private int rejectedCount;
 
@@ -75,6 +79,9 @@ public final class IngestParser {
     public void acceptEvent(long line, EventRecord event) {
       event.appendTo(builder);
       acceptedCount++;
+      if (event.hasValue(EventField.REASON) && reasons.size() < MAX_LISTED_REASONS) {
+        reasons.add(event.getString(EventField.REASON));
+      }
       if (builder.getRowCount() == IngestLimits.MAX_BATCH_ROWS
           || builder.getByteCount() >= IngestLimits.MAX_BATCH_BYTES) {
         closeBatch();
@@ -99,7 +106,8 @@ public final class IngestParser {
       if (builder.getRowCount() > 0) {
         closeBatch();
       }
-      return new IngestResult(batches, acceptedCount, rejectedCount, errors, rejectedCountsByCode);
+      return new IngestResult(
+          batches, acceptedCount, rejectedCount, errors, rejectedCountsByCode, reasons);
     }
 
     private void closeBatch() {

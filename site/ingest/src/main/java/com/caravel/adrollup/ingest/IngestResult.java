@@ -2,15 +2,18 @@ package com.caravel.adrollup.ingest;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The outcome of parsing one request. Its events are saved once all batches are.
  *
  * @param errors the first {@link IngestLimits#MAX_LISTED_ERRORS} of the rejectedCount errors
+ * @param reasons the first distinct reasons of the accepted events, for the audit log
  */
 public record IngestResult(
     List<EncodedBatch> batches,
     int acceptedCount,
     int rejectedCount,
     List<LineError> errors,
-    Map<String, Integer> rejectedCountsByCode) {}
+    Map<String, Integer> rejectedCountsByCode,
+    Set<String> reasons) {}

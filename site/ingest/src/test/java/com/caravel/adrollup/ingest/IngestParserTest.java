@@ -25,6 +25,7 @@ import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -169,7 +170,7 @@ class IngestParserTest {
   @ValueSource(strings = {NDJSON, "application/json", "Text/CSV; charset=\"utf-8\""})
   void acceptsAnEmptyBody(String contentType) throws IOException {
     assertThat(parseBody(contentType, ""))
-        .isEqualTo(new IngestResult(List.of(), 0, 0, List.of(), Map.of()));
+        .isEqualTo(new IngestResult(List.of(), 0, 0, List.of(), Map.of(), Set.of()));
   }
 
   @Test

@@ -57,6 +57,9 @@ final class EventsHandler implements RouteHandler {
     IngestResult result = parseBody(exchange, parseHeaders(exchange, isBackfill));
     if (isBackfill) {
       exchange.addAuditDetail("backfill_events", result.acceptedCount());
+      if (!result.reasons().isEmpty()) {
+        exchange.addAuditDetail("reasons", result.reasons());
+      }
     }
     checkFloorUnchanged(floorMs);
     List<Long> offsets =

@@ -7,7 +7,7 @@ import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.auth.TokenVerifier;
 import java.io.IOException;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.io.EofException;
@@ -15,6 +15,7 @@ import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Callback;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.MDC;
@@ -26,13 +27,10 @@ final class Dispatcher extends Handler.Abstract {
   private final Router router;
   private final TokenVerifier tokenVerifier;
   private final HttpLimits limits;
-  private final Consumer<CompletedRequest> observer;
+  private final RequestListener observer;
 
   Dispatcher(
-      Router router,
-      TokenVerifier tokenVerifier,
-      HttpLimits limits,
-      Consumer<CompletedRequest> observer) {
+      Router router, TokenVerifier tokenVerifier, HttpLimits limits, RequestListener observer) {
     this.router = router;
     this.tokenVerifier = tokenVerifier;
     this.limits = limits;
@@ -45,12 +43,28 @@ final class Dispatcher extends Handler.Abstract {
     String path = Request.getPathInContext(request);
     // The idle timeout applies to pending reads and writes, not to a handler that is computing.
     request.addIdleTimeoutListener(_ -> false);
+    BiFunction<@Nullable Route, @Nullable Problem, CompletedRequest> describeRequest =
+        (route, problem) ->
+            new CompletedRequest(
+                exchange.getRequestId(),
+                path,
+                route,
+                exchange.findPrincipal(),
+                Request.getRemoteAddr(request),
+                problem == null ? response.getStatus() : problem.status(),
+                problem == null ? "" : problem.code(),
+                problem == null ? "" : problem.detail(),
+                System.nanoTime() - request.getHeadersNanoTime(),
+                exchange.getAuditDetails());
     Route route = null;
     Problem problem = null;
     boolean responseSent = true;
     MDC.put("request_id", exchange.getRequestId());
     try {
-      route = selectRoute(request.getMethod(), path, exchange);
+      Route selectedRoute = selectRoute(request.getMethod(), path, exchange);
+      route = selectedRoute;
+      exchange.setOutcomeListener(
+          outcome -> observer.recordOutcome(describeRequest.apply(selectedRoute, outcome)));
       authorizeRequest(route, exchange);
       route.handler().handle(exchange);
       problem = exchange.findHandlerProblem();
@@ -63,18 +77,7 @@ final class Dispatcher extends Handler.Abstract {
     } finally {
       MDC.remove("request_id");
     }
-    observer.accept(
-        new CompletedRequest(
-            exchange.getRequestId(),
-            path,
-            route,
-            exchange.findPrincipal(),
-            Request.getRemoteAddr(request),
-            problem == null ? response.getStatus() : problem.status(),
-            problem == null ? "" : problem.code(),
-            problem == null ? "" : problem.detail(),
-            System.nanoTime() - request.getHeadersNanoTime(),
-            exchange.getAuditDetails()));
+    observer.recordCompletion(describeRequest.apply(route, problem));
     exchange.discardUnreadBody();
     if (responseSent) {
       callback.succeeded();

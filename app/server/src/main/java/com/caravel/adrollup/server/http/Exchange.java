@@ -21,6 +21,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
@@ -56,6 +57,7 @@ public final class Exchange {
   private @Nullable Principal principal;
   private @Nullable Problem handlerProblem;
   private boolean mustCloseConnection;
+  private Consumer<@Nullable Problem> outcomeListener = _ -> {};
 
   Exchange(Request request, Response response, HttpLimits limits) {
     this.request = request;
@@ -227,6 +229,7 @@ public final class Exchange {
   }
 
   void sendProblem(Problem problem) throws IOException {
+    reportOutcome(problem);
     response.getHeaders().remove("Content-Disposition");
     response.getHeaders().remove(HttpHeader.CONTENT_ENCODING);
     response.getHeaders().remove(HttpHeader.CACHE_CONTROL);
@@ -251,6 +254,11 @@ public final class Exchange {
     return principal;
   }
 
+  /** Sets what receives the problem, or null for a success, once before the response is sent. */
+  void setOutcomeListener(Consumer<@Nullable Problem> listener) {
+    outcomeListener = listener;
+  }
+
   Map<String, Object> getAuditDetails() {
     return auditDetails;
   }
@@ -270,8 +278,15 @@ public final class Exchange {
     }
   }
 
+  private void reportOutcome(@Nullable Problem problem) {
+    Consumer<@Nullable Problem> listener = outcomeListener;
+    outcomeListener = _ -> {};
+    listener.accept(problem);
+  }
+
   private ResponseBody startResponse(int status, String contentType) {
     response.setStatus(status);
+    reportOutcome(handlerProblem);
     setHeader("Content-Type", contentType);
     setHeader(REQUEST_ID_HEADER, requestId);
     setHeader("X-Content-Type-Options", "nosniff");

@@ -7,7 +7,6 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.concurrent.Executors;
-import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
@@ -51,10 +50,7 @@ public final class HttpServer implements AutoCloseable {
    * Creates a stopped server. The observer is called on each request's thread, after the response.
    */
   public HttpServer(
-      Router router,
-      TokenVerifier tokenVerifier,
-      HttpLimits limits,
-      Consumer<CompletedRequest> observer) {
+      Router router, TokenVerifier tokenVerifier, HttpLimits limits, RequestListener observer) {
     this.limits = limits;
     QueuedThreadPool threadPool = new QueuedThreadPool();
     threadPool.setName("http");

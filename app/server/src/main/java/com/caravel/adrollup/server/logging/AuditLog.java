@@ -1,65 +1,90 @@
 package com.caravel.adrollup.server.logging;
 
-import ch.qos.logback.classic.Logger;
-import ch.qos.logback.classic.LoggerContext;
-import ch.qos.logback.classic.spi.ILoggingEvent;
-import ch.qos.logback.classic.util.LogbackMDCAdapter;
-import ch.qos.logback.core.rolling.RollingFileAppender;
-import ch.qos.logback.core.rolling.TimeBasedRollingPolicy;
+import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.server.auth.Principal;
 import com.caravel.adrollup.server.http.CompletedRequest;
 import com.caravel.adrollup.server.http.Route;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A file of JSON lines that records who ran each operation and correction. It is renamed with its
- * date after each day, and never deleted. Thread-safe.
+ * date after each UTC day, and never deleted. Thread-safe.
  */
-public final class AuditLog implements AutoCloseable {
-  private final LoggerContext context = new LoggerContext();
-  private final Logger logger = context.getLogger("audit");
+public final class AuditLog {
+  private static final Logger LOGGER = LoggerFactory.getLogger(AuditLog.class);
 
+  private final Path file;
+  private final String nodeName;
+
+  /** Creates the file if necessary, and throws if it is not writable. */
   public AuditLog(Path file, String nodeName) throws IOException {
-    // Logback reports an unwritable file only in its status list.
-    Files.createDirectories(file.toAbsolutePath().getParent());
-    Files.write(file, new byte[0], StandardOpenOption.CREATE, StandardOpenOption.APPEND);
-    context.setMDCAdapter(new LogbackMDCAdapter());
-    RollingFileAppender<ILoggingEvent> appender = new RollingFileAppender<>();
-    appender.setContext(context);
-    appender.setFile(file.toString());
-    appender.setEncoder(new JsonEncoder(nodeName));
-    TimeBasedRollingPolicy<ILoggingEvent> policy = new TimeBasedRollingPolicy<>();
-    policy.setContext(context);
-    policy.setParent(appender);
-    policy.setFileNamePattern(file.toString().replace("%", "_") + ".%d{yyyy-MM-dd,UTC}");
-    policy.start();
-    appender.setRollingPolicy(policy);
-    appender.start();
-    if (!appender.isStarted()) {
-      throw new IOException(
-          "cannot append to the file: " + context.getStatusManager().getCopyOfStatusList());
-    }
-    logger.addAppender(appender);
+    this.file = file.toAbsolutePath();
+    this.nodeName = nodeName;
+    Files.createDirectories(this.file.getParent());
+    openFile().close();
   }
 
+  /**
+   * Returns once the entry is on disk. The operation has already run, so after a failure the entry
+   * goes to the node's log instead.
+   */
   void recordRequest(CompletedRequest request, Route route, Principal principal) {
-    logger
-        .atInfo()
-        .addKeyValue("request_id", request.requestId())
-        .addKeyValue("subject", principal.subject())
-        .addKeyValue("token_id", principal.tokenId())
-        .addKeyValue("client_address", request.clientAddress())
-        .addKeyValue("status", request.status())
-        .addKeyValue("code", request.errorCode())
-        .addKeyValue("details", request.auditDetails())
-        .log("{} {}", route.method(), request.path());
+    ObjectNode entry =
+        Json.MAPPER
+            .createObjectNode()
+            .put("time", Instant.now().truncatedTo(ChronoUnit.MILLIS).toString())
+            .put("level", "INFO")
+            .put("node", nodeName)
+            .put("logger", "audit")
+            .put("message", route.method() + " " + request.path())
+            .put("request_id", request.requestId())
+            .put("subject", principal.subject())
+            .put("token_id", principal.tokenId())
+            .put("client_address", request.clientAddress())
+            .put("status", request.status())
+            .put("code", request.errorCode())
+            .set("details", Json.MAPPER.valueToTree(request.auditDetails()));
+    ByteBuffer line = StandardCharsets.UTF_8.encode(entry + "\n");
+    try (FileChannel channel = openFile()) {
+      while (line.hasRemaining()) {
+        channel.write(line);
+      }
+      channel.force(false);
+    } catch (IOException e) {
+      LOGGER.error("Cannot append to audit_log_file={}: {}", file, entry, e);
+    }
   }
 
-  @Override
-  public void close() {
-    logger.detachAndStopAllAppenders();
+  /** Opens today's file for appending, with its directory entry on disk. */
+  private synchronized FileChannel openFile() throws IOException {
+    if (Files.isRegularFile(file) && Files.size(file) > 0) {
+      LocalDate date =
+          LocalDate.ofInstant(Files.getLastModifiedTime(file).toInstant(), ZoneOffset.UTC);
+      Path datedFile = file.resolveSibling(file.getFileName() + "." + date);
+      // After a clock correction the date can already have a file, which must not be replaced.
+      if (!date.equals(LocalDate.now(ZoneOffset.UTC)) && !Files.exists(datedFile)) {
+        Files.move(file, datedFile);
+      }
+    }
+    if (!Files.exists(file)) {
+      Files.write(file, new byte[0], StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+      try (FileChannel directory = FileChannel.open(file.getParent())) {
+        directory.force(true);
+      }
+    }
+    return FileChannel.open(file, StandardOpenOption.APPEND);
   }
 }

@@ -3,6 +3,7 @@ package com.caravel.adrollup.server.logging;
 import com.caravel.adrollup.server.auth.Principal;
 import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.http.CompletedRequest;
+import com.caravel.adrollup.server.http.RequestListener;
 import com.caravel.adrollup.server.http.Route;
 import com.caravel.adrollup.server.metrics.FailureCounter;
 import com.caravel.adrollup.server.metrics.MetricRegistry;
@@ -15,7 +16,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -23,7 +23,7 @@ import org.slf4j.event.Level;
 /**
  * Records each completed request in the metrics, the log and, if it is an operation, the audit log.
  */
-public final class RequestObserver implements Consumer<CompletedRequest> {
+public final class RequestObserver implements RequestListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(RequestObserver.class);
 
   private static final long SLOW_REQUEST_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -59,7 +59,18 @@ public final class RequestObserver implements Consumer<CompletedRequest> {
   }
 
   @Override
-  public void accept(CompletedRequest request) {
+  public void recordOutcome(CompletedRequest request) {
+    Route route = request.route();
+    Principal principal = request.principal();
+    if (route != null
+        && principal != null
+        && (isOperation(route, principal) || !request.auditDetails().isEmpty())) {
+      auditLog.recordRequest(request, route, principal);
+    }
+  }
+
+  @Override
+  public void recordCompletion(CompletedRequest request) {
     Route route = request.route();
     Principal principal = request.principal();
     // The label is the route's template, so that clients cannot create series.
@@ -74,11 +85,7 @@ public final class RequestObserver implements Consumer<CompletedRequest> {
               _ -> new FailureCounter())
           .addFailures(1);
     }
-    if (route != null
-        && principal != null
-        && (isOperation(route, principal) || !request.auditDetails().isEmpty())) {
-      auditLog.recordRequest(request, route, principal);
-    }
+
     String subject = principal == null ? "" : principal.subject();
     String detail = request.errorDetail();
     LOGGER

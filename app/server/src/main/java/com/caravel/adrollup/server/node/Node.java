@@ -67,11 +67,10 @@ public final class Node implements AutoCloseable {
       TokenVerifier tokenVerifier =
           new TokenVerifier(context.getEnvironment()::topology, Clock.SYSTEM);
       AuditLog auditLog =
-          resources.add(
-              ConfigFiles.parseValue(
-                  "audit_log_file",
-                  config.auditLogFile(),
-                  file -> new AuditLog(Path.of(file), config.name())));
+          ConfigFiles.parseValue(
+              "audit_log_file",
+              config.auditLogFile(),
+              file -> new AuditLog(Path.of(file), config.name()));
       RequestObserver observer = new RequestObserver(context.getMetrics(), auditLog);
       resources
           .add(new HttpServer(context.getRouter(), tokenVerifier, HttpLimits.DEFAULTS, observer))
