@@ -3,16 +3,12 @@ package com.caravel.adrollup.reconcile;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.coverage.Coverage;
-import com.caravel.adrollup.model.error.UnsupportedFormatException;
-import com.caravel.adrollup.model.topology.DataLoss;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.query.result.Timestamp;
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * The results of all log audits, stored as one replicated JSON document.
@@ -37,13 +33,7 @@ record AuditProgress(
   static AuditProgress read(DocumentStore documents) throws IOException, InterruptedException {
     byte[] content = documents.getDocument(DOCUMENT_KIND, DOCUMENT_NAME);
     if (content != null) {
-      JsonNode document = Json.MAPPER.readTree(content);
-      int formatVersion = document.path("format_version").asInt();
-      if (formatVersion != FORMAT_VERSION) {
-        throw new UnsupportedFormatException(
-            "The log audit's document", formatVersion, FORMAT_VERSION);
-      }
-      return Json.MAPPER.treeToValue(document, AuditProgress.class);
+      return VersionedDocuments.parseDocument(content, FORMAT_VERSION, AuditProgress.class);
     }
     byte[] cursor = documents.getDocument(DOCUMENT_KIND, RELEASE_0_1_DOCUMENT_NAME);
     Coverage audited =
@@ -59,10 +49,11 @@ record AuditProgress(
 
   /** Returns the part of batches that is not audited, recorded as deleted, or declared lost. */
   Coverage selectPending(Coverage batches, Topology topology) {
-    return Stream.concat(
-            deleted.stream().map(UnauditedRange::ranges),
-            topology.dataLosses().stream().map(DataLoss::ranges))
-        .reduce(batches.difference(audited), Coverage::difference);
+    return deleted.stream()
+        .map(UnauditedRange::ranges)
+        .reduce(
+            batches.difference(audited).difference(topology.getLostCoverage()),
+            Coverage::difference);
   }
 
   /**

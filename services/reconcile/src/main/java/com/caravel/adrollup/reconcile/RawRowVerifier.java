@@ -27,7 +27,7 @@ final class RawRowVerifier {
    */
   static @Nullable String findDiscrepancy(StoreSnapshot snapshot, List<HourDigest> hours) {
     long fromMs = hours.getFirst().hourStartMs();
-    long toMs = VerifiedContents.getHourRange(hours.getLast().hourStartMs()).toMs();
+    long toMs = Hours.getHourRange(hours.getLast().hourStartMs()).toMs();
     RawRowVerifier actual = new RawRowVerifier();
     snapshot.visitHashes(ExportRequest.ofTimeRange(fromMs, toMs), actual::addRows);
     snapshot.visitSupersededHashes(

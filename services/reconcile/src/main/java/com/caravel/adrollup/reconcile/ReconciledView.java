@@ -5,10 +5,9 @@ import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.query.result.Report;
-import com.caravel.adrollup.query.session.SessionErrors;
-import com.caravel.adrollup.transport.Futures;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -20,11 +19,14 @@ public final class ReconciledView {
   private final Function<ReportQuery, CompletableFuture<Report>> queryExecutor;
   private final List<UnauditedRange> unauditedRanges;
   private final List<String> cutOffSites;
+  private final Map<String, Long> watermarkMsByGroup;
 
   ReconciledView(
       Function<ReportQuery, CompletableFuture<Report>> queryExecutor,
       List<UnauditedRange> unauditedRanges,
-      List<String> cutOffSites) {
+      List<String> cutOffSites,
+      Map<String, Long> watermarkMsByGroup) {
+    this.watermarkMsByGroup = Map.copyOf(watermarkMsByGroup);
     this.queryExecutor = queryExecutor;
     this.unauditedRanges = List.copyOf(unauditedRanges);
     this.cutOffSites = List.copyOf(cutOffSites);
@@ -35,13 +37,12 @@ public final class ReconciledView {
    * was acknowledged before the view was opened, except at the cut-off sites.
    */
   public Report executeQuery(ReportQuery query) throws InterruptedException {
-    try {
-      return Futures.await(queryExecutor.apply(query));
-    } catch (ServiceException e) {
-      throw e.getCategory() == ErrorCategory.UNAVAILABLE && SessionErrors.isTransient(e)
-          ? StatementGate.createError(e.getDetail())
-          : e;
-    }
+    return StatementGate.awaitQuery(queryExecutor.apply(query));
+  }
+
+  /** Returns the watermarks that a snapshot needs to have all events of the view. */
+  public Map<String, Long> getWatermarkMsByGroup() {
+    return watermarkMsByGroup;
   }
 
   public List<UnauditedRange> getUnauditedRanges() {

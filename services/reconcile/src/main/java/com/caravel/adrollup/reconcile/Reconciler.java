@@ -6,6 +6,7 @@ import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.model.settings.Setting;
+import com.caravel.adrollup.reconcile.repeats.RepeatFinder;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
@@ -34,7 +35,7 @@ import org.slf4j.LoggerFactory;
 public final class Reconciler implements AutoCloseable {
   public static final TimeRange ALL_TIME = new TimeRange(0, Long.MAX_VALUE);
 
-  static final ThreadFactory THREAD_FACTORY =
+  public static final ThreadFactory THREAD_FACTORY =
       new LowPriorityThreadFactory(Thread.ofPlatform().daemon().name("reconcile").factory());
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Reconciler.class);
@@ -62,11 +63,14 @@ public final class Reconciler implements AutoCloseable {
     replicaReconciler = new ReplicaReconciler(environment, replica, detector);
   }
 
-  /** Starts the schedules. */
-  public void start() {
+  /** Starts the schedules. The node that starts a scheduled run also searches for repeats. */
+  public void start(RepeatFinder repeats) {
     Thread.ofVirtual()
         .name("reconcile-schedule")
-        .start(() -> runPeriodically(ReconcileSettings.RECONCILE_INTERVAL, this::startRunIfDue));
+        .start(
+            () ->
+                runPeriodically(
+                    ReconcileSettings.RECONCILE_INTERVAL, () -> runScheduledWork(repeats)));
     Thread.ofVirtual()
         .name("scrub-schedule")
         .start(
@@ -160,6 +164,14 @@ public final class Reconciler implements AutoCloseable {
         lastSuccessTimeMs = run.finishedAt().epochMs();
       }
     }
+  }
+
+  private boolean runScheduledWork(RepeatFinder repeats) throws IOException, InterruptedException {
+    boolean started = startRunIfDue();
+    if (started) {
+      repeats.searchClosedDays();
+    }
+    return started;
   }
 
   private boolean startRunIfDue() throws IOException, InterruptedException {

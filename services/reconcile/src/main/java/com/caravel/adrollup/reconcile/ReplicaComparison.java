@@ -68,8 +68,7 @@ record ReplicaComparison(
     try (StoreSnapshot snapshot = replica.pinSnapshot()) {
       RowExport export =
           snapshot.exportAllBodies(
-              ExportRequest.ofTimeRange(
-                  hourStartMs, VerifiedContents.getHourRange(hourStartMs).toMs()));
+              ExportRequest.ofTimeRange(hourStartMs, Hours.getHourRange(hourStartMs).toMs()));
       for (EventBatch batch = export.readBatch(BATCH_ROW_COUNT);
           batch != null;
           batch = export.readBatch(BATCH_ROW_COUNT)) {

@@ -47,10 +47,10 @@ final class ReplicaPass {
   VerifiedContents verifyRange(RecountSchedule schedule) throws InterruptedException {
     List<HourDigest> storedHours;
     try (StoreSnapshot snapshot = replica.pinSnapshot()) {
-      storedHours = VerifiedContents.listHours(snapshot, request.range());
+      storedHours = Hours.listHours(snapshot, request.range());
     }
     Set<HourDigest> verifiedHours = previous.retainHours(storedHours, request.range());
-    Map<Long, List<HourDigest>> hoursByDay = VerifiedContents.groupByDay(storedHours);
+    Map<Long, List<HourDigest>> hoursByDay = Hours.groupByDay(storedHours);
     List<Long> days = schedule.selectDays(environment, request, hoursByDay);
     days.forEach(day -> hoursByDay.getOrDefault(day, List.of()).forEach(verifiedHours::remove));
     Set<HourDigest> recountedHours = new HashSet<>();
@@ -78,7 +78,7 @@ final class ReplicaPass {
   private List<HourDigest> recountDay(long dayStartMs) throws InterruptedException {
     try (StoreSnapshot snapshot = replica.pinSnapshot()) {
       List<HourDigest> hours =
-          VerifiedContents.listHours(
+          Hours.listHours(
               snapshot,
               new TimeRange(
                   Math.max(dayStartMs, request.range().fromMs()),

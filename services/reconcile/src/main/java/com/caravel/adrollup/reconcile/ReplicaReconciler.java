@@ -70,8 +70,7 @@ final class ReplicaReconciler implements AutoCloseable {
                   ReconcileProtocol.checkCoverage(
                       snapshot.getCoverage(), request.body().requiredCoverage());
                   return new ReconcileProtocol.Digests(
-                      snapshot.getCoverage(),
-                      VerifiedContents.listHours(snapshot, request.body().range()));
+                      snapshot.getCoverage(), Hours.listHours(snapshot, request.body().range()));
                 }));
   }
 

@@ -2,7 +2,6 @@ package com.caravel.adrollup.reconcile;
 
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.query.TimeRange;
-import com.caravel.adrollup.query.result.SnapshotWatermarks;
 import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.transport.Empty;
 import java.util.List;
@@ -18,13 +17,7 @@ record SnapshotCheck(
     TimeRange range, Coverage acceptedBatches, Map<String, Long> minWatermarkMsByGroup)
     implements SnapshotOperation.Read<Empty> {
   Empty checkSnapshot(StoreSnapshot snapshot, VerifiedContents verified) {
-    minWatermarkMsByGroup.forEach(
-        (group, minWatermarkMs) -> {
-          if (snapshot.getWatermarksMs().getOrDefault(group, SnapshotWatermarks.NO_WATERMARK)
-              < minWatermarkMs) {
-            throw StatementGate.createError("the replica is behind on group=" + group);
-          }
-        });
+    SnapshotOperation.checkWatermarks(snapshot, minWatermarkMsByGroup);
     if (!verified.containsRange(snapshot, range)
         || !acceptedBatches.containsAll(verified.getSourceBatches(snapshot))) {
       throw StatementGate.createError("the replica's rows have changed since they were verified");

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.reconcile;
 
+import com.caravel.adrollup.query.result.SnapshotWatermarks;
 import com.caravel.adrollup.query.session.ClusterSession;
 import com.caravel.adrollup.query.session.Codec;
 import com.caravel.adrollup.query.session.ShardOperation;
@@ -8,11 +9,12 @@ import com.caravel.adrollup.query.session.ShardTask;
 import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.Futures;
+import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.BiFunction;
 
 /** A blocking function of each shard's snapshot, with JSON-mapped parameters and results. */
 public final class SnapshotOperation<P extends SnapshotOperation.Read<R>, R>
@@ -23,9 +25,14 @@ public final class SnapshotOperation<P extends SnapshotOperation.Read<R>, R>
     R mergeResults(List<R> results);
   }
 
+  /** Computes one shard's result. */
+  public interface Reader<P, R> {
+    R readSnapshot(P parameters, StoreSnapshot snapshot) throws IOException;
+  }
+
   private final EventLoop loop;
   private final Executor executor;
-  private final BiFunction<P, StoreSnapshot, R> reader;
+  private final Reader<P, R> reader;
 
   /** Creates an operation that runs reader, and merges results, on executor. */
   public SnapshotOperation(
@@ -34,7 +41,7 @@ public final class SnapshotOperation<P extends SnapshotOperation.Read<R>, R>
       Class<R> resultType,
       EventLoop loop,
       Executor executor,
-      BiFunction<P, StoreSnapshot, R> reader) {
+      Reader<P, R> reader) {
     super(name, parameterType, Codec.ofJson(resultType));
     this.loop = loop;
     this.executor = executor;
@@ -45,7 +52,10 @@ public final class SnapshotOperation<P extends SnapshotOperation.Read<R>, R>
   public CompletableFuture<ShardTask<R>> planTask(ShardRequest<P> request, StoreSnapshot snapshot) {
     return CompletableFuture.completedFuture(
         new ShardTask<>(
-            0, _ -> runTask(loop, executor, () -> reader.apply(request.parameters(), snapshot))));
+            0,
+            _ ->
+                runTask(
+                    loop, executor, () -> reader.readSnapshot(request.parameters(), snapshot))));
   }
 
   @Override
@@ -57,11 +67,27 @@ public final class SnapshotOperation<P extends SnapshotOperation.Read<R>, R>
   }
 
   /** Runs task on executor. The result completes on loop. */
-  static <T> CompletableFuture<T> runTask(EventLoop loop, Executor executor, Callable<T> task) {
+  public static <T> CompletableFuture<T> runTask(
+      EventLoop loop, Executor executor, Callable<T> task) {
     CompletableFuture<T> result = new CompletableFuture<>();
     loop.haltOnFailure(
         CompletableFuture.runAsync(
             () -> loop.execute(Futures.callDeferred(task, result)), executor));
     return result;
+  }
+
+  /**
+   * Throws an error that sends the operation to another replica if snapshot is behind
+   * minWatermarkMsByGroup.
+   */
+  public static void checkWatermarks(
+      StoreSnapshot snapshot, Map<String, Long> minWatermarkMsByGroup) {
+    minWatermarkMsByGroup.forEach(
+        (group, minWatermarkMs) -> {
+          if (snapshot.getWatermarksMs().getOrDefault(group, SnapshotWatermarks.NO_WATERMARK)
+              < minWatermarkMs) {
+            throw StatementGate.createError("the replica is behind on group=" + group);
+          }
+        });
   }
 }

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.reconcile;
 
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.CompletenessRequirement;
 import com.caravel.adrollup.model.query.TimeRange;
@@ -11,8 +12,10 @@ import com.caravel.adrollup.query.QueryService;
 import com.caravel.adrollup.query.QuerySettings;
 import com.caravel.adrollup.query.result.Completeness;
 import com.caravel.adrollup.query.result.SnapshotWatermarks;
+import com.caravel.adrollup.query.session.SessionErrors;
 import com.caravel.adrollup.transport.Empty;
 import com.caravel.adrollup.transport.EventLoop;
+import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Lane;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
@@ -116,12 +119,27 @@ public final class StatementGate {
                     batches,
                     watermarks.watermarkMsByGroup())),
         listUnauditedRanges(span, batches, cutOffGroups),
-        listSites(cutOffGroups));
+        listSites(cutOffGroups),
+        watermarks.watermarkMsByGroup());
   }
 
   public static ServiceException createError(String reason) {
     return ServiceException.unavailable(
         NOT_RECONCILED, "The period is not reconciled: " + reason, RETRY_AFTER_MS);
+  }
+
+  /**
+   * Blocks until query completes. If all replicas of a shard refuse it, the error is {@code
+   * not_reconciled}.
+   */
+  public static <T> T awaitQuery(CompletableFuture<T> query) throws InterruptedException {
+    try {
+      return Futures.await(query);
+    } catch (ServiceException e) {
+      throw e.getCategory() == ErrorCategory.UNAVAILABLE && SessionErrors.isTransient(e)
+          ? createError(e.getDetail())
+          : e;
+    }
   }
 
   static void checkQuorum(Shard shard, Predicate<String> isAvailable) {

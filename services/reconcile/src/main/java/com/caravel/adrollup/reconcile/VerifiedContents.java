@@ -10,15 +10,10 @@ import com.caravel.adrollup.transport.StateFile;
 import com.caravel.adrollup.transport.UnreadableFileException;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,9 +53,9 @@ record VerifiedContents(
   }
 
   boolean containsRange(StoreSnapshot snapshot, TimeRange range) {
-    List<HourDigest> storedHours = listHours(snapshot, range);
+    List<HourDigest> storedHours = Hours.listHours(snapshot, range);
     return hours.containsAll(storedHours)
-        && groupByDay(storedHours).keySet().stream()
+        && Hours.groupByDay(storedHours).keySet().stream()
             .allMatch(day -> rollupFiles.containsAll(listRollupFiles(snapshot, day, range)));
   }
 
@@ -72,13 +67,6 @@ record VerifiedContents(
     return retained;
   }
 
-  /** Returns the digests of the hours that overlap range. */
-  static List<HourDigest> listHours(StoreSnapshot snapshot, TimeRange range) {
-    long lastHourStartMs = Math.min(range.toMs() - 1, Long.MAX_VALUE - HOUR_MS) / HOUR_MS * HOUR_MS;
-    return snapshot.computeHourDigests(
-        range.fromMs() / HOUR_MS * HOUR_MS, lastHourStartMs + HOUR_MS);
-  }
-
   static boolean overlapsRange(HourDigest hour, TimeRange range) {
     return hour.hourStartMs() < range.toMs() && hour.hourStartMs() + HOUR_MS > range.fromMs();
   }
@@ -87,21 +75,5 @@ record VerifiedContents(
   static Set<String> listRollupFiles(StoreSnapshot snapshot, long dayStartMs, TimeRange range) {
     return snapshot.listRollupFiles(
         Math.max(dayStartMs, range.fromMs()), Math.min(dayStartMs + DAY_MS, range.toMs()));
-  }
-
-  static Map<Long, List<HourDigest>> groupByDay(List<HourDigest> hours) {
-    return hours.stream()
-        .collect(
-            Collectors.groupingBy(
-                hour ->
-                    Instant.ofEpochMilli(hour.hourStartMs())
-                        .truncatedTo(ChronoUnit.DAYS)
-                        .toEpochMilli(),
-                TreeMap::new,
-                Collectors.toList()));
-  }
-
-  static TimeRange getHourRange(long hourStartMs) {
-    return new TimeRange(hourStartMs, hourStartMs + HOUR_MS);
   }
 }

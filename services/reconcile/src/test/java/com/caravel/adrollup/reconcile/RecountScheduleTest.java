@@ -22,7 +22,7 @@ class RecountScheduleTest {
 
   private List<Long> selectDays(long secondDayDigest) {
     return schedule.selectDays(
-        VerifiedContents.groupByDay(
+        Hours.groupByDay(
             List.of(
                 new HourDigest(0, 1, 1),
                 new HourDigest(DAY_MS, 1, secondDayDigest),

@@ -2,6 +2,7 @@ package com.caravel.adrollup.server.billing;
 
 import com.caravel.adrollup.billing.StatementService;
 import com.caravel.adrollup.metadata.DocumentStore;
+import com.caravel.adrollup.metadata.catalog.AdvertiserCatalog;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.ReportQueryParser;
@@ -10,11 +11,14 @@ import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.model.settings.Setting;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.query.QueryService;
+import com.caravel.adrollup.reconcile.OpenVoids;
 import com.caravel.adrollup.reconcile.ReconcileSettings;
 import com.caravel.adrollup.reconcile.Reconciler;
 import com.caravel.adrollup.reconcile.RunKind;
 import com.caravel.adrollup.reconcile.RunStatus;
 import com.caravel.adrollup.reconcile.StatementGate;
+import com.caravel.adrollup.reconcile.repeats.RepeatFinder;
+import com.caravel.adrollup.reconcile.repeats.SearchLimits;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.http.Exchange;
@@ -44,7 +48,16 @@ public final class BillingFeature implements Feature {
     Replica replica = node.getComponent(Replica.class);
     DocumentStore documents = node.getComponent(DocumentStore.class);
     Reconciler reconciler = new Reconciler(environment, replica, documents);
-    reconciler.start();
+    RepeatFinder repeats =
+        new RepeatFinder(
+            environment, node.getComponent(QueryService.class), documents, SearchLimits.DEFAULT);
+    node.addComponent(RepeatFinder.class, repeats);
+    node.addResource(repeats);
+    OpenVoids openVoids = new OpenVoids(environment, documents);
+    node.addComponent(OpenVoids.class, openVoids);
+    new CorrectionRoutes(repeats, openVoids, node.getComponent(AdvertiserCatalog.class))
+        .addRoutes(node.getRouter());
+    reconciler.start(repeats);
     node.addResource(reconciler);
     node.getRouter()
         .addRoute(

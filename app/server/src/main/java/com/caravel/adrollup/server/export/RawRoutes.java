@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** The routes under {@code /v1/raw}. */
-final class RawRoutes {
+public final class RawRoutes {
   private static final Set<String> LONG_FIELDS =
       Set.of("advertiser", "campaign", "ad_group", "creative", "cost_micros", "revenue_micros");
 
@@ -57,7 +57,7 @@ final class RawRoutes {
   }
 
   /** Rewrites, at any depth, times as RFC 3339 and optionally 64-bit fields as strings. */
-  private static void formatEventFields(JsonNode node, boolean integersAsStrings) {
+  public static void formatEventFields(JsonNode node, boolean integersAsStrings) {
     node.forEach(child -> formatEventFields(child, integersAsStrings));
     for (Map.Entry<String, JsonNode> field : node.properties()) {
       if (field.getKey().equals("event_time") || field.getKey().equals("saved_at")) {

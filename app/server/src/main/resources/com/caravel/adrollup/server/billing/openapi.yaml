@@ -1,4 +1,92 @@
 paths:
+  /v1/repeats:
+    post:
+      operationId: listRepeats
+      summary: Lists the probable re-stamped copies in a range, without their originals.
+      description: Without `advertiser`, it skips the advertisers whose catalog entries have `accept_repeats`.
+      security: [{token: [billing]}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [from, to]
+              properties:
+                from: {$ref: "#/components/schemas/RequestTime"}
+                to: {$ref: "#/components/schemas/RequestTime"}
+                time_zone: {type: string}
+                advertiser: {type: integer, format: int64}
+                min_watermark: {$ref: "#/components/schemas/RequestTime"}
+      responses:
+        "200":
+          description: The copies, in the form of raw events.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [events, truncated]
+                properties:
+                  events: {type: array, items: {type: object}}
+                  truncated: {type: boolean, description: Whether there may be more once these are voided.}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/open-voids:
+    post:
+      operationId: addOpenVoid
+      summary: Records a selection whose events no statement may bill. It voids nothing itself.
+      security: [{token: [billing]}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [from, to]
+              properties:
+                from: {$ref: "#/components/schemas/RequestTime"}
+                to: {$ref: "#/components/schemas/RequestTime"}
+                time_zone: {type: string}
+                advertiser: {type: integer, format: int64}
+                filters: {type: array, items: {type: object}}
+                type: {type: string, enum: [impression, click, conversion]}
+                reason: {type: string}
+      responses:
+        "200":
+          description: The open void.
+          content: {application/json: {schema: {$ref: "#/components/schemas/OpenVoid"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: listOpenVoids
+      summary: Lists the voids that are unfinished, or whose ranges were open when they last ran.
+      security: [{token: [billing]}]
+      responses:
+        "200":
+          description: The open voids.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [open_voids]
+                properties:
+                  open_voids: {type: array, items: {$ref: "#/components/schemas/OpenVoid"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/open-voids/{id}:
+    delete:
+      operationId: removeOpenVoid
+      summary: Forgets an open void. Events that it has voided stay void.
+      security: [{token: [billing]}]
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200":
+          description: Whether the void existed.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [removed]
+                properties:
+                  removed: {type: boolean}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/reconciliation:
     post:
       operationId: startReconciliation
@@ -106,6 +194,13 @@ components:
               adjustments: {$ref: "#/components/schemas/StatementRows"}
               data_loss: {type: array, items: {type: object}}
   schemas:
+    OpenVoid:
+      type: object
+      required: [id, selection, reason]
+      properties:
+        id: {type: string}
+        selection: {type: object, description: A request for /v1/raw/events.}
+        reason: {type: string}
     StatementPeriod:
       type: object
       required: [from, to]

@@ -172,6 +172,7 @@ components:
       properties:
         type: {enum: [impression, click, conversion]}
         event_id: {type: string}
+        event_ids: {type: array, maxItems: 10000, items: {type: string}}
         identities:
           type: array
           maxItems: 10000

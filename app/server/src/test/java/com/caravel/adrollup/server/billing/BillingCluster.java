@@ -3,9 +3,11 @@ package com.caravel.adrollup.server.billing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.reconcile.ReconcileSettings;
+import com.caravel.adrollup.reconcile.StatementGate;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.server.TestCluster;
 import com.caravel.adrollup.server.auth.Scope;
@@ -99,6 +101,21 @@ public final class BillingCluster implements AutoCloseable {
     TestCluster.waitUntil(() -> fetchRun.call().hasNonNull("finished_at"));
 
     return fetchRun.call();
+  }
+
+  /** Repeats call while it throws {@code not_reconciled}. */
+  static <T> T retryUntilReconciled(Callable<T> call) throws Exception {
+    AtomicReference<T> result = new AtomicReference<>();
+    TestCluster.waitUntil(
+        () -> {
+          try {
+            result.set(call.call());
+          } catch (ServiceException e) {
+            assertThat(e).hasFieldOrPropertyWithValue("code", StatementGate.NOT_RECONCILED);
+          }
+          return result.get() != null;
+        });
+    return result.get();
   }
 
   ShardStore getStore(String node) {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.StreamId;
-import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.TimeRange;
@@ -23,7 +22,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -166,17 +164,7 @@ class StatementGateTest {
 
   private ReconciledView openView() throws Exception {
     StatementGate gate = cluster.nodes.getContext("central-1").getComponent(StatementGate.class);
-    AtomicReference<ReconciledView> view = new AtomicReference<>();
-    TestCluster.waitUntil(
-        () -> {
-          try {
-            view.set(gate.openView(List.of(day)));
-          } catch (ServiceException e) {
-            assertThat(e.getCode()).isEqualTo(StatementGate.NOT_RECONCILED);
-          }
-          return view.get() != null;
-        });
-    return view.get();
+    return BillingCluster.retryUntilReconciled(() -> gate.openView(List.of(day)));
   }
 
   private BigInteger readCostMicros(ReconciledView view) throws InterruptedException {

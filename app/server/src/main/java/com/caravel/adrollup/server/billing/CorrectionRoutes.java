@@ -1,0 +1,83 @@
+package com.caravel.adrollup.server.billing;
+
+import com.caravel.adrollup.metadata.catalog.AdvertiserCatalog;
+import com.caravel.adrollup.metadata.catalog.AdvertiserEntry;
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.model.query.ReportQueryParser;
+import com.caravel.adrollup.model.query.RequestValue;
+import com.caravel.adrollup.model.query.TimeRange;
+import com.caravel.adrollup.reconcile.OpenVoids;
+import com.caravel.adrollup.reconcile.repeats.RepeatFinder;
+import com.caravel.adrollup.reconcile.repeats.RepeatRequest;
+import com.caravel.adrollup.reconcile.repeats.Repeats;
+import com.caravel.adrollup.server.auth.Scope;
+import com.caravel.adrollup.server.export.RawRoutes;
+import com.caravel.adrollup.server.http.Exchange;
+import com.caravel.adrollup.server.http.Router;
+import com.caravel.adrollup.server.query.QueryRoutes;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
+
+/** The routes that tell the {@code correct} commands what to void. */
+record CorrectionRoutes(RepeatFinder repeats, OpenVoids openVoids, AdvertiserCatalog catalog) {
+  void addRoutes(Router router) {
+    router.addRoute("POST", "/v1/repeats", Scope.BILLING, this::listRepeats);
+    router.addRoute("POST", "/v1/open-voids", Scope.BILLING, this::addVoid);
+    router.addRoute(
+        "GET",
+        "/v1/open-voids",
+        Scope.BILLING,
+        exchange -> exchange.sendJson(200, Map.of("open_voids", openVoids.listVoids())));
+    router.addRoute("DELETE", "/v1/open-voids/{id}", Scope.BILLING, this::removeVoid);
+  }
+
+  private void listRepeats(Exchange exchange) throws IOException, InterruptedException {
+    RequestValue request = QueryRoutes.readRequest(exchange);
+    request.checkFields(List.of("from", "to", "time_zone", "advertiser", "min_watermark"));
+    ReportQuery query = ReportQueryParser.parseSelection(request, List.of());
+    TimeRange range = new TimeRange(query.fromMs(), query.toMs());
+    LongPredicate isSelected = selectAdvertisers(request.getField("advertiser"));
+    Repeats found =
+        repeats.findCopies(
+            new RepeatRequest(
+                range,
+                advertiser -> isSelected.test(advertiser) ? List.of(range) : List.of(),
+                query.options().requirement(),
+                Map.of()));
+    JsonNode events = Json.MAPPER.valueToTree(found.copies());
+    RawRoutes.formatEventFields(events, false);
+    exchange.sendJson(200, Map.of("events", events, "truncated", found.truncated()));
+  }
+
+  private LongPredicate selectAdvertisers(RequestValue advertiser)
+      throws IOException, InterruptedException {
+    if (advertiser.isPresent()) {
+      long selected = advertiser.asInteger(0);
+      return id -> id == selected;
+    }
+    Set<String> accepting =
+        catalog.listEntries(_ -> true).stream()
+            .filter(AdvertiserEntry::acceptRepeats)
+            .map(AdvertiserEntry::id)
+            .collect(Collectors.toSet());
+    return id -> !accepting.contains(Long.toString(id));
+  }
+
+  private void addVoid(Exchange exchange) throws IOException, InterruptedException {
+    OpenVoids.OpenVoid openVoid = openVoids.addVoid(QueryRoutes.readRequest(exchange));
+    exchange.addAuditDetail("void", openVoid);
+    exchange.sendJson(200, openVoid);
+  }
+
+  private void removeVoid(Exchange exchange) throws IOException, InterruptedException {
+    boolean removed = openVoids.removeVoid(exchange.getPathParameter("id"));
+    exchange.addAuditDetail("removed", removed);
+    exchange.sendJson(200, Map.of("removed", removed));
+  }
+}
