@@ -103,6 +103,11 @@ public final class ConnectionOptions {
         cluster.caFile());
   }
 
+  /** Returns whether --data-dir supplies the URLs and tokens, so that both roles can be reached. */
+  public boolean usesOnlyDataDirectory() {
+    return dataDirectory != null && urls.isEmpty() && token == null && tokenFile == null;
+  }
+
   public @Nullable Path getDataDirectory() {
     return dataDirectory;
   }

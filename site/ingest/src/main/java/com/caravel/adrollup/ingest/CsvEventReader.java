@@ -78,7 +78,11 @@ final class CsvEventReader {
     PushbackReader wholeText = new PushbackReader(text, prefix.length());
     wholeText.unread(prefix.array(), 0, prefix.length());
     new CsvEventReader(
-            CsvHeader.findHeader(prefixText, options), options, event, sink, warningHandler)
+            CsvHeader.findHeader(prefixText, options, sink.acceptsPartialRecords()),
+            options,
+            event,
+            sink,
+            warningHandler)
         .readRows(
             options.quoting() == Quoting.BACKSLASH
                 ? new BackslashQuoteReader(wholeText)

@@ -26,8 +26,12 @@ record CsvHeader(String separator, int line, List<InputColumn> columns) {
   /** FastCSV needs a quote character. Unicode reserves this one as a noncharacter. */
   private static final char NO_QUOTE = Character.MAX_VALUE;
 
-  /** Returns the first line of prefix that names event fields, or throws if there is none. */
-  static CsvHeader findHeader(String prefix, ReadOptions options) {
+  /**
+   * Returns the first line of prefix that names event fields, or throws if there is none.
+   *
+   * @param isPartial whether the column event_id suffices
+   */
+  static CsvHeader findHeader(String prefix, ReadOptions options, boolean isPartial) {
     Iterator<String> lines = prefix.lines().iterator();
     if (!options.columnNames().isEmpty()) {
       return new CsvHeader(
@@ -39,7 +43,9 @@ record CsvHeader(String separator, int line, List<InputColumn> columns) {
         char delimiter = DELIMITERS.charAt(index);
         List<InputColumn> columns =
             InputColumn.fromNames(splitLine(text, String.valueOf(delimiter), options), options);
-        if (isHeader(columns)) {
+        if (isHeader(columns)
+            || (isPartial
+                && columns.stream().anyMatch(column -> column.field() == EventField.EVENT_ID))) {
           String spacedSeparator = delimiter + " ";
           boolean isSpaced =
               Stream.of(text, findNonBlankLine(lines))
@@ -98,7 +104,7 @@ record CsvHeader(String separator, int line, List<InputColumn> columns) {
   }
 
   private static List<String> splitLine(String text, String separator, ReadOptions options) {
-    if (!text.contains(separator)) {
+    if (text.isBlank()) {
       return List.of();
     }
     try {

@@ -101,12 +101,6 @@ public final class EventFiles {
     }
   }
 
-  /** Like the other overload, but discards warnings. */
-  public void readEvents(InputStream content, @Nullable Path file, EventSink sink)
-      throws IOException {
-    readEvents(content, file, sink, _ -> {});
-  }
-
   /** Parquet needs random access, because its metadata is at the end. */
   private static void readParquetStream(InputStream input, ReadOptions options, EventSink sink)
       throws IOException {

@@ -171,7 +171,7 @@ public final class EventRecord {
     if (!options.defaultValues().isEmpty()) {
       options.defaultValues().forEach(this::applyDefault);
     }
-    Rejection reason = rejection != null ? rejection : validateRecord();
+    Rejection reason = rejection != null ? rejection : validateRecord(sink.acceptsPartialRecords());
     if (reason == null) {
       sink.acceptEvent(line, this);
     } else {
@@ -268,13 +268,18 @@ public final class EventRecord {
     setValue(field, text.toCharArray(), 0, text.length(), ValueForm.UNQUOTED);
   }
 
-  private @Nullable Rejection validateRecord() {
-    int missingBits = REQUIRED_BITS & ~presentBits;
+  private @Nullable Rejection validateRecord(boolean isPartial) {
+    int missingBits = (isPartial ? 1 << EventField.EVENT_ID.index : REQUIRED_BITS) & ~presentBits;
     if (missingBits != 0) {
       return new Rejection(
           "missing_field",
           EventField.ALL.get(Integer.numberOfTrailingZeros(missingBits)).getFieldName()
               + " is required, but is absent, empty or null");
+    }
+    if (isPartial) {
+      return hasValue(EventField.EVENT_TIME)
+          ? rules.checkEvent(getLong(EventField.EVENT_TIME), 0, 0)
+          : null;
     }
     if (getLong(EventField.VOID) != 0 && getLong(EventField.REVISION) == 0) {
       return new Rejection("invalid_value", "void is true, which needs a revision above 0");

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.ingest;
 
+import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.settings.FeatureLevel;
 import com.caravel.adrollup.model.settings.RetentionSettings;
@@ -50,6 +51,12 @@ public record EventRules(
   public EventRules withRetentionFloor(long floorMs) {
     return new EventRules(
         nowMs, maxLatenessMs, hasBackfillScope, floorMs, purgedAdvertisers, canSaveReasons);
+  }
+
+  /** Returns the error of the event on line, or null if it is accepted. */
+  public @Nullable LineError findError(long line, Event event) {
+    Rejection rejection = checkEvent(event.eventTimeMs(), event.revision(), event.advertiser());
+    return rejection == null ? null : new LineError(line, rejection.code(), rejection.detail());
   }
 
   /** Returns why an otherwise valid event is rejected, or null if it is accepted. */

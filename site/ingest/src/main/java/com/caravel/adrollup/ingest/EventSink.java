@@ -7,6 +7,14 @@ public interface EventSink {
   /** Receives the number of records before the first one, if the format states it. */
   default void setRecordCount(long recordCount) {}
 
+  /**
+   * Returns whether records only name stored events, so that {@code event_id} is their one required
+   * field.
+   */
+  default boolean acceptsPartialRecords() {
+    return false;
+  }
+
   /** Receives a valid event. The event object is reused after the call returns. */
   void acceptEvent(long line, EventRecord event);
 

@@ -1,7 +1,6 @@
 package com.caravel.adrollup.ingest;
 
 import com.caravel.adrollup.model.error.ServiceException;
-import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
@@ -42,23 +41,6 @@ public record ReadOptions(
           "null_text",
           "quoting",
           "columns");
-
-  public ReadOptions(
-      Set<String> ignoredFields,
-      Map<String, EventField> fieldsBySourceName,
-      Map<EventField, String> defaultValues,
-      @Nullable ZoneId zone,
-      DateOrder dateOrder) {
-    this(
-        ignoredFields,
-        fieldsBySourceName,
-        defaultValues,
-        zone == null ? null : LocalTimeZone.create(zone.getId(), null),
-        dateOrder,
-        null,
-        Quoting.UNSPECIFIED,
-        List.of());
-  }
 
   /**
    * Reads the options of an HTTP request, or throws {@code invalid_parameter}.

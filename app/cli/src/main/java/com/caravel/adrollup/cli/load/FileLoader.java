@@ -3,14 +3,17 @@ package com.caravel.adrollup.cli.load;
 import com.caravel.adrollup.client.AdEvent;
 import com.caravel.adrollup.client.EventProducer;
 import com.caravel.adrollup.client.SendResult;
+import com.caravel.adrollup.ingest.EventField;
 import com.caravel.adrollup.ingest.EventRecord;
 import com.caravel.adrollup.ingest.EventSink;
 import com.caravel.adrollup.ingest.LineError;
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.query.TimeRange;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicReference;
@@ -26,6 +29,8 @@ final class FileLoader {
   private final RejectionLog rejections;
   private final PrintWriter errorOutput;
   private final AtomicReference<@Nullable SendResult> firstFailure = new AtomicReference<>();
+
+  private final LongSummaryStatistics eventTimesMs = new LongSummaryStatistics();
 
   FileLoader(
       LoadInputs inputs, EventProducer producer, RejectionLog rejections, PrintWriter errorOutput) {
@@ -55,6 +60,11 @@ final class FileLoader {
       errorOutput.println("adrollup: " + failure.detail() + ". It is safe to repeat the load.");
     }
     return areAllFilesRead && failure == null;
+  }
+
+  /** Returns the range of the sent events' times. At least one must have been sent. */
+  TimeRange getTimeRange() {
+    return new TimeRange(eventTimesMs.getMin(), eventTimesMs.getMax() + 1);
   }
 
   private boolean loadFile(Path file) {
@@ -92,6 +102,7 @@ final class FileLoader {
       if (recordCount > 0 && line % PROGRESS_INTERVAL_ROWS == 0) {
         inputs.setFractionRead(file, (double) line / recordCount);
       }
+      eventTimesMs.accept(record.getLong(EventField.EVENT_TIME));
       AdEvent event = LoadInputs.convertEvent(record);
       var _ = producer.send(event).thenAccept(result -> handleResult(line, event, result));
     }

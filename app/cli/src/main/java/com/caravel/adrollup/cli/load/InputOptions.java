@@ -99,10 +99,9 @@ public final class InputOptions {
       description = "The character encoding of text without a byte order mark. Default: UTF-8.")
   private Charset charset = UTF_8;
 
-  /** Gives field the value text in every record, whatever the input holds. */
-  public void overrideField(EventField field, String text) {
-    ignoredFields.add(field.getFieldName());
-    defaultValues.put(field, text);
+  /** Returns the name of --time-zone, or UTC. */
+  public String getZoneName() {
+    return timeZone == null ? "UTC" : timeZone;
   }
 
   /**

@@ -1,6 +1,11 @@
 package com.caravel.adrollup.cli.load;
 
 import com.caravel.adrollup.cli.ConnectionOptions;
+import com.caravel.adrollup.cli.correct.EventSender;
+import com.caravel.adrollup.cli.correct.EventSpool;
+import com.caravel.adrollup.cli.correct.ReasonOption;
+import com.caravel.adrollup.cli.correct.SiteOptions;
+import com.caravel.adrollup.cli.correct.StoredEvents;
 import com.caravel.adrollup.client.Compression;
 import com.caravel.adrollup.client.ConnectionConfig;
 import com.caravel.adrollup.client.EventProducer;
@@ -13,12 +18,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -30,9 +37,13 @@ import picocli.CommandLine.Spec;
       "Each event counts once, so a load can be repeated after any failure. With --data-dir it uses the backfill token. It exits with 1 unless every record is saved."
     })
 public final class LoadCommand implements Callable<Integer> {
+  private static final Duration CONFLICT_CHECK_TIMEOUT = Duration.ofSeconds(10);
+
   @Spec private CommandSpec spec;
   @Mixin private ConnectionOptions connection;
+  @Mixin private SiteOptions site;
   @Mixin private InputOptions inputOptions;
+  @Mixin private ReasonOption reason;
 
   @Parameters(
       paramLabel = "PATH",
@@ -60,18 +71,43 @@ public final class LoadCommand implements Callable<Integer> {
   @Option(names = "--quiet", description = "Print no progress.")
   private boolean isQuiet;
 
+  @Option(
+      names = "--replace",
+      description =
+          "Save rows that differ from stored events as their next revision. Void events stay void. It needs the connection options of 'correct'.")
+  private boolean replaces;
+
+  @Option(
+      names = "--proceed",
+      description = "With --replace, also save new rows and overwrite corrections.")
+  private boolean proceeds;
+
+  @Option(
+      names = "--dry-run",
+      description =
+          "Save nothing, and count the new, equal, differing and rejected rows. It reads the central nodes.")
+  private boolean isDryRun;
+
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
+    if (!replaces && (proceeds || !reason.getReason().isEmpty())) {
+      throw new ParameterException(spec.commandLine(), "--proceed and --reason need --replace");
+    }
     PrintWriter errorOutput = spec.commandLine().getErr();
     LoadInputs inputs = inputOptions.findInputs(paths, rejectedFile, errorOutput);
-    ConnectionConfig config = connection.createConfig(NodeRole.SITE, Scope.BACKFILL);
-    ProducerOptions producerOptions =
-        ProducerOptions.forBulkTransfer()
-            .setCompression(compression)
-            .setDeliveryTimeout(timeout)
-            .setWarningHandler(errorOutput::println);
+    return replaces || isDryRun
+        ? compareInputs(inputs, errorOutput)
+        : loadInputs(inputs, errorOutput);
+  }
+
+  private int loadInputs(LoadInputs inputs, PrintWriter errorOutput)
+      throws IOException, InterruptedException {
+    ConnectionConfig config =
+        site.hasSiteUrls()
+            ? site.createConfig(connection)
+            : connection.createConfig(NodeRole.SITE, Scope.BACKFILL);
     try (RejectionLog rejections = new RejectionLog(rejectedFile, errorOutput);
-        EventProducer producer = new EventProducer(config, producerOptions)) {
+        EventProducer producer = createProducer(config)) {
       FileLoader loader = new FileLoader(inputs, producer, rejections, errorOutput);
       LoadProgress progress = new LoadProgress(inputs, producer, rejections);
       boolean isComplete;
@@ -82,10 +118,71 @@ public final class LoadCommand implements Callable<Integer> {
         isComplete = loader.loadInputs();
       }
       rejections.printSummary();
+      if (!isQuiet && producer.getStats().savedCount() > 0) {
+        errorOutput.println("min_watermark: " + producer.getMinWatermark());
+      }
       spec.commandLine()
           .getOut()
           .println(progress.formatCounts() + (isComplete ? "" : "; the load is incomplete"));
+      if (isComplete
+          && producer.getStats().savedCount() > 0
+          && (site.hasSiteUrls() || connection.usesOnlyDataDirectory())) {
+        try (StoredEvents stored = openStoredEvents(CONFLICT_CHECK_TIMEOUT)) {
+          stored.setMinWatermark(producer.getMinWatermark());
+          new ConflictCheck(stored, inputs, errorOutput).printLostRows(loader.getTimeRange());
+        } catch (IOException e) {
+          errorOutput.println(
+              "warning: The rows are saved, but were not compared with stored copies: "
+                  + e.getMessage());
+        }
+      }
       return isComplete && rejections.getCount() == 0 ? 0 : 1;
     }
+  }
+
+  private int compareInputs(LoadInputs inputs, PrintWriter errorOutput)
+      throws IOException, InterruptedException {
+    PrintWriter output = spec.commandLine().getOut();
+    try (EventSender sender =
+            isDryRun ? null : new EventSender(createProducer(site.createConfig(connection)));
+        StoredEvents stored = openStoredEvents(timeout);
+        RejectionLog rejections = new RejectionLog(rejectedFile, errorOutput);
+        EventSpool changes = new EventSpool()) {
+      LoadComparison comparison =
+          new LoadComparison(
+              stored, reason.getReason(), isDryRun ? _ -> {} : changes::addEvent, errorOutput);
+
+      comparison.compareInputs(inputs, rejections);
+      comparison.printResult(output, rejections.getCount());
+      if (sender == null) {
+        output.println(
+            "Dry run; nothing was saved. The sums are the effect of --replace --proceed.");
+      } else {
+        if (!proceeds) {
+          comparison.checkOnlyRepairs();
+        }
+
+        changes.visitEvents(sender::sendEvent);
+        output.printf(Locale.ROOT, "%,d events saved%n", sender.flush());
+      }
+      rejections.printSummary();
+      return rejections.getCount() == 0 ? 0 : 1;
+    }
+  }
+
+  private EventProducer createProducer(ConnectionConfig config) throws IOException {
+    return new EventProducer(
+        config,
+        ProducerOptions.forBulkTransfer()
+            .setCompression(compression)
+            .setDeliveryTimeout(timeout)
+            .setWarningHandler(spec.commandLine().getErr()::println));
+  }
+
+  private StoredEvents openStoredEvents(Duration waitTimeout) throws IOException {
+    return new StoredEvents(
+        connection.createConfig(NodeRole.CENTRAL, Scope.ADMIN),
+        waitTimeout,
+        spec.commandLine().getErr());
   }
 }

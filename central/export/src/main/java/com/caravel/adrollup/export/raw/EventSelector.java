@@ -6,6 +6,7 @@ import com.caravel.adrollup.model.event.EventType;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,13 +17,18 @@ import org.jspecify.annotations.Nullable;
  */
 public record EventSelector(
     @Nullable EventType type,
-    @Nullable String eventId,
+    @Nullable List<String> eventIds,
     @Nullable List<EventIdentity> identities,
     @Nullable Integer hourOfDay,
     @Nullable Integer dayOfWeek,
     boolean includeVoid) {
-  /** Returns a test of eventId on ids in the form of {@link EventIds}. */
+  /** Returns a test of eventIds on ids in the form of {@link EventIds}. */
   Predicate<ByteBuffer> createIdMatcher() {
-    return eventId == null ? _ -> true : ByteBuffer.wrap(EventIds.encode(eventId))::equals;
+    return eventIds == null
+        ? _ -> true
+        : eventIds.stream()
+                .map(id -> ByteBuffer.wrap(EventIds.encode(id)))
+                .collect(Collectors.toSet())
+            ::contains;
   }
 }

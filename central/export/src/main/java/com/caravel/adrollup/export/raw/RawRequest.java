@@ -32,6 +32,7 @@ public record RawRequest(
       List.of(
           "type",
           "event_id",
+          "event_ids",
           "identities",
           "hour_of_day",
           "day_of_week",
@@ -49,9 +50,7 @@ public record RawRequest(
     EventSelector selector =
         new EventSelector(
             type.isPresent() ? type.asChoice(FieldNames.EVENT_TYPES) : null,
-            request.getField("event_id").isPresent()
-                ? parseEventId(request.getField("event_id"))
-                : null,
+            parseEventIds(request.getField("event_id"), request.getField("event_ids")),
             parseIdentities(request.getField("identities"), query.timeZone()),
             parseOrdinal(request.getField("hour_of_day"), 0, 23),
             parseOrdinal(request.getField("day_of_week"), 1, 7),
@@ -105,6 +104,18 @@ public record RawRequest(
         value.getField("type").asChoice(FieldNames.EVENT_TYPES),
         value.getField("event_time").asTimeMs(timeZone),
         parseEventId(value.getField("event_id")));
+  }
+
+  private static @Nullable List<String> parseEventIds(RequestValue single, RequestValue list) {
+    if (!list.isPresent()) {
+      return single.isPresent() ? List.of(parseEventId(single)) : null;
+    }
+    List<String> eventIds = list.mapElements(RawRequest::parseEventId);
+    if (single.isPresent() || eventIds.size() > MAX_LIMIT) {
+      throw list.createMismatchError(
+          "at most " + MAX_LIMIT + " ids, in a request without event_id");
+    }
+    return eventIds;
   }
 
   private static String parseEventId(RequestValue eventId) {

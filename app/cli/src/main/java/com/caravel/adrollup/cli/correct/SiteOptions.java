@@ -1,33 +1,25 @@
-package com.caravel.adrollup.cli.billing;
+package com.caravel.adrollup.cli.correct;
 
 import com.caravel.adrollup.cli.ConnectionOptions;
-import com.caravel.adrollup.client.ApiClient;
 import com.caravel.adrollup.client.ConnectionConfig;
-import com.caravel.adrollup.client.EventProducer;
-import com.caravel.adrollup.client.ProducerOptions;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.auth.TokenIssuer;
 import java.io.IOException;
 import java.net.URI;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The options that all {@code correct} commands have. */
-final class CorrectionOptions {
-  private static final Duration TIMEOUT = Duration.ofMinutes(2);
-
-  @Mixin private ConnectionOptions connection;
-
+/** The connection to a site, for commands whose other connection options name the central nodes. */
+public final class SiteOptions {
   @Option(
       names = "--site-url",
       split = ",",
       paramLabel = "URL",
-      description = "Site nodes that take the corrections. Not needed with --data-dir.")
+      description =
+          "Site nodes that take the events; --url and --token then name the central nodes. Not needed with --data-dir.")
   private List<URI> siteUrls = new ArrayList<>();
 
   @Option(
@@ -37,17 +29,11 @@ final class CorrectionOptions {
       description = "A backfill token for the site nodes. Default: $ADROLLUP_SITE_TOKEN.")
   private @Nullable String siteToken;
 
-  @Option(names = "--dry-run", description = "Show the amounts, and change nothing.")
-  private boolean dryRun;
-
-  Corrector createCorrector() throws IOException {
-    ConnectionConfig central = connection.createConfig(NodeRole.CENTRAL, Scope.ADMIN);
-    return new Corrector(
-        new ApiClient(central, TIMEOUT, TIMEOUT),
-        dryRun ? null : new EventProducer(createSiteConfig(), ProducerOptions.forBulkTransfer()));
+  public boolean hasSiteUrls() {
+    return !siteUrls.isEmpty();
   }
 
-  private ConnectionConfig createSiteConfig() throws IOException {
+  public ConnectionConfig createConfig(ConnectionOptions connection) throws IOException {
     if (siteUrls.isEmpty() && connection.getDataDirectory() == null) {
       throw new IllegalArgumentException(
           "Corrections are sent to a site: pass --data-dir, or --site-url and --site-token");

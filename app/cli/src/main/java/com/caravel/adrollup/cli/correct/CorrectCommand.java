@@ -1,0 +1,267 @@
+package com.caravel.adrollup.cli.correct;
+
+import com.caravel.adrollup.cli.load.InputOptions;
+import com.caravel.adrollup.cli.query.SelectionOptions;
+import com.caravel.adrollup.client.ApiRequest;
+import com.caravel.adrollup.model.event.EventIdentity;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** The {@code correct} commands. */
+@Command(
+    name = "correct",
+    description = "Voids or reprices stored events. Each command can be interrupted and run again.")
+public final class CorrectCommand {
+  private static final int MAX_LISTED_EVENT_COUNT = 20;
+  private static final String OPEN_VOIDS_PATH = "/v1/open-voids";
+
+  /** Statements find late events with a report, which has none of these conditions. */
+  private static final List<String> RAW_ONLY_FIELDS =
+      List.of("event_id", "event_ids", "identities", "hour_of_day", "day_of_week");
+
+  static final class FileOptions {
+    @Parameters(
+        arity = "1..*",
+        paramLabel = "PATH",
+        description = "Files, directories, or - for standard input, as for load.")
+    private List<Path> paths = new ArrayList<>();
+
+    @Mixin private InputOptions input;
+  }
+
+  static final class TypeOption {
+    @Option(
+        names = "--type",
+        paramLabel = "TYPE",
+        description = "impression, click or conversion. Default: all.")
+    private @Nullable String type;
+
+    ObjectNode addTo(ObjectNode selection) {
+      return type == null ? selection : selection.put("type", type);
+    }
+  }
+
+  @Spec private CommandSpec command;
+
+  @Command(
+      name = "void",
+      sortOptions = false,
+      description = {
+        "Voids the events that a range, advertiser and filters select.",
+        "If the range is still open, no statement bills a matching event that arrives later; see void-late."
+      })
+  void voidSelection(
+      @Mixin CorrectionOptions options, @Mixin SelectionOptions selection, @Mixin TypeOption type)
+      throws IOException, InterruptedException {
+    ObjectNode request = type.addTo(selection.createRequest());
+    if (request.has("limit")
+        || (request.path("filters").isEmpty() && !request.hasNonNull("advertiser"))) {
+      throw new ParameterException(
+          command.commandLine(), "void needs --filter or --advertiser, and takes no limit");
+    }
+    if (!options.isDryRun() && RAW_ONLY_FIELDS.stream().anyMatch(request::hasNonNull)) {
+      request.put("require_closed", true);
+    }
+    try (Corrector corrector = options.createCorrector();
+        StoredEvents stored = options.openStoredEvents()) {
+      Instant closedBefore = stored.fetchClosedBefore();
+      if (options.isDryRun() || request.path("require_closed").asBoolean()) {
+        stored.visitSelection(request, event -> corrector.voidEvent(event, ""));
+      } else {
+        ObjectNode body = request.deepCopy().put("reason", options.getReason());
+        JsonNode openVoid =
+            stored.sendRequest(ApiRequest.of("POST", OPEN_VOIDS_PATH).withJsonBody(body));
+        stored.visitSelection(request, event -> corrector.voidEvent(event, ""));
+        finishOpenVoid(openVoid, closedBefore, stored, corrector);
+      }
+      corrector.finishCorrections(command.commandLine().getOut());
+    }
+  }
+
+  @Command(
+      name = "void-late",
+      description =
+          "Repeats each void of a range that was open, and forgets it once the range is closed.")
+  void voidLateEvents(
+      @Mixin CorrectionOptions options,
+      @Option(
+              names = "--cancel",
+              paramLabel = "ID",
+              description = "Only forget this void, and keep its late events.")
+          @Nullable String cancelledId)
+      throws IOException, InterruptedException {
+    if (cancelledId != null) {
+      if (options.isDryRun() || !cancelledId.matches("\\p{XDigit}+")) {
+        throw new ParameterException(
+            command.commandLine(), "--cancel takes the id of a void, and no --dry-run");
+      }
+      try (StoredEvents stored = options.openStoredEvents()) {
+        if (!stored
+            .sendRequest(ApiRequest.of("DELETE", OPEN_VOIDS_PATH + "/" + cancelledId))
+            .path("removed")
+            .asBoolean()) {
+          throw new IllegalArgumentException("No open void has id=" + cancelledId);
+        }
+      }
+      return;
+    }
+    try (Corrector corrector = options.createCorrector();
+        StoredEvents stored = options.openStoredEvents()) {
+      Instant closedBefore = stored.fetchClosedBefore();
+      Set<EventIdentity> voided = new HashSet<>();
+      for (JsonNode openVoid :
+          stored.sendRequest(ApiRequest.of("GET", OPEN_VOIDS_PATH)).path("open_voids")) {
+        ObjectNode selection = (ObjectNode) openVoid.path("selection");
+        stored.visitSelection(
+            selection,
+            event -> {
+              if (voided.add(event.getIdentity())) {
+                corrector.voidEvent(event, openVoid.path("reason").asText());
+              }
+            });
+        command
+            .commandLine()
+            .getErr()
+            .printf("id=%s: %s%n", openVoid.path("id").asText(), selection);
+        if (!options.isDryRun()) {
+          finishOpenVoid(openVoid, closedBefore, stored, corrector);
+        }
+      }
+      corrector.finishCorrections(command.commandLine().getOut());
+    }
+  }
+
+  @Command(
+      name = "void-repeats",
+      description = {
+        "Voids the probable re-stamped copies in a range, and keeps the event that was saved first.",
+        "Without --advertiser it skips the advertisers whose catalog entries have accept_repeats."
+      })
+  void voidRepeats(
+      @Mixin CorrectionOptions options,
+      @Mixin RangeOptions range,
+      @Option(
+              names = "--time-zone",
+              paramLabel = "ZONE",
+              defaultValue = "UTC",
+              description = "The zone of times without an offset. Default: UTC.")
+          String zoneName)
+      throws IOException, InterruptedException {
+    ObjectNode selection = range.createSelection(zoneName);
+    try (Corrector corrector = options.createCorrector()) {
+      boolean truncated;
+      do {
+        try (StoredEvents stored = options.openStoredEvents()) {
+
+          truncated = stored.visitRepeats(selection, event -> corrector.voidEvent(event, ""));
+          corrector.flush();
+        }
+      } while (truncated && !options.isDryRun());
+      corrector.finishCorrections(command.commandLine().getOut());
+      if (truncated) {
+        command
+            .commandLine()
+            .getOut()
+            .println("The dry run stopped early; there may be more copies.");
+      }
+    }
+  }
+
+  @Command(
+      name = "void-file",
+      description = {
+        "Voids the events that files name by advertiser, type, event_time and event_id.",
+        "With --from, event_id suffices, and all events of the range with that id are voided."
+      })
+  int voidFile(
+      @Mixin CorrectionOptions options,
+      @Mixin FileOptions files,
+      @Mixin RangeOptions range,
+      @Mixin TypeOption type)
+      throws IOException, InterruptedException {
+    VoidList list =
+        new VoidList(
+            range.isPresent() || type.type != null
+                ? type.addTo(range.createSelection(files.input.getZoneName()))
+                : null);
+    readFiles(files, list);
+    if (list.getRetainedCount() > 0) {
+      command
+          .commandLine()
+          .getErr()
+          .printf("Rows that are skipped because void is not true: %,d%n", list.getRetainedCount());
+    }
+    try (Corrector corrector = options.createCorrector();
+        StoredEvents stored = options.openStoredEvents()) {
+
+      return finishFiles(corrector, list.applyVoids(stored, corrector));
+    }
+  }
+
+  @Command(
+      name = "reprice",
+      description =
+          "Sets cost_micros, revenue_micros or both for the events that files name by advertiser, type, event_time and event_id.")
+  int repriceFile(@Mixin CorrectionOptions options, @Mixin FileOptions files)
+      throws IOException, InterruptedException {
+    PriceList list = new PriceList();
+    readFiles(files, list);
+    try (Corrector corrector = options.createCorrector();
+        StoredEvents stored = options.openStoredEvents()) {
+
+      return finishFiles(corrector, list.applyPrices(stored, corrector));
+    }
+  }
+
+  /** Removes an applied void, unless events can still arrive in its range. */
+  private void finishOpenVoid(
+      JsonNode openVoid, Instant closedBefore, StoredEvents stored, Corrector corrector)
+      throws IOException, InterruptedException {
+    String id = openVoid.path("id").asText();
+    corrector.flush();
+    if (Instant.parse(openVoid.at("/selection/to").asText()).isAfter(closedBefore)) {
+      command
+          .commandLine()
+          .getErr()
+          .printf(
+              "The range of the void with id=%s is still open. Run 'adrollup correct void-late' to void events that arrive later; no statement bills them.%n",
+              id);
+    } else {
+      stored.sendRequest(ApiRequest.of("DELETE", OPEN_VOIDS_PATH + "/" + id));
+    }
+  }
+
+  private void readFiles(FileOptions files, CorrectionFiles.RowVisitor visitor) throws IOException {
+    CorrectionFiles.readRows(
+        files.input.findInputs(files.paths, null, command.commandLine().getErr()), visitor);
+  }
+
+  private int finishFiles(Corrector corrector, List<EventKey> missingEvents) throws IOException {
+    corrector.finishCorrections(command.commandLine().getOut());
+    if (missingEvents.isEmpty()) {
+      return CommandLine.ExitCode.OK;
+    }
+    PrintWriter errorOutput = command.commandLine().getErr();
+    errorOutput.printf(
+        "Events that are not stored, and so were not corrected: %,d%n", missingEvents.size());
+    missingEvents.stream().limit(MAX_LISTED_EVENT_COUNT).forEach(errorOutput::println);
+    return CommandLine.ExitCode.SOFTWARE;
+  }
+}

@@ -1,0 +1,270 @@
+package com.caravel.adrollup.cli.correct;
+
+import com.caravel.adrollup.cli.export.RawPages;
+import com.caravel.adrollup.client.ApiClient;
+import com.caravel.adrollup.client.ApiException;
+import com.caravel.adrollup.client.ApiRequest;
+import com.caravel.adrollup.client.ConnectionConfig;
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.event.EventIdentity;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads stored events from the central nodes. Every answer includes all events that were
+ * acknowledged before this object was created. Not thread-safe; methods block.
+ */
+public final class StoredEvents implements AutoCloseable {
+  /** Exceeds a node's own waits, so that its answer can say what it waited for. */
+  private static final long MIN_REQUEST_TIMEOUT_SECONDS = 15;
+
+  private static final long MAX_REQUEST_TIMEOUT_SECONDS = 120;
+  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
+
+  /** Keeps one request's scan for ids within query_timeout, even on a single shard. */
+  private static final long MAX_SCANNED_EVENT_COUNT = 100_000_000;
+
+  private static final int MAX_ROW_COUNT = 5_000_000;
+  private static final int MAX_LIST_BYTES = 900_000;
+  private static final int MAX_LIST_LENGTH = 10_000;
+
+  /** Receives stored events. */
+  public interface Visitor {
+    void visitEvent(Event event) throws IOException;
+  }
+
+  private interface Call<T> {
+    T call() throws IOException, InterruptedException;
+  }
+
+  private final ApiClient client;
+  private final Duration timeout;
+  private final PrintWriter errorOutput;
+  private @Nullable String minWatermark;
+
+  /** Creates a reader that fails once a single wait has lasted for timeout. */
+  public StoredEvents(ConnectionConfig central, Duration timeout, PrintWriter errorOutput)
+      throws IOException {
+    client =
+        new ApiClient(
+            central,
+            Duration.ofSeconds(
+                Math.clamp(
+                    timeout.toSeconds(), MIN_REQUEST_TIMEOUT_SECONDS, MAX_REQUEST_TIMEOUT_SECONDS)),
+            Duration.ZERO);
+    this.timeout = timeout;
+    this.errorOutput = errorOutput;
+  }
+
+  /** Throws if a command would have to hold more than {@link #MAX_ROW_COUNT} rows of its files. */
+  public static void checkRowCount(int rowCount) {
+    if (rowCount > MAX_ROW_COUNT) {
+      throw new IllegalArgumentException(
+          "the limit is %,d events; split the input".formatted(MAX_ROW_COUNT));
+    }
+  }
+
+  /** Makes answers wait only for the events up to a log position, and not for all sites. */
+  public void setMinWatermark(String position) {
+    minWatermark = position;
+  }
+
+  /**
+   * Returns a time before which later answers lack no event, apart from backfills. Call it first.
+   */
+  Instant fetchClosedBefore() throws IOException, InterruptedException {
+    long nowMs = System.currentTimeMillis();
+    JsonNode closedBefore =
+        sendRequest(
+                ApiRequest.of("POST", "/v1/raw/events")
+                    .withJsonBody(createSelection(nowMs, nowMs + 1).put("limit", 1)))
+            .at("/completeness/closed_before");
+    var _ = fetchMinWatermark();
+    return closedBefore.isTextual() ? Instant.parse(closedBefore.asText()) : Instant.EPOCH;
+  }
+
+  /** Returns those events with identities that are stored, void ones included. */
+  public Map<EventIdentity, Event> lookUpEvents(Collection<EventIdentity> identities)
+      throws IOException, InterruptedException {
+    Map<EventIdentity, Event> eventsByIdentity = new HashMap<>();
+    visitIdentities(identities, event -> eventsByIdentity.put(event.getIdentity(), event));
+    return eventsByIdentity;
+  }
+
+  /** Returns the identities in [fromMs, toMs) of which differing copies were saved. */
+  public Set<EventIdentity> listConflicts(long fromMs, long toMs)
+      throws IOException, InterruptedException {
+    Set<EventIdentity> identities = new HashSet<>();
+    RawPages pages =
+        new RawPages(
+            client,
+            "conflicts",
+            requireWatermark(createSelection(fromMs, toMs)).put("include_void", true));
+    while (pages.hasNextPage()) {
+      for (JsonNode conflict :
+          callWithRetries(() -> pages.fetchNextPage(RawPages.PAGE_SIZE)).path("conflicts")) {
+        identities.add(parseEvent(conflict.path("winner")).getIdentity());
+      }
+    }
+    return identities;
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  /** Works like {@link #lookUpEvents}, without holding the events. */
+  void visitIdentities(Collection<EventIdentity> identities, Visitor visitor)
+      throws IOException, InterruptedException {
+    Iterator<JsonNode> elements =
+        identities.stream()
+            .sorted(Comparator.comparingLong(EventIdentity::eventTimeMs))
+            .<JsonNode>map(
+                identity ->
+                    Json.MAPPER
+                        .createObjectNode()
+                        .put("advertiser", identity.advertiser())
+                        .put("type", identity.type().getApiName())
+                        .put("event_time", identity.eventTimeMs())
+                        .put("event_id", identity.eventId()))
+            .iterator();
+    while (elements.hasNext()) {
+      ArrayNode list = takeList(elements);
+      ObjectNode selection =
+          createSelection(
+              list.get(0).path("event_time").asLong(),
+              list.get(list.size() - 1).path("event_time").asLong() + 1);
+      visitSelection(selection.put("include_void", true).set("identities", list), visitor);
+    }
+  }
+
+  /** Visits the events of selection that have one of eventIds, void ones included. */
+  void visitIds(ObjectNode selection, Collection<String> eventIds, Visitor visitor)
+      throws IOException, InterruptedException {
+    ObjectNode countRequest = selection.deepCopy().without("type");
+    countRequest.putArray("metrics").add("events");
+    JsonNode report = sendRequest(ApiRequest.of("POST", "/v1/query").withJsonBody(countRequest));
+    long fromMs = Instant.parse(report.at("/range/from").asText()).toEpochMilli();
+    long toMs = Instant.parse(report.at("/range/to").asText()).toEpochMilli();
+    if (toMs - fromMs > 1 && report.at("/rows/0/events").asLong() > MAX_SCANNED_EVENT_COUNT) {
+      String middle = Instant.ofEpochMilli((fromMs + toMs) / 2).toString();
+      visitIds(selection.deepCopy().put("to", middle), eventIds, visitor);
+      visitIds(selection.deepCopy().put("from", middle), eventIds, visitor);
+      return;
+    }
+    Iterator<JsonNode> elements =
+        eventIds.stream().<JsonNode>map(Json.MAPPER.getNodeFactory()::textNode).iterator();
+    while (elements.hasNext()) {
+      visitSelection(
+          selection.deepCopy().put("include_void", true).set("event_ids", takeList(elements)),
+          visitor);
+    }
+  }
+
+  /** Visits the events that selection, a request for {@code /v1/raw/events}, selects. */
+  void visitSelection(ObjectNode selection, Visitor visitor)
+      throws IOException, InterruptedException {
+    RawPages pages = new RawPages(client, "events", requireWatermark(selection));
+    while (pages.hasNextPage()) {
+      for (JsonNode event :
+          callWithRetries(() -> pages.fetchNextPage(RawPages.PAGE_SIZE)).path("events")) {
+        visitor.visitEvent(parseEvent(event));
+      }
+    }
+  }
+
+  /** Visits the probable re-stamped copies of selection, and returns whether there may be more. */
+  boolean visitRepeats(ObjectNode selection, Visitor visitor)
+      throws IOException, InterruptedException {
+    JsonNode response =
+        sendRequest(ApiRequest.of("POST", "/v1/repeats").withJsonBody(requireWatermark(selection)));
+    for (JsonNode event : response.path("events")) {
+      visitor.visitEvent(parseEvent(event));
+    }
+    return response.path("truncated").asBoolean();
+  }
+
+  /** Sends a request that is safe to repeat. */
+  JsonNode sendRequest(ApiRequest request) throws IOException, InterruptedException {
+    return callWithRetries(() -> client.sendRequest(request.asIdempotent()).parseJson());
+  }
+
+  static ObjectNode createSelection(long fromMs, long toMs) {
+    return Json.MAPPER
+        .createObjectNode()
+        .put("from", Instant.ofEpochMilli(fromMs).toString())
+        .put("to", Instant.ofEpochMilli(toMs).toString());
+  }
+
+  private ObjectNode requireWatermark(ObjectNode selection)
+      throws IOException, InterruptedException {
+    return selection.deepCopy().put("min_watermark", fetchMinWatermark());
+  }
+
+  private String fetchMinWatermark() throws IOException, InterruptedException {
+    if (minWatermark == null) {
+      minWatermark =
+          sendRequest(ApiRequest.of("GET", "/v1/watermark")).path("min_watermark").asText();
+    }
+    return minWatermark;
+  }
+
+  private <T> T callWithRetries(Call<T> call) throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    String announced = "";
+    while (true) {
+      try {
+        return call.call();
+      } catch (IOException e) {
+        if (e instanceof ApiException error
+            && (!error.isRetryable() || error.getCode().equals("not_closed"))) {
+          throw e;
+        }
+        if (System.nanoTime() - deadlineNanos >= 0) {
+          throw new IOException(
+              "Timed out after %d s: %s".formatted(timeout.toSeconds(), e.getMessage()), e);
+        }
+        if (!announced.equals(e.getMessage())) {
+          announced = String.valueOf(e.getMessage());
+          errorOutput.println(
+              "Waiting for up to %d s: %s".formatted(timeout.toSeconds(), announced));
+        }
+        Thread.sleep(RETRY_INTERVAL);
+      }
+    }
+  }
+
+  /** Removes as many elements as one request can have. */
+  private static ArrayNode takeList(Iterator<JsonNode> elements) {
+    ArrayNode list = Json.MAPPER.createArrayNode();
+    for (int byteCount = 0;
+        elements.hasNext() && byteCount < MAX_LIST_BYTES && list.size() < MAX_LIST_LENGTH; ) {
+      JsonNode element = elements.next();
+      list.add(element);
+      byteCount += Json.toBytes(element).length + 1;
+    }
+    return list;
+  }
+
+  private static Event parseEvent(JsonNode json) throws IOException {
+    ObjectNode body =
+        ((ObjectNode) json)
+            .put("event_time", Instant.parse(json.path("event_time").asText()).toEpochMilli());
+    return Json.MAPPER.treeToValue(body.without("saved_at"), Event.class);
+  }
+}
