@@ -18,6 +18,8 @@ tests:
       - {series: 'adrollup_log_missing_batches{instance="n",job="adrollup",peer="east-2"}', values: 3+0x45}
       - {series: 'adrollup_replica_peer_ready{instance="n",job="adrollup",peer="central-2"}', values: 1+0x45}
       - {series: 'adrollup_store_corrupt{instance="n",job="adrollup"}', values: 0+0x45}
+      - {series: 'adrollup_store_write_failing{instance="n",job="adrollup"}', values: 0+0x45}
+      - {series: 'adrollup_conflicts_total{instance="n",job="adrollup"}', values: 4+0x45}
       - {series: 'adrollup_http_errors_total{instance="n",job="adrollup",route="POST /v1/events",status="429"}', values: 0+1x45}
       - {series: 'adrollup_http_request_duration_seconds_count{instance="n",job="adrollup",route="POST /v1/events"}', values: 0+100x45}
       - {series: 'adrollup_http_request_duration_seconds_bucket{instance="n",job="adrollup",route="POST /v1/query",le="3.0"}', values: 0+100x45}
@@ -60,6 +62,8 @@ tests:
       - {series: 'adrollup_log_missing_batches{instance="n",job="adrollup",peer="east-2"}', values: 5000+0x45}
       - {series: 'adrollup_replica_peer_ready{instance="n",job="adrollup",peer="central-2"}', values: 0+0x45}
       - {series: 'adrollup_store_corrupt{instance="n",job="adrollup"}', values: 1+0x45}
+      - {series: 'adrollup_store_write_failing{instance="n",job="adrollup"}', values: 1+0x45}
+      - {series: 'adrollup_conflicts_total{instance="n",job="adrollup"}', values: 0+0x30 1+0x14}
       - {series: 'adrollup_http_errors_total{instance="n",job="adrollup",route="POST /v1/events",status="429"}', values: 0+10x45}
       - {series: 'adrollup_http_request_duration_seconds_count{instance="n",job="adrollup",route="POST /v1/events"}', values: 0+100x45}
       - {series: 'adrollup_http_request_duration_seconds_bucket{instance="n",job="adrollup",route="POST /v1/query",le="3.0"}', values: 0+90x45}
@@ -130,6 +134,16 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, peer: central-2}
             exp_annotations: {summary: "A shard runs without its replica central-2"}
+      - alertname: StoreCannotWrite
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: n, job: adrollup}
+            exp_annotations: {summary: "The store of n cannot write to its disk"}
+      - alertname: EventsConflict
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Events were sent again with different fields"}
       - alertname: FileCorrupt
         eval_time: 45m
         exp_alerts:

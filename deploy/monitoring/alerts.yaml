@@ -82,6 +82,19 @@ groups:
         annotations:
           summary: "A shard runs without its replica {{ $labels.peer }}"
 
+      - alert: StoreCannotWrite
+        expr: adrollup_store_write_failing == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The store of {{ $labels.instance }} cannot write to its disk"
+
+      - alert: EventsConflict
+        expr: max(increase(adrollup_conflicts_total[1h])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Events were sent again with different fields"
+
       - alert: FileCorrupt
         expr: |
           max_over_time(adrollup_store_corrupt[1h]) == 1

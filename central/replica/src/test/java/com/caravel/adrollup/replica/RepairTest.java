@@ -49,6 +49,26 @@ class RepairTest {
   }
 
   @Test
+  void replicaOnAFullDiskIsNotReadyUntilSpaceReturns() {
+    fixture.writeFor(3_000);
+    long totalBytes = machine.getDisk().getTotalBytes();
+    machine.getDisk().setTotalBytes(0);
+    fixture.writeFor(15_000);
+
+    ReplicaStatus status = fixture.getReplica(nodeName).getStatus();
+    assertThat(status.answering()).isTrue();
+    assertThat(status.ready()).isFalse();
+    assertThat(status.notReadyReason()).contains("No space left");
+
+    machine.kill();
+    fixture.startNode(nodeName);
+    fixture.writeFor(3_000);
+    assertThat(fixture.getReplica(nodeName).getStatus().ready()).isFalse();
+    machine.getDisk().setTotalBytes(totalBytes);
+    fixture.awaitConvergence(30_000);
+  }
+
+  @Test
   void copiesFilesAlthoughBothEmptyReplicasStartBeforeTheIntactOne() {
     fixture.writeFor(5_000);
     simulation.runFor(30_000);

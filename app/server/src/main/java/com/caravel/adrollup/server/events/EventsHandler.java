@@ -8,8 +8,10 @@ import com.caravel.adrollup.ingest.LineError;
 import com.caravel.adrollup.ingest.LocalTimeZone;
 import com.caravel.adrollup.ingest.ReadOptions;
 import com.caravel.adrollup.log.SiteLog;
+import com.caravel.adrollup.model.batch.BatchCodec;
 import com.caravel.adrollup.model.coverage.PositionCodec;
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.settings.FeatureLevel;
 import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.server.auth.Scope;
@@ -23,6 +25,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -62,12 +65,7 @@ final class EventsHandler implements RouteHandler {
       }
     }
     checkFloorUnchanged(floorMs);
-    List<Long> offsets =
-        Futures.await(
-            Futures.collectAll(
-                result.batches().stream()
-                    .map(batch -> log.append(batch.bytes(), batch.eventCount()))
-                    .toList()));
+    List<Long> offsets = Futures.await(appendBatches(result));
     checkFloorUnchanged(floorMs);
     String position = PositionCodec.encodePosition(log.getPosition(offsets));
     if (result.rejectedCount() == 0) {
@@ -88,6 +86,25 @@ final class EventsHandler implements RouteHandler {
                 firstError.detail()),
         new PartialAcceptance(
             result.acceptedCount(), result.rejectedCount(), result.errors(), position));
+  }
+
+  /**
+   * Takes the time of saving only now, so that a slow upload cannot displace what was saved
+   * meanwhile.
+   */
+  private CompletableFuture<List<Long>> appendBatches(IngestResult result) {
+    boolean addsTime = FeatureLevel.isEnabled(environment.settings(), FeatureLevel.RELEASE_0_2);
+    long savedAtMs = environment.clock().getWallTimeMs();
+    return Futures.collectAll(
+        result.batches().stream()
+            .map(
+                batch ->
+                    log.append(
+                        addsTime
+                            ? BatchCodec.addSavedTime(batch.bytes(), savedAtMs)
+                            : batch.bytes(),
+                        batch.eventCount()))
+            .toList());
   }
 
   void collectMetrics(MetricSink sink) {

@@ -11,7 +11,10 @@ import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -156,6 +159,59 @@ class ReportRoutesTest {
     assertThat(parseBody(sendRequest("GET", "/v1/time_zones", Scope.REPORT)).path("time_zones"))
         .extracting(JsonNode::asText)
         .contains("UTC", "Asia/Kolkata");
+  }
+
+  @Test
+  void laterCopyLosesAndRevisionsStayListed() throws Exception {
+    String token = cluster.createToken(Scope.BACKFILL);
+    List<String> positions = new ArrayList<>();
+    for (String fields : List.of("2500,0,", "0,0,", "2500,0,", "900,1,Refund")) {
+      long previousMs = System.currentTimeMillis();
+      TestCluster.waitUntil(() -> System.currentTimeMillis() > previousMs);
+      String body =
+          "event_id,event_time,type,advertiser,cost_micros,revision,reason\nb,2026-03-01T00:00:00Z,click,9,"
+              + fields;
+      HttpResponse<String> response =
+          cluster.sendRequest(
+              cluster
+                  .createRequest("east-1", "/v1/events", token)
+                  .header("Content-Type", "text/csv")
+                  .POST(HttpRequest.BodyPublishers.ofString(body)));
+      positions.add(Json.MAPPER.readTree(response.body()).required("min_watermark").asText());
+    }
+
+    byte[] request =
+        Json.toBytes(
+            Map.of(
+                "advertiser",
+                9,
+                "from",
+                "2026-03-01",
+                "to",
+                "2026-03-02",
+                "min_watermark",
+                String.join(",", positions)));
+    JsonNode revisions =
+        Json.MAPPER.readTree(
+            cluster
+                .sendRequest(
+                    cluster
+                        .createRequest(
+                            "central-1", "/v1/raw/revisions", cluster.createToken(Scope.BILLING))
+                        .header("Content-Type", "application/json")
+                        .POST(HttpRequest.BodyPublishers.ofByteArray(request)))
+                .body());
+
+    assertThat(revisions.findValuesAsText("cost_micros"))
+        .as("%s", revisions)
+        .containsExactly("900", "2500", "0");
+    assertThat(revisions.findValuesAsText("reason")).containsExactly("Refund");
+    assertThat(
+            revisions.at("/revisions/0/superseded").findValuesAsText("saved_at").stream()
+                .map(Instant::parse)
+                .toList())
+        .hasSize(2)
+        .isSorted();
   }
 
   @Test

@@ -106,6 +106,15 @@ class RawEventServiceTest {
             conflicts.stream()
                 .map(conflict -> new EventHistory(conflict.winner(), List.of(conflict.loser())))
                 .toList());
+    assertThat(
+            cluster.simulation.await(
+                service.countConflicts(
+                    RawRequest.parse(StoreCluster.createRequest("'limit': 1")).query())))
+        .isEqualTo(
+            conflicts.stream()
+                .collect(
+                    Collectors.groupingBy(
+                        conflict -> conflict.winner().advertiser(), Collectors.counting())));
   }
 
   @Test
