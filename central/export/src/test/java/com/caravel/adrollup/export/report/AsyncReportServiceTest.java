@@ -66,6 +66,16 @@ class AsyncReportServiceTest {
   }
 
   @Test
+  void reportOfSeveralAdvertisersNeedsAccessToEach() {
+    String id = submitReport(StoreCluster.createQuery("'advertiser': [1, 2]")).descriptor().id();
+    AsyncReportService reader = getService(READER);
+    assertThat(simulation.await(reader.findReport(id, null, Objects::nonNull)).descriptor().id())
+        .isEqualTo(id);
+    assertThatThrownBy(() -> simulation.await(reader.findReport(id, null, Long.valueOf(1)::equals)))
+        .hasMessageContaining("No report has this id");
+  }
+
+  @Test
   void reportRunsAgainAfterTheLossOfItsNode() throws IOException {
     ReportStatus firstRun = waitUntilFinished(submitReport(QUERY));
     simulation.getMachine(firstRun.nodeName()).kill();
