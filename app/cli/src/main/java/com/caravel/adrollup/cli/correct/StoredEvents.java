@@ -78,20 +78,22 @@ public final class StoredEvents implements AutoCloseable {
     }
   }
 
-  /** Makes answers wait only for the events up to a log position, and not for all sites. */
-  public void setMinWatermark(String position) {
+  /**
+   * Makes answers wait only for the events up to a log position, and not for all sites. Throws
+   * unless they arrive within one node's {@code watermark_wait}.
+   */
+  public void awaitPosition(String position) throws IOException, InterruptedException {
     minWatermark = position;
+    client.postJson("/v1/raw/events", requireWatermark(createProbe()));
   }
 
   /**
    * Returns a time before which later answers lack no event, apart from backfills. Call it first.
    */
   Instant fetchClosedBefore() throws IOException, InterruptedException {
-    long nowMs = System.currentTimeMillis();
+
     JsonNode closedBefore =
-        sendRequest(
-                ApiRequest.of("POST", "/v1/raw/events")
-                    .withJsonBody(createSelection(nowMs, nowMs + 1).put("limit", 1)))
+        sendRequest(ApiRequest.of("POST", "/v1/raw/events").withJsonBody(createProbe()))
             .at("/completeness/closed_before");
     var _ = fetchMinWatermark();
     return closedBefore.isTextual() ? Instant.parse(closedBefore.asText()) : Instant.EPOCH;
@@ -247,6 +249,12 @@ public final class StoredEvents implements AutoCloseable {
         Thread.sleep(RETRY_INTERVAL);
       }
     }
+  }
+
+  /** Returns a request for raw events that reads almost none. */
+  private static ObjectNode createProbe() {
+    long nowMs = System.currentTimeMillis();
+    return createSelection(nowMs, nowMs + 1).put("limit", 1);
   }
 
   /** Removes as many elements as one request can have. */

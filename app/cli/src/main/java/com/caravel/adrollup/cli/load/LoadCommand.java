@@ -128,7 +128,7 @@ public final class LoadCommand implements Callable<Integer> {
           && producer.getStats().savedCount() > 0
           && (site.hasSiteUrls() || connection.usesOnlyDataDirectory())) {
         try (StoredEvents stored = openStoredEvents(CONFLICT_CHECK_TIMEOUT)) {
-          stored.setMinWatermark(producer.getMinWatermark());
+          stored.awaitPosition(producer.getMinWatermark());
           new ConflictCheck(stored, inputs, errorOutput).printLostRows(loader.getTimeRange());
         } catch (IOException e) {
           errorOutput.println(

@@ -25,7 +25,10 @@ class SharedAuditTest {
       assertThat(cluster.reconcile(false).get("differences")).isEmpty();
 
       cluster.nodes.stopNode("central-2");
-      JsonNode run = cluster.reconcile(true);
+      JsonNode run = cluster.runReconciliation(true);
+      assertThat(run.get("errors").valueStream().map(JsonNode::asText))
+          .isNotEmpty()
+          .allMatch(error -> error.startsWith("replica=central-2 is not fully checked"));
       assertThat(run.get("differences")).isEmpty();
       assertThat(run.get("log_event_count").asInt()).isEqualTo(EVENT_COUNT);
     }

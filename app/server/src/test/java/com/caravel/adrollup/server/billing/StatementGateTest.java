@@ -130,6 +130,8 @@ class StatementGateTest {
     for (String replica : REPLICAS) {
       foldBatches(replica, List.of(), deleted);
     }
+    assertThat(cluster.runReconciliation(false).at("/errors/0").asText())
+        .contains("their site has deleted them");
 
     ReconciledView view = openView();
 
@@ -139,12 +141,6 @@ class StatementGateTest {
     assertThatThrownBy(() -> view.checkAudited(List.of()))
         .hasFieldOrPropertyWithValue("code", "unaudited_ranges");
     view.checkAudited(view.getUnauditedRanges());
-    assertThat(
-            cluster
-                .fetchJson("central-1", "/v1/reconciliation", null)
-                .at("/runs/0/errors/0")
-                .asText())
-        .contains("their site has deleted them");
   }
 
   @Test

@@ -20,6 +20,7 @@ import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.YearMonth;
 import java.time.temporal.ChronoUnit;
@@ -50,6 +51,12 @@ public final class RepeatFinder implements AutoCloseable {
 
   /** How long a request waits for the search, and for further copies once it has one. */
   private static final long WAIT_MS = 10_000;
+
+  /**
+   * Covers a month that is not billed yet. Earlier days may be archived, so only a request reads
+   * them.
+   */
+  private static final long SCHEDULED_RANGE_MS = Duration.ofDays(35).toMillis();
 
   private interface SessionTask<T> {
     T run(RepeatSearch search, List<HourDigest> hours) throws IOException, InterruptedException;
@@ -125,7 +132,9 @@ public final class RepeatFinder implements AutoCloseable {
     return listCopies(request, advertisersByHour);
   }
 
-  /** Searches the closed UTC days that have changed, so that statements need not wait for it. */
+  /**
+   * Searches the latest closed UTC days that have changed, so that statements need not wait for it.
+   */
   public void searchClosedDays() throws IOException, InterruptedException {
     long toMs =
         Instant.ofEpochMilli(environment.clock().getWallTimeMs())
@@ -135,7 +144,10 @@ public final class RepeatFinder implements AutoCloseable {
     var _ =
         searchChangedHours(
             new RepeatRequest(
-                new TimeRange(0, toMs), _ -> List.of(), CompletenessRequirement.NONE, Map.of()));
+                new TimeRange(toMs - SCHEDULED_RANGE_MS, toMs),
+                _ -> List.of(),
+                CompletenessRequirement.NONE,
+                Map.of()));
   }
 
   @Override
