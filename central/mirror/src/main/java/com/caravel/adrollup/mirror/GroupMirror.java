@@ -57,13 +57,19 @@ final class GroupMirror {
   private long lastPollMs;
   private boolean groupIdle;
 
-  GroupMirror(NodeEnvironment environment, LogClient client, SiteGroup group, Stripe stripe) {
+  GroupMirror(
+      NodeEnvironment environment,
+      LogClient client,
+      DiskRegistry disks,
+      SiteGroup group,
+      Stripe stripe) {
     this.environment = environment;
     this.group = group;
     this.stripe = stripe;
 
     sessionId = environment.random().nextLong(1, Long.MAX_VALUE);
-    poller = new InventoryPoller(environment, client, group.nodes(), this::processInventories);
+    poller =
+        new InventoryPoller(environment, client, disks, group.nodes(), this::processInventories);
     context =
         new MirrorContext(
             environment, client, poller, new ChunkIndex(), new Routing(environment.topology()));

@@ -40,6 +40,7 @@ final class InventoryPoller {
 
   private final NodeEnvironment environment;
   private final LogClient client;
+  private final DiskRegistry disks;
   private final List<String> nodeNames;
   private final Runnable checkpointListener;
   private final Map<String, Response> responsesByNode = new TreeMap<>();
@@ -53,10 +54,12 @@ final class InventoryPoller {
   InventoryPoller(
       NodeEnvironment environment,
       LogClient client,
+      DiskRegistry disks,
       List<String> nodeNames,
       Runnable checkpointListener) {
     this.environment = environment;
     this.client = client;
+    this.disks = disks;
     this.nodeNames = nodeNames;
     this.checkpointListener = checkpointListener;
   }
@@ -134,8 +137,21 @@ final class InventoryPoller {
   @Nullable String describeProblem() {
     if (getConnectivity() == Connectivity.CONNECTED) {
       return null;
+    } else if (!disks.isCaughtUp()) {
+      return "mirror %s has reached no other central node since it started"
+          .formatted(environment.nodeName());
     }
     Map<String, Inventory> inventories = getInventories();
+    List<Inventory> untrusted =
+        inventories.values().stream()
+            .filter(inventory -> inventory.caughtUp() && !isTrusted(inventory))
+            .toList();
+    if (untrusted.size() >= 2) {
+      return "the disks of %s are untrusted, so saved events may be lost; reattach the previous disks, or run 'adrollup topology declare-interval-lost %s'"
+          .formatted(
+              untrusted.stream().map(inventory -> inventory.writerStream().node()).toList(),
+              untrusted.getFirst().writerStream().group());
+    }
     List<String> causes = new ArrayList<>();
     for (String nodeName : nodeNames) {
       Inventory inventory = inventories.get(nodeName);
@@ -145,6 +161,8 @@ final class InventoryPoller {
         causes.add(
             "%s has not caught up with %s"
                 .formatted(nodeName, String.join(" and ", inventory.awaitedPeers())));
+      } else if (!isTrusted(inventory)) {
+        causes.add(nodeName + " has an untrusted disk");
       }
     }
     return "mirror %s needs two caught-up site nodes: %s"
@@ -159,20 +177,32 @@ final class InventoryPoller {
       round.answered = true;
       roundTripMs = nowMs - round.startMs;
     }
-    if (!inventory.caughtUp()) {
+    disks.addInventory(inventory);
+    if (!inventory.caughtUp() || !isTrusted(inventory)) {
       return;
     }
+    // The history in this inventory may have ended the trust in an earlier one.
+    round.caughtUpInventories.removeIf(earlier -> !isTrusted(earlier));
     round.caughtUpInventories.add(inventory);
     if (round.caughtUpInventories.size() == 2 && round.number > checkpointRoundNumber) {
       Inventory first = round.caughtUpInventories.getFirst();
       // With the minimum of three clocks, one fast clock cannot overstate the watermark.
       long timeMs =
           Math.min(round.wallTimeMs, Math.min(first.wallTimeMs(), inventory.wallTimeMs()));
-      checkpoint = new Checkpoint(timeMs, first.getCoverage().union(inventory.getCoverage()));
+      // The inventories may be older than the declaration that made their disks trusted.
+      Coverage unlisted =
+          environment.topology().getMirroredFromLostDisks(inventory.writerStream().group());
+      checkpoint =
+          new Checkpoint(
+              timeMs, first.getCoverage().union(inventory.getCoverage()).union(unlisted));
       checkpointRoundNumber = round.number;
       checkpointCreatedMs = nowMs;
       checkpointListener.run();
     }
+  }
+
+  private boolean isTrusted(Inventory inventory) {
+    return disks.isCaughtUp() && disks.isTrusted(inventory);
   }
 
   private long scaleTimeoutMs(long defaultMs) {

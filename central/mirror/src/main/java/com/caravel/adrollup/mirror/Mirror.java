@@ -17,11 +17,12 @@ import java.util.function.Predicate;
 
 /**
  * Ships site logs to shard replicas. A node mirrors a group for as long as replicas ask it to; all
- * of its state is in memory and can be rebuilt from the site.
+ * of its state, apart from the {@link DiskRegistry}, is in memory and can be rebuilt from the site.
  */
 public final class Mirror {
   private final NodeEnvironment environment;
   private final LogClient client;
+  private final DiskRegistry disks;
   private final Map<String, GroupMirror> mirrorsByStripe = new TreeMap<>();
   private final Map<String, MirrorStatus.Traffic> closedTrafficByGroup = new TreeMap<>();
   private volatile MirrorStatus status = new MirrorStatus(List.of(), Map.of());
@@ -30,10 +31,12 @@ public final class Mirror {
   public Mirror(NodeEnvironment environment) {
     this.environment = environment;
     client = new LogClient(environment.rpc());
+    disks = new DiskRegistry(environment);
   }
 
   /** Starts serving replicas. Call it once, on any thread. */
   public void start() {
+    disks.start();
     Rpc rpc = environment.rpc();
     environment
         .topologyStore()
@@ -54,6 +57,10 @@ public final class Mirror {
                     new ProbeResponse(openMirror(request.body().stripe()).getConnectivity()))));
   }
 
+  public DiskRegistry getDiskRegistry() {
+    return disks;
+  }
+
   /** Returns the state as of the last poll. Thread-safe. */
   public MirrorStatus getStatus() {
     return status;
@@ -71,7 +78,7 @@ public final class Mirror {
             "group=%s is not in topology version=%d"
                 .formatted(groupName, environment.topology().version()));
       }
-      mirror = new GroupMirror(environment, client, group, stripe);
+      mirror = new GroupMirror(environment, client, disks, group, stripe);
       mirrorsByStripe.put(stripe.getName(), mirror);
       mirror.runMaintenance(getCapacityBytesPerStripe());
       scheduleMaintenance();

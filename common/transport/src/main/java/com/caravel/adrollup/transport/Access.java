@@ -12,6 +12,8 @@ public enum Access {
   CENTRAL,
   /** Central nodes and the nodes of the receiver's own site group. */
   GROUP_PEER_OR_CENTRAL,
+  /** Site nodes, including the former nodes of retired groups. */
+  CURRENT_OR_RETIRED_SITE,
   /** Every node of the topology. */
   ANY_NODE;
 
@@ -27,6 +29,7 @@ public enum Access {
       case GROUP_PEER_OR_CENTRAL ->
           CENTRAL.allows(topology, caller, receiverName)
               || GROUP_PEER.allows(topology, caller, receiverName);
+      case CURRENT_OR_RETIRED_SITE -> caller.role() == NodeRole.SITE;
       case ANY_NODE -> true;
     };
   }

@@ -106,7 +106,7 @@ public final class Rpc {
                 targetName,
                 response,
                 synchronizedResponse -> {
-                  checkSender(targetName, synchronizedResponse);
+                  checkSender(targetName, synchronizedResponse, false);
                   return CompletableFuture.completedFuture(
                       decodeResponse(endpoint, synchronizedResponse));
                 }));
@@ -175,7 +175,7 @@ public final class Rpc {
 
   private CompletableFuture<List<ByteBuffer>> dispatchRequest(String peerName, Envelope request)
       throws IOException {
-    NodeSpec sender = checkSender(peerName, request);
+    NodeSpec sender = checkSender(peerName, request, allowsRetiredCallers(request.subject()));
     Registration<?, ?> registration = getRegistration(request.subject());
     if (!registration.endpoint().access().allows(topologyStore.getTopology(), sender, nodeName)) {
       throw new ServiceException(
@@ -235,9 +235,16 @@ public final class Rpc {
             });
   }
 
-  private NodeSpec checkSender(String peerName, Envelope envelope) {
+  private boolean allowsRetiredCallers(String endpointName) {
+    Registration<?, ?> registration = registrations.get(endpointName);
+    return registration != null
+        && registration.endpoint().access() == Access.CURRENT_OR_RETIRED_SITE;
+  }
+
+  private NodeSpec checkSender(String peerName, Envelope envelope, boolean allowsRetired) {
     Topology topology = topologyStore.getTopology();
-    NodeSpec sender = topology.findNode(peerName);
+    NodeSpec sender =
+        allowsRetired ? topology.findCurrentOrRetiredNode(peerName) : topology.findNode(peerName);
     if (sender == null || sender.generation() != envelope.generation()) {
       throw ServiceException.unavailable(
           "node_not_in_topology",

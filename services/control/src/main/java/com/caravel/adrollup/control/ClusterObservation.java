@@ -1,5 +1,6 @@
 package com.caravel.adrollup.control;
 
+import com.caravel.adrollup.log.DiskHistory;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.topology.Shard;
@@ -9,20 +10,31 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the nodes that answered hold. Each of them had stored at least the version of topology when
  * it answered. A corrupt replica does not answer.
+ *
+ * @param diskHistories by group name
+ * @param retiredLogs by group name
  */
 public record ClusterObservation(
     Topology topology,
     long wallTimeMs,
     Map<String, SiteNode> siteNodes,
-    Map<String, ReplicaNode> replicas) {
+    Map<String, ReplicaNode> replicas,
+    Map<String, DiskHistory> diskHistories,
+    Map<String, RetiredLog> retiredLogs) {
   private static final long RETRY_AFTER_MS = 1_000;
 
   /** The inventory of a site node. */
-  public record SiteNode(boolean caughtUp, Coverage stored, Coverage released) {}
+  public record SiteNode(
+      boolean caughtUp,
+      Coverage stored,
+      Coverage released,
+      @Nullable String diskId,
+      boolean trusted) {}
 
   /** The contents of a replica. */
   public record ReplicaNode(
@@ -39,9 +51,19 @@ public record ClusterObservation(
     return (siteNode != null && siteNode.caughtUp()) || (replica != null && replica.ready());
   }
 
+  /** Returns whether a site node answered from a trusted disk. */
+  public boolean isTrusted(String nodeName) {
+    SiteNode siteNode = siteNodes.get(nodeName);
+    return siteNode != null && siteNode.trusted();
+  }
+
+  public RetiredLog getRetiredLog(String groupName) {
+    return retiredLogs.getOrDefault(groupName, RetiredLog.EMPTY);
+  }
+
   /** Returns whether the group's inventories include every batch that it had acknowledged. */
   public boolean hasQuorum(SiteGroup group) {
-    return group.nodes().stream().filter(this::isReady).count() >= 2;
+    return group.nodes().stream().filter(this::isReady).filter(this::isTrusted).count() >= 2;
   }
 
   /** Returns the union of one part of the inventories of group. */

@@ -2,6 +2,7 @@ package com.caravel.adrollup.control;
 
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.topology.GroupState;
 import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.NodeSpec;
@@ -30,7 +31,9 @@ public final class TopologyRules {
     checkUnique(
         "group",
         Stream.concat(
-            topology.groups().stream().map(SiteGroup::name),
+            topology.groups().stream()
+                .filter(group -> group.state() != GroupState.RECOVERING)
+                .map(SiteGroup::name),
             topology.retiredGroups().stream().map(RetiredGroup::name)));
     Set<String> unassignedNodes =
         topology.nodes().stream()

@@ -1,7 +1,10 @@
 package com.caravel.adrollup.control;
 
+import com.caravel.adrollup.log.Inventory;
 import com.caravel.adrollup.log.LogClient;
+import com.caravel.adrollup.log.LogProtocol;
 import com.caravel.adrollup.mirror.CoverageDelta;
+import com.caravel.adrollup.mirror.DiskRegistry;
 import com.caravel.adrollup.mirror.MirrorSettings;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.coverage.Coverage;
@@ -33,16 +36,21 @@ public final class TopologyService {
 
   private final NodeEnvironment environment;
   private final LogClient logClient;
+  private final DiskRegistry disks;
+  private final RetiredLogTracker retiredLogs;
   private final PaxosProposer proposer;
 
-  public TopologyService(NodeEnvironment environment) {
+  public TopologyService(NodeEnvironment environment, DiskRegistry disks) {
     this.environment = environment;
+    this.disks = disks;
+    retiredLogs = new RetiredLogTracker(environment);
     logClient = new LogClient(environment.rpc());
     proposer = new PaxosProposer(environment, PROTOCOL);
   }
 
-  /** Starts this node's acceptor. */
+  /** Starts this node's acceptor, and serves the heartbeats of site nodes. */
   public CompletableFuture<Void> start() {
+    environment.rpc().register(LogProtocol.HEARTBEAT, retiredLogs);
     return new PaxosAcceptor(
             environment,
             PROTOCOL,
@@ -53,6 +61,11 @@ public final class TopologyService {
                     .topologyStore()
                     .verifySignature(Json.MAPPER.convertValue(proposal, Topology.class)))
         .start();
+  }
+
+  /** Returns what the nodes of each retired group have reported to this node, by group name. */
+  public Map<String, RetiredLog> getRetiredLogs() {
+    return retiredLogs.getLogs(environment.topology());
   }
 
   /**
@@ -139,7 +152,7 @@ public final class TopologyService {
   }
 
   private CompletableFuture<ClusterObservation> observeNodes(Topology topology) {
-    Map<String, ClusterObservation.SiteNode> siteNodes = new TreeMap<>();
+    Map<String, Inventory> inventories = new TreeMap<>();
     Map<String, ClusterObservation.ReplicaNode> replicas = new TreeMap<>();
     long wallTimeMs = environment.clock().getWallTimeMs();
     List<CompletableFuture<Void>> requests =
@@ -147,22 +160,39 @@ public final class TopologyService {
             .map(
                 node ->
                     node.role() == NodeRole.SITE
-                        ? observeSiteNode(node.name())
-                            .thenAccept(state -> siteNodes.put(node.name(), state))
+                        ? logClient
+                            .getInventory(node.name(), OBSERVATION_TIMEOUT_MS)
+                            .thenAccept(inventory -> inventories.put(node.name(), inventory))
                         : observeReplica(node.name())
                             .thenAccept(state -> replicas.put(node.name(), state)))
             .toList();
-    return Futures.collectAll(requests)
-        .handle((_, _) -> new ClusterObservation(topology, wallTimeMs, siteNodes, replicas));
+    return CompletableFuture.allOf(Futures.collectAll(requests), disks.mergeFromPeers())
+        .handle(
+            (_, _) ->
+                new ClusterObservation(
+                    topology,
+                    wallTimeMs,
+                    describeSiteNodes(inventories),
+                    replicas,
+                    disks.getHistories(),
+                    retiredLogs.getLogs(topology)));
   }
 
-  private CompletableFuture<ClusterObservation.SiteNode> observeSiteNode(String nodeName) {
-    return logClient
-        .getInventory(nodeName, OBSERVATION_TIMEOUT_MS)
-        .thenApply(
-            inventory ->
+  private Map<String, ClusterObservation.SiteNode> describeSiteNodes(
+      Map<String, Inventory> inventories) {
+    inventories.values().forEach(disks::addInventory);
+    Map<String, ClusterObservation.SiteNode> siteNodes = new TreeMap<>();
+    inventories.forEach(
+        (nodeName, inventory) ->
+            siteNodes.put(
+                nodeName,
                 new ClusterObservation.SiteNode(
-                    inventory.caughtUp(), inventory.stored(), inventory.released()));
+                    inventory.caughtUp(),
+                    inventory.stored(),
+                    inventory.released(),
+                    inventory.disk() == null ? null : inventory.disk().id(),
+                    disks.isTrusted(inventory))));
+    return siteNodes;
   }
 
   private CompletableFuture<ClusterObservation.ReplicaNode> observeReplica(String nodeName) {

@@ -3,6 +3,7 @@ package com.caravel.adrollup.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.caravel.adrollup.mirror.DiskRegistry;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.model.topology.TopologyBuilder;
@@ -106,7 +107,7 @@ class TopologyServiceTest {
               }
             });
     environments.put(nodeName, environment);
-    services.put(nodeName, new TopologyService(environment));
+    services.put(nodeName, new TopologyService(environment, new DiskRegistry(environment)));
     simulation.await(getService(nodeName).start());
   }
 

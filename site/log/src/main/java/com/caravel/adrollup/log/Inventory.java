@@ -2,7 +2,9 @@ package com.caravel.adrollup.log;
 
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.StreamId;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of one site node's log at one instant.
@@ -13,6 +15,7 @@ import java.util.List;
  * @param stored the batches on the node's disk, including released ones that it still retains
  * @param released the batches that the node knows to be released
  * @param unreleasedBytes an estimate, at most {@code log_sync_interval} old
+ * @param disk null at feature level 1, and until the node has stored an identity
  */
 public record Inventory(
     StreamId writerStream,
@@ -21,8 +24,9 @@ public record Inventory(
     Coverage stored,
     Coverage released,
     long unreleasedBytes,
-    OutageTimes outageTimes) {
-  /** Returns whether this inventory may count toward a checkpoint. */
+    OutageTimes outageTimes,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable DiskIdentity disk) {
+  /** Returns whether this inventory may count toward a checkpoint, if its disk is trusted. */
   public boolean caughtUp() {
     return awaitedPeers.isEmpty();
   }
@@ -35,8 +39,15 @@ public record Inventory(
     return stored.union(released);
   }
 
-  Inventory withReleased(Coverage newReleased) {
+  Inventory withReleasedAndDisk(Coverage newReleased, @Nullable DiskIdentity newDisk) {
     return new Inventory(
-        writerStream, awaitedPeers, wallTimeMs, stored, newReleased, unreleasedBytes, outageTimes);
+        writerStream,
+        awaitedPeers,
+        wallTimeMs,
+        stored,
+        newReleased,
+        unreleasedBytes,
+        outageTimes,
+        newDisk);
   }
 }

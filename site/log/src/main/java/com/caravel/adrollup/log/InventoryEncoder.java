@@ -4,25 +4,34 @@ import com.caravel.adrollup.log.LogProtocol.InventoryRequest;
 import com.caravel.adrollup.log.LogProtocol.InventoryResponse;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.StreamId;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** Leaves the retired streams out of an inventory whose receiver already has them. */
+/**
+ * Leaves the retired streams and the disk identity out of an inventory whose receiver already has
+ * them.
+ */
 final class InventoryEncoder {
   private Coverage retired = Coverage.EMPTY;
+  private @Nullable DiskIdentity disk;
   private long retiredVersion;
 
   InventoryResponse encodeInventory(Inventory inventory, InventoryRequest request) {
     Set<StreamId> activeStreams = inventory.stored().getStreams();
     Coverage currentRetired =
         inventory.released().filterStreams(stream -> !activeStreams.contains(stream));
-    if (!currentRetired.equals(retired)) {
+    if (!currentRetired.equals(retired) || !Objects.equals(inventory.disk(), disk)) {
+      disk = inventory.disk();
       retired = currentRetired;
       retiredVersion++;
     }
     String tag = Long.toHexString(inventory.writerStream().incarnation()) + '-' + retiredVersion;
+    boolean cached = tag.equals(request.retiredTag());
     return new InventoryResponse(
-        inventory.withReleased(inventory.released().filterStreams(activeStreams::contains)),
+        inventory.withReleasedAndDisk(
+            inventory.released().filterStreams(activeStreams::contains), cached ? null : disk),
         tag,
-        tag.equals(request.retiredTag()) ? null : retired);
+        cached ? null : retired);
   }
 }

@@ -13,18 +13,20 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads and releases the logs of site nodes. Event loop only. An instance caches each node's
- * retired streams, so it should be long-lived. Futures fail as those of {@link Rpc#call} do.
+ * retired streams and disk identity, so it should be long-lived. Futures fail as those of {@link
+ * Rpc#call} do.
  */
 public final class LogClient {
-  private record RetiredStreams(String tag, Coverage coverage) {
-    static final RetiredStreams UNKNOWN = new RetiredStreams("", Coverage.EMPTY);
+  private record CachedPart(String tag, Coverage retired, @Nullable DiskIdentity disk) {
+    static final CachedPart UNKNOWN = new CachedPart("", Coverage.EMPTY, null);
   }
 
   private final Rpc rpc;
-  private final Map<String, RetiredStreams> retiredByNode = new HashMap<>();
+  private final Map<String, CachedPart> cachedPartsByNode = new HashMap<>();
 
   public LogClient(Rpc rpc) {
     this.rpc = rpc;
@@ -51,7 +53,7 @@ public final class LogClient {
 
   CompletableFuture<Inventory> requestInventory(
       String nodeName, Endpoint<InventoryRequest, InventoryResponse> endpoint, long timeoutMs) {
-    RetiredStreams cached = retiredByNode.getOrDefault(nodeName, RetiredStreams.UNKNOWN);
+    CachedPart cached = cachedPartsByNode.getOrDefault(nodeName, CachedPart.UNKNOWN);
     return rpc.call(
             nodeName,
             Lane.CONTROL,
@@ -61,14 +63,16 @@ public final class LogClient {
         .thenApply(
             message -> {
               InventoryResponse response = message.body();
-              RetiredStreams retired =
+              CachedPart part =
                   response.retired() == null
                       ? cached
-                      : new RetiredStreams(response.retiredTag(), response.retired());
-              retiredByNode.put(nodeName, retired);
+                      : new CachedPart(
+                          response.retiredTag(), response.retired(), response.active().disk());
+              cachedPartsByNode.put(nodeName, part);
               return response
                   .active()
-                  .withReleased(retired.coverage().union(response.active().released()));
+                  .withReleasedAndDisk(
+                      part.retired().union(response.active().released()), part.disk());
             });
   }
 }

@@ -7,6 +7,7 @@ import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.Empty;
 import com.caravel.adrollup.transport.EventLoop;
@@ -22,10 +23,17 @@ import org.jspecify.annotations.Nullable;
 /** Connects the parts of a recovered log, and serves inventories and releases. Event loop only. */
 final class LogNode {
   /** What recovery found on the disk. */
-  record RecoveredState(List<Segment> segments, ReleaseState releaseState, long usableBytes) {
+  record RecoveredState(
+      List<Segment> segments,
+      ReleaseState releaseState,
+      @Nullable DiskIdentity identity,
+      long usableBytes) {
     static RecoveredState readFrom(Disk disk) throws IOException {
       return new RecoveredState(
-          LogRecovery.recoverSegments(disk), ReleaseStore.readState(disk), disk.getUsableBytes());
+          LogRecovery.recoverSegments(disk),
+          ReleaseStore.readState(disk),
+          DiskIdentityStore.readIdentity(disk),
+          disk.getUsableBytes());
     }
   }
 
@@ -35,6 +43,8 @@ final class LogNode {
   private final LogStore store;
   private final LogReader reader;
   private final ReleaseStore releases;
+  private final DiskIdentityStore identity;
+  private final HeartbeatSender heartbeats;
   private final BackupCoverage backups;
   private final LogRetention retention;
   private final OutageMonitor outageMonitor;
@@ -52,10 +62,15 @@ final class LogNode {
     this.stream = stream;
     this.statusListener = statusListener;
     List<String> peerNames =
-        environment.topology().getGroup(stream.group()).getPeers(environment.nodeName());
+        environment
+            .topology()
+            .getCurrentOrRetiredGroupOfNode(stream.node())
+            .getPeers(environment.nodeName());
     store = new LogStore(environment, recovered.segments(), recovered.usableBytes());
     reader = new LogReader(environment, store);
     releases = new ReleaseStore(environment, recovered.releaseState());
+    identity = new DiskIdentityStore(environment, recovered.identity());
+    heartbeats = new HeartbeatSender(environment, stream.group(), store);
     backups = new BackupCoverage(environment);
     retention = new LogRetention(environment, store, releases, backups);
     outageMonitor = new OutageMonitor(environment, store, reader, releases);
@@ -63,7 +78,13 @@ final class LogNode {
     LogClient client = new LogClient(environment.rpc());
     var context =
         new PeerSynchronizer.Context(
-            environment, client, store, releases, retention, new BatchCopier(client, store));
+            environment,
+            client,
+            store,
+            releases,
+            identity,
+            retention,
+            new BatchCopier(client, store));
     synchronizers =
         peerNames.stream()
             .map(peerName -> new PeerSynchronizer(context, peerName, statusListener))
@@ -72,12 +93,23 @@ final class LogNode {
 
   /** Starts serving and catching up. Completes once the node knows whether to refuse writes. */
   CompletableFuture<Void> start() {
+    heartbeats.start();
+    // A node must start on a full disk too. Maintenance repeats a failed write.
+    return identity.persistIdentity().handle((_, _) -> true).thenCompose(_ -> startServing());
+  }
+
+  private CompletableFuture<Void> startServing() {
     FetchHandler fetchHandler = new FetchHandler(environment, reader);
     store.setWriteListener(fetchHandler::notifyWaiters);
     store.setCorruptionListener(this::restartCatchUp);
     Rpc rpc = environment.rpc();
     rpc.register(LogProtocol.FETCH, fetchHandler);
-    rpc.register(LogProtocol.INVENTORY, (_, request) -> serveInventory(request.body()));
+    rpc.register(
+        LogProtocol.INVENTORY,
+        (caller, request) -> {
+          heartbeats.recordRequest(caller);
+          return serveInventory(request.body());
+        });
     rpc.register(LogProtocol.RELEASE, (_, request) -> serveRelease(request.body()));
     rpc.register(PeerProtocol.REPLICATE, new ReplicateHandler(environment, store));
     rpc.register(
@@ -115,7 +147,7 @@ final class LogNode {
     return new SiteLogStatus(
         listAwaitedPeers().isEmpty(),
         refusal == null ? null : refusal.getCode(),
-        outageMonitor.getDeadlineMs(),
+        isRetired() ? null : outageMonitor.getDeadlineMs(),
         releases.getState().outageTimes().lastReleaseMs(),
         writer.getAcknowledgedBatchCount(),
         writer.getAcknowledgedEventCount(),
@@ -138,7 +170,8 @@ final class LogNode {
         store.getStored(),
         releases.getReleased(),
         unreleasedBytes,
-        releases.getState().outageTimes());
+        releases.getState().outageTimes(),
+        identity.getIdentity());
   }
 
   private List<String> listAwaitedPeers() {
@@ -154,7 +187,14 @@ final class LogNode {
     statusListener.run();
   }
 
+  private boolean isRetired() {
+    return environment.topology().findRetiredGroup(stream.group()) != null;
+  }
+
   private @Nullable ServiceException findRefusal() {
+    if (isRetired()) {
+      return LogErrors.createGroupInactive(stream.group());
+    }
     if (store.getUsableBytes() < environment.settings().get(LogSettings.DISK_RESERVE)) {
       return LogErrors.createDiskFull(environment, store.getUsableBytes());
     }
@@ -184,14 +224,27 @@ final class LogNode {
         .thenApply(_ -> Empty.MESSAGE);
   }
 
-  private CompletableFuture<Void> runMaintenance() {
-    EventLoop loop = environment.loop();
+  /** A retired node deletes nothing, because a recovery may need even the batches declared lost. */
+  private CompletableFuture<Void> deleteUnneededBatches() {
+    if (isRetired()) {
+      return store.measureUsableBytes();
+    }
+    Topology topology = environment.topology();
     // After a failed write, the next run tries again.
     var _ =
         releases.addLostBatches(
-            environment.topology().getLostCoverage().filterByGroup(stream.group()));
-    return retention
-        .applyRetention()
+            topology
+                .getLostCoverage()
+                .filterByGroup(stream.group())
+                .union(topology.getMirroredFromLostDisks(stream.group())));
+    return retention.applyRetention();
+  }
+
+  private CompletableFuture<Void> runMaintenance() {
+    EventLoop loop = environment.loop();
+    // After a failed write, the next run tries again.
+    var _ = identity.persistIdentity();
+    return deleteUnneededBatches()
         .thenCompose(_ -> outageMonitor.refreshAppendTimes())
         .thenRun(
             () -> {

@@ -7,7 +7,10 @@ import com.caravel.adrollup.transport.Empty;
 import com.caravel.adrollup.transport.Endpoint;
 import org.jspecify.annotations.Nullable;
 
-/** The operations that a site node offers to mirrors. {@link LogClient} calls and decodes them. */
+/**
+ * The operations between site nodes and central nodes. {@link LogClient} calls those of a site
+ * node.
+ */
 public final class LogProtocol {
   /** The cap on {@link FetchRequest#maxBytes}. */
   public static final int MAX_FETCH_BYTES = 16 << 20;
@@ -32,7 +35,21 @@ public final class LogProtocol {
   public static final Endpoint<BackupReport, Empty> REPORT_BACKUP =
       new Endpoint<>("log.report_backup", BackupReport.class, Empty.class, Access.CENTRAL);
 
+  /**
+   * Served by central nodes. Like every response, its own brings the caller's topology up to date.
+   */
+  public static final Endpoint<Heartbeat, Empty> HEARTBEAT =
+      new Endpoint<>("log.heartbeat", Heartbeat.class, Empty.class, Access.CURRENT_OR_RETIRED_SITE);
+
+  /**
+   * The interval between the heartbeats of a site node that is retired, or that no mirror polls.
+   */
+  public static final long HEARTBEAT_INTERVAL_MS = 5_000;
+
   private LogProtocol() {}
+
+  /** Lists the batches on the disk of the calling site node. */
+  public record Heartbeat(Coverage stored) {}
 
   /** States which of the group's batches are in the newest backup of a shard at url. */
   public record BackupReport(String url, int shardId, Coverage coverage) {}
@@ -49,7 +66,8 @@ public final class LogProtocol {
    * none of its batches. Retired streams accumulate with restarts but rarely change, so they are
    * sent only when the caller's tag is out of date.
    *
-   * @param active the inventory without the retired streams
+   * @param active the inventory without the retired streams; without its disk too, if retired is
+   *     null
    * @param retired the released ranges of retired streams; null if the request had retiredTag
    */
   public record InventoryResponse(

@@ -5,13 +5,15 @@ import com.caravel.adrollup.log.SiteLogStatus.PeerStatus;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps this node's log a superset of one peer's. Event loop only.
  *
  * <p>Each round asks for the peer's inventory, stores its releases and copies batches. Until the
  * node has caught up, a round uses {@link PeerProtocol#CATCH_UP} and copies every unreleased batch.
- * Afterwards it fills gaps, retained batches included.
+ * Afterwards it fills gaps, retained batches included. It catches up again when the peer has a new
+ * disk, so that the {@link DiskHistory} records the group's current disks.
  */
 final class PeerSynchronizer {
   private static final long INVENTORY_TIMEOUT_MS = 5_000;
@@ -25,6 +27,7 @@ final class PeerSynchronizer {
       LogClient client,
       LogStore store,
       ReleaseStore releases,
+      DiskIdentityStore identity,
       LogRetention retention,
       BatchCopier copier) {}
 
@@ -39,6 +42,8 @@ final class PeerSynchronizer {
   private long catchUpNumber;
   private Coverage peerStored = Coverage.EMPTY;
   private Coverage target = Coverage.EMPTY;
+  private @Nullable DiskIdentity peerDisk;
+  private boolean fillsGaps;
 
   PeerSynchronizer(Context context, String peerName, Runnable caughtUpListener) {
     this.context = context;
@@ -49,8 +54,13 @@ final class PeerSynchronizer {
 
   /** Runs a round, which schedules the next one. */
   void startRound() {
+    if (context.environment().topology().findNode(peerName) == null) {
+      // The nodes of a retired group reject each other's requests.
+      scheduleRound();
+      return;
+    }
     long roundCatchUpNumber = catchUpNumber;
-    boolean fillsGaps = caughtUp;
+    fillsGaps = caughtUp && !context.identity().isNewSource(peerName, peerDisk);
     loop.haltOnFailure(
         context
             .client()
@@ -66,6 +76,7 @@ final class PeerSynchronizer {
                   target =
                       fillsGaps ? inventory.stored().intersection(peerStored) : inventory.stored();
                   peerStored = inventory.stored();
+                  peerDisk = inventory.disk();
                   return context.releases().mergeInventory(inventory);
                 })
             .handle((_, failure) -> failure == null ? Outcome.PROGRESSED : Outcome.FAILED)
@@ -100,18 +111,35 @@ final class PeerSynchronizer {
       case BUSY -> loop.schedule(BUSY_RETRY_DELAY_MS, () -> copyNextRun(roundCatchUpNumber));
       case FAILED -> scheduleRound();
       case COMPLETE -> {
-        if (!caughtUp) {
-          caughtUp = true;
-          caughtUpListener.run();
+        if (fillsGaps) {
+          scheduleRound();
+        } else {
+          finishCatchUp(roundCatchUpNumber);
         }
-        scheduleRound();
       }
     }
   }
 
+  /** The disk must be trusted after a restart too, so its history is stored first. */
+  private void finishCatchUp(long roundCatchUpNumber) {
+    loop.haltOnFailure(
+        context
+            .identity()
+            .recordSource(peerName, peerDisk)
+            .handle(
+                (_, failure) -> {
+                  if (failure == null && !caughtUp && roundCatchUpNumber == catchUpNumber) {
+                    caughtUp = true;
+                    caughtUpListener.run();
+                  }
+                  scheduleRound();
+                  return true;
+                }));
+  }
+
   private void copyNextRun(long roundCatchUpNumber) {
     Coverage missing = getMissingUnreleased();
-    if (caughtUp && missing.isEmpty() && !context.store().getStored().containsAll(target)) {
+    if (fillsGaps && missing.isEmpty() && !context.store().getStored().containsAll(target)) {
       missing = target.difference(context.retention().getUnneededBatches());
     }
     loop.haltOnFailure(
@@ -138,6 +166,7 @@ final class PeerSynchronizer {
   private void startRoundUnlessIdle() {
     if (caughtUp
         && reachable
+        && !context.identity().isNewSource(peerName, peerDisk)
         && context.store().getStored().equals(peerStored)
         && ++idleIntervalCount < MAX_IDLE_INTERVALS) {
       scheduleRound();

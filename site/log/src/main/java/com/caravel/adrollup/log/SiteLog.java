@@ -40,7 +40,7 @@ public final class SiteLog {
     String nodeName = environment.nodeName();
     this.stream =
         new StreamId(
-            environment.topology().getGroupOfNode(nodeName).name(),
+            environment.topology().getCurrentOrRetiredGroupOfNode(nodeName).name(),
             nodeName,
             environment.random().nextLong());
   }

@@ -36,6 +36,18 @@ public record SiteLogStatus(
       new SiteLogStatus(false, "log_starting", null, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of());
 
   /**
+   * Returns the error code with which every write would fail, or null. Overload is omitted, because
+   * moving a node's load to its peers would overload those too.
+   */
+  public @Nullable String findLastingRefusalCode() {
+    if (refusalCode != null && !refusalCode.equals("log_overloaded")) {
+      return refusalCode;
+    }
+    // The writer notices unreachable peers only when it has a batch to send.
+    return peers.stream().noneMatch(PeerStatus::reachable) ? "no_quorum" : null;
+  }
+
+  /**
    * This node's view of one peer.
    *
    * @param reachable whether the peer answered the last inventory request

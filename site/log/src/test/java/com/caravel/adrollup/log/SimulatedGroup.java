@@ -13,7 +13,7 @@ import com.caravel.adrollup.simulation.SimulatedMachine;
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.transport.Lane;
 import com.caravel.adrollup.transport.Message;
-import com.caravel.adrollup.transport.Rpc;
+import com.caravel.adrollup.transport.NodeEnvironment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,13 +34,13 @@ final class SimulatedGroup {
 
   final Simulation simulation;
   final LogClient client;
-  private final Rpc centralRpc;
+  private final NodeEnvironment central;
   private final Map<String, SiteLog> logsByNode = new TreeMap<>();
 
   SimulatedGroup(Settings settings) {
     simulation = new Simulation(1, Simulation.createTopology(List.of("site"), 1, settings));
-    centralRpc = simulation.getMachine("central-1").start().rpc();
-    client = new LogClient(centralRpc);
+    central = simulation.getMachine("central-1").start();
+    client = new LogClient(central.rpc());
     NODES.forEach(this::startNode);
     awaitCatchUp();
   }
@@ -101,7 +101,14 @@ final class SimulatedGroup {
   void reportBackup(String url, Coverage coverage) {
     var report = Message.of(new LogProtocol.BackupReport(url, 0, coverage));
     simulation.await(
-        centralRpc.call(WRITER, Lane.CONTROL, LogProtocol.REPORT_BACKUP, report, TIMEOUT_MS));
+        central.rpc().call(WRITER, Lane.CONTROL, LogProtocol.REPORT_BACKUP, report, TIMEOUT_MS));
+  }
+
+  /**
+   * Installs the next version on the central node only; site nodes learn it from their heartbeats.
+   */
+  void publishSettings(Settings settings) {
+    simulation.await(central.topologyStore().install(central.topology().withSettings(settings)));
   }
 
   void releaseBatches(Coverage released) {

@@ -3,8 +3,10 @@ package com.caravel.adrollup.cli.local;
 import com.caravel.adrollup.cli.local.link.FileLocks;
 import com.caravel.adrollup.cli.local.link.LinkControl;
 import com.caravel.adrollup.client.CertificateFiles;
+import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.server.health.HealthFeature;
 import com.caravel.adrollup.server.setup.ClusterDirectory;
 import com.caravel.adrollup.transport.system.LocalDisk;
 import java.io.IOException;
@@ -72,7 +74,7 @@ public final class LocalCluster {
         directory.root().resolve("cluster.lock"),
         () -> {
           Topology topology = directory.readTopology();
-          List<NodeSpec> nodes = nodeNames.stream().map(topology::getNode).toList();
+          List<NodeSpec> nodes = nodeNames.stream().map(topology::getCurrentOrRetiredNode).toList();
           startUnlessRunning(
               PROXY_NAME,
               JvmOptions.PROXY_OPTIONS,
@@ -167,7 +169,15 @@ public final class LocalCluster {
         HttpRequest.newBuilder(URI.create(node.url() + "/readyz")).timeout(PROBE_TIMEOUT).build();
     try {
       HttpResponse<String> response = client.send(request, HttpResponse.BodyHandlers.ofString());
-      return response.statusCode() == 200 ? null : response.body();
+      // A node that refuses writes, such as one of a draining group, has started nevertheless.
+      boolean started =
+          response.statusCode() == 200
+              || Json.MAPPER
+                  .readTree(response.body())
+                  .path("code")
+                  .asText()
+                  .equals(HealthFeature.REFUSING_WRITES);
+      return started ? null : response.body();
     } catch (IOException e) {
       return e.toString();
     }

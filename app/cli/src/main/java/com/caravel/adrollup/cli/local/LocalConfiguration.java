@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the configuration of a local cluster's nodes and links, and its {@link ClusterFile}. */
@@ -42,7 +43,9 @@ public final class LocalConfiguration {
     initializer = new ClusterInitializer(directory);
     List<Integer> assignedPorts = new ArrayList<>(links.getPorts());
     if (directory.isInitialized()) {
-      for (NodeSpec node : directory.readTopology().nodes()) {
+      Topology topology = directory.readTopology();
+      for (NodeSpec node :
+          Stream.concat(topology.nodes().stream(), topology.getRetiredNodes().stream()).toList()) {
         assignedPorts.addAll(
             List.of(
                 URI.create(node.url()).getPort(), Addresses.parse(node.rpcAddress()).getPort()));

@@ -16,7 +16,9 @@ import com.caravel.adrollup.store.archive.ArchiveStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Explains what is wrong with a cluster: first the effects on users, then the state of nodes. */
@@ -43,6 +45,7 @@ final class Diagnosis {
       view.getTopology().getReportedGroups().forEach(diagnosis::checkGroup);
       view.getNodes().forEach(diagnosis::checkNode);
     }
+    diagnosis.checkRetiredGroups();
     diagnosis.checkClocks();
     return diagnosis.problems;
   }
@@ -67,6 +70,22 @@ final class Diagnosis {
           .filter(view::isDelayed)
           .ifPresent(progress -> problems.add("A replica lags: " + describeDelay(progress)));
     }
+  }
+
+  private void checkRetiredGroups() {
+    Map<String, Long> countsByGroup = new TreeMap<>();
+    view.getNodes().stream()
+        .flatMap(node -> node.findRetiredGroups().stream())
+        .forEach(
+            status ->
+                status
+                    .uncountedBatches()
+                    .forEach((group, count) -> countsByGroup.merge(group, count, Math::max)));
+    countsByGroup.forEach(
+        (group, count) ->
+            problems.add(
+                "Reports omit %d batches that the retired group %s holds; run 'adrollup topology recover-group %s'"
+                    .formatted(count, group, group)));
   }
 
   private static String describeDelay(ClusterView.Progress progress) {

@@ -8,6 +8,7 @@ import com.caravel.adrollup.server.backup.BackupFeature;
 import com.caravel.adrollup.server.health.NodeStatus;
 import com.caravel.adrollup.server.replica.ReplicaFeature;
 import com.caravel.adrollup.server.sitelog.SiteLogFeature;
+import com.caravel.adrollup.server.topology.TopologyFeature;
 import com.caravel.adrollup.store.archive.ArchiveStatus;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,14 @@ record NodeView(String name, @Nullable NodeStatus status, @Nullable String error
   Optional<ArchiveStatus> findArchive() {
     return Optional.ofNullable(status)
         .map(node -> node.findSection(ArchiveFeature.STATUS_SECTION, ArchiveStatus.class));
+  }
+
+  Optional<TopologyFeature.RetiredStatus> findRetiredGroups() {
+    return Optional.ofNullable(status)
+        .map(
+            node ->
+                node.findSection(
+                    TopologyFeature.RETIRED_SECTION, TopologyFeature.RetiredStatus.class));
   }
 
   /** Returns a sentence that says why the node is not ready, or empty if it is. */

@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Carries out topology changes step by step, and prints their progress. */
@@ -104,7 +105,7 @@ public final class ChangeExecutor {
       return addedNames.stream().map(topology::getNode).toList();
     }
     int lastNumber =
-        topology.nodes().stream()
+        Stream.concat(topology.nodes().stream(), topology.getRetiredNodes().stream())
             .map(NodeSpec::name)
             .filter(name -> name.matches(Pattern.quote(namePrefix) + "-\\d{1,9}"))
             .mapToInt(name -> Integer.parseInt(name.substring(namePrefix.length() + 1)))

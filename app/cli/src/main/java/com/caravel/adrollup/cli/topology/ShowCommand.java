@@ -4,6 +4,7 @@ import com.caravel.adrollup.cli.admin.DirectoryOption;
 import com.caravel.adrollup.cli.query.TextTable;
 import com.caravel.adrollup.control.ClusterObservation;
 import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Topology;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -55,14 +56,20 @@ final class ShowCommand implements Callable<Integer> {
     topology
         .retiredGroups()
         .forEach(
-            group -> output.printf("Retired: group %s of site %s%n", group.name(), group.site()));
+            group ->
+                output.printf(
+                    "Retired: group %s of site %s, with running nodes %s and %d uncounted batches%n",
+                    group.name(),
+                    group.site(),
+                    observation.getRetiredLog(group.name()).runningNodes(),
+                    observation.getRetiredLog(group.name()).uncounted().getBatchCount()));
     topology
         .dataLosses()
         .forEach(
             loss ->
                 output.printf(
                     "Lost: %s of group %s, declared at %s: %s%n",
-                    loss.wholeGroup() ? "the unmirrored batches" : loss.ranges(),
+                    loss.describeBatches(),
                     loss.group(),
                     Instant.ofEpochMilli(loss.declaredAtMs()),
                     loss.reason()));
@@ -81,7 +88,9 @@ final class ShowCommand implements Callable<Integer> {
       NodeSpec node = observation.topology().getNode(name);
       String health =
           observation.isReady(name)
-              ? "ready"
+              ? (node.role() == NodeRole.SITE && !observation.isTrusted(name)
+                  ? "untrusted disk"
+                  : "ready")
               : observation.isReachable(name) ? "catching up" : "no answer";
       rows.addObject()
           .put("node", name)

@@ -3,7 +3,9 @@ package com.caravel.adrollup.cli.topology;
 import com.caravel.adrollup.control.change.AddGroup;
 import com.caravel.adrollup.control.change.CancelSplit;
 import com.caravel.adrollup.control.change.DeclareGroupLost;
+import com.caravel.adrollup.control.change.DeclareIntervalLost;
 import com.caravel.adrollup.control.change.DeclareRangesLost;
+import com.caravel.adrollup.control.change.RecoverGroup;
 import com.caravel.adrollup.control.change.RetireGroup;
 import com.caravel.adrollup.control.change.SplitShard;
 import com.caravel.adrollup.control.change.TopologyChange;
@@ -20,6 +22,7 @@ import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.server.Features;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -46,6 +49,8 @@ public final class TopologyCommand {
       "A new machine, as 'HOST [HTTP_PORT RPC_PORT]'; once per node. Not for a local cluster.";
   private static final String REASON_DESCRIPTION =
       "The explanation that every later answer shows, to advertisers too.";
+  private static final String DESTROYED_DESCRIPTION =
+      "A node whose disk will never run again, so that the command does not wait for it; one per group at most.";
   private static final Pattern RANGE = Pattern.compile("(.+):(\\d{1,18})-(\\d{1,18})");
 
   @Command(
@@ -118,17 +123,57 @@ public final class TopologyCommand {
       description = "Stops a group's writes, waits until its log is in the shards, and removes it.")
   void retireGroup(
       @Mixin ChangeOptions options,
-      @Parameters(paramLabel = "GROUP", description = "The group's name.") String groupName)
+      @Parameters(paramLabel = "GROUP", description = "The group's name.") String groupName,
+      @Option(names = "--destroyed", paramLabel = "NODE", description = DESTROYED_DESCRIPTION)
+          @Nullable List<String> destroyedNodes)
       throws IOException, InterruptedException {
-    options.createExecutor().executeChange(new RetireGroup(groupName));
+    retireGroups(options, _ -> List.of(groupName), destroyedNodes);
   }
 
   @Command(name = "retire-site", description = "Retires every group of a site.")
   void retireSite(
       @Mixin ChangeOptions options,
+      @Parameters(paramLabel = "SITE", description = "The site's name.") String site,
+      @Option(names = "--destroyed", paramLabel = "NODE", description = DESTROYED_DESCRIPTION)
+          @Nullable List<String> destroyedNodes)
+      throws IOException, InterruptedException {
+    retireGroups(options, topology -> listGroupsOfSite(topology, site), destroyedNodes);
+  }
+
+  @Command(
+      name = "recover-group",
+      description =
+          "Counts the events that the running nodes of a retired or lost group still hold.")
+  void recoverGroup(
+      @Mixin ChangeOptions options,
+      @Parameters(paramLabel = "GROUP", description = "The group's name.") String groupName)
+      throws IOException, InterruptedException {
+    options.createExecutor().executeChange(new RecoverGroup(groupName));
+  }
+
+  @Command(name = "recover-site", description = "Recovers every retired or lost group of a site.")
+  void recoverSite(
+      @Mixin ChangeOptions options,
       @Parameters(paramLabel = "SITE", description = "The site's name.") String site)
       throws IOException, InterruptedException {
-    changeGroupsOfSite(options, site, RetireGroup::new);
+    changeGroupsOfSite(options, site, RecoverGroup::new);
+  }
+
+  @Command(
+      name = "declare-interval-lost",
+      description =
+          "Keeps a group that lost two or three disks, giving up the events that only they held.")
+  void declareIntervalLost(
+      @Mixin ChangeOptions options,
+      @Parameters(paramLabel = "GROUP", description = "The group's name.") String groupName,
+      @Option(
+              names = "--reason",
+              required = true,
+              paramLabel = "TEXT",
+              description = REASON_DESCRIPTION)
+          String reason)
+      throws IOException, InterruptedException {
+    options.createExecutor().executeChange(new DeclareIntervalLost(groupName, reason));
   }
 
   @Command(
@@ -220,6 +265,31 @@ public final class TopologyCommand {
             group == null ? List.of() : group.nodes(),
             Objects.requireNonNullElse(hosts, List.of()));
     executor.executeChange(new AddGroup(site, groupName, nodes), nodes);
+  }
+
+  private static void retireGroups(
+      ChangeOptions options,
+      Function<Topology, List<String>> groupSelector,
+      @Nullable List<String> destroyedNodes)
+      throws IOException, InterruptedException {
+    ChangeExecutor executor = options.createExecutor();
+    Topology topology = executor.observeCluster().topology();
+    List<String> groupNames = groupSelector.apply(topology);
+    Map<String, String> destroyedByGroup = new HashMap<>();
+    for (String nodeName : Objects.requireNonNullElse(destroyedNodes, List.<String>of())) {
+      String groupName = topology.getCurrentOrRetiredGroupOfNode(nodeName).name();
+      if (!groupNames.contains(groupName)) {
+        throw new IllegalArgumentException(
+            "--destroyed=%s is not a node of the groups %s".formatted(nodeName, groupNames));
+      } else if (destroyedByGroup.put(groupName, nodeName) != null) {
+        throw new IllegalArgumentException(
+            "--destroyed names two nodes of group=%s, which can lose events; use declare-group-lost"
+                .formatted(groupName));
+      }
+    }
+    for (String groupName : groupNames) {
+      executor.executeChange(new RetireGroup(groupName, destroyedByGroup.get(groupName)));
+    }
   }
 
   private static void changeGroupsOfSite(

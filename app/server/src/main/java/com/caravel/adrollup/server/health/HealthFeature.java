@@ -14,6 +14,9 @@ import java.util.Map;
 
 /** Liveness, readiness, status and metrics routes. */
 public final class HealthFeature implements Feature {
+  /** The error code of {@code /readyz} on a node that has caught up, but can save nothing. */
+  public static final String REFUSING_WRITES = "refusing_writes";
+
   private static final long RETRY_AFTER_MS = 1_000;
 
   @Override
@@ -55,6 +58,11 @@ public final class HealthFeature implements Feature {
     List<String> reasons = node.collectNotReadyReasons();
     if (!reasons.isEmpty()) {
       throw ServiceException.unavailable("not_ready", String.join("; ", reasons), RETRY_AFTER_MS);
+    }
+    List<String> refusals = node.collectTrafficRefusals();
+    if (!refusals.isEmpty()) {
+      throw ServiceException.unavailable(
+          REFUSING_WRITES, String.join("; ", refusals), RETRY_AFTER_MS);
     }
     exchange.sendJson(200, Map.of("status", "ready"));
   }

@@ -28,13 +28,14 @@ public final class NodeContext {
   private final Map<Class<?>, Object> components = new HashMap<>();
   private final Map<String, Supplier<?>> statusSections = new LinkedHashMap<>();
   private final List<Supplier<Optional<String>>> readinessChecks = new ArrayList<>();
+  private final List<Supplier<Optional<String>>> trafficChecks = new ArrayList<>();
   private final Resources resources;
 
   NodeContext(NodeConfig config, NodeEnvironment environment, Resources resources) {
     this.resources = resources;
     this.config = config;
     this.environment = environment;
-    role = environment.topology().getNode(config.name()).role();
+    role = environment.topology().getCurrentOrRetiredNode(config.name()).role();
   }
 
   public NodeConfig getConfig() {
@@ -94,6 +95,18 @@ public final class NodeContext {
   /** Returns why the node is not ready; an empty list means that it is. */
   public List<String> collectNotReadyReasons() {
     return readinessChecks.stream().flatMap(check -> check.get().stream()).toList();
+  }
+
+  /**
+   * Adds a thread-safe check that returns why a load balancer should avoid the node although it has
+   * caught up, or empty. It affects only {@code /readyz}.
+   */
+  public void addTrafficCheck(Supplier<Optional<String>> check) {
+    trafficChecks.add(check);
+  }
+
+  public List<String> collectTrafficRefusals() {
+    return trafficChecks.stream().flatMap(check -> check.get().stream()).toList();
   }
 
   /** Closes resource at shutdown, after the last request and while the event loop still runs. */

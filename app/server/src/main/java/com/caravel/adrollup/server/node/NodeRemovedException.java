@@ -4,7 +4,10 @@ import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.server.config.NodeConfig;
 
-/** Stops a node whose name and generation are not, or no longer, in the topology. */
+/**
+ * Stops a node whose name and generation are neither in the topology nor in one of its retired
+ * groups.
+ */
 public final class NodeRemovedException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
@@ -13,7 +16,7 @@ public final class NodeRemovedException extends RuntimeException {
   }
 
   static void checkMembership(NodeConfig config, Topology topology) {
-    NodeSpec node = topology.findNode(config.name());
+    NodeSpec node = topology.findCurrentOrRetiredNode(config.name());
     if (node == null || node.generation() != config.generation()) {
       throw new NodeRemovedException(
           "Topology version=%d has no node with name=%s and generation=%d"

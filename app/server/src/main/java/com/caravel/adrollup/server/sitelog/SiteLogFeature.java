@@ -54,7 +54,15 @@ public final class SiteLogFeature implements Feature {
     var _ = log.start();
     node.addComponent(SiteLog.class, log);
     node.addStatusSection(STATUS_SECTION, log::getStatus);
-    node.addReadinessCheck(() -> findNotReadyReason(log.getStatus()));
+    node.addReadinessCheck(
+        () ->
+            node.getEnvironment().topology().findGroup(log.getStream().group()) == null
+                ? Optional.of("group=%s is retired".formatted(log.getStream().group()))
+                : findNotReadyReason(log.getStatus()));
+    node.addTrafficCheck(
+        () ->
+            Optional.ofNullable(log.getStatus().findLastingRefusalCode())
+                .map(code -> "the log refuses writes with " + code));
     node.getMetrics()
         .addSource(
             sink -> SiteLogMetrics.collectMetrics(sink, log.getStatus(), node.getEnvironment()));

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.server.topology;
 
 import com.caravel.adrollup.control.TopologyService;
+import com.caravel.adrollup.mirror.Mirror;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.PositionCodec;
 import com.caravel.adrollup.model.error.ServiceException;
@@ -14,6 +15,7 @@ import com.caravel.adrollup.transport.Futures;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 
 /** Lets the operator's commands observe the cluster and publish topologies, on central nodes. */
 public final class TopologyFeature implements Feature {
@@ -21,14 +23,32 @@ public final class TopologyFeature implements Feature {
   public static final String OBSERVATION_PATH = "/v1/topology/observation";
   public static final String SKIP_VOTE_PARAMETER = "skip_vote";
 
+  /** The name of the status section that holds a {@link RetiredStatus}. */
+  public static final String RETIRED_SECTION = "retired_groups";
+
+  /** The number of uncounted batches of each retired group that has any. */
+  public record RetiredStatus(Map<String, Long> uncountedBatches) {}
+
   @Override
   public void install(NodeContext node) {
     if (node.getRole() != NodeRole.CENTRAL) {
       return;
     }
-    TopologyService service = new TopologyService(node.getEnvironment());
+    TopologyService service =
+        new TopologyService(
+            node.getEnvironment(), node.getComponent(Mirror.class).getDiskRegistry());
     node.getEnvironment().loop().haltOnFailure(service.start());
     node.addComponent(TopologyService.class, service);
+    node.addStatusSection(RETIRED_SECTION, () -> createRetiredStatus(service));
+    node.getMetrics()
+        .addSource(
+            sink ->
+                sink.addGauge(
+                    "adrollup_retired_uncounted_batches",
+                    "Batches that nodes of retired or lost groups have reported, and that no report counts.",
+                    createRetiredStatus(service).uncountedBatches().values().stream()
+                        .mapToLong(Long::longValue)
+                        .sum()));
     node.getRouter()
         .addRoute(
             "GET",
@@ -41,6 +61,15 @@ public final class TopologyFeature implements Feature {
     node.getRouter()
         .addRoute(
             "GET", "/v1/watermark", Scope.BILLING, exchange -> sendWatermark(exchange, service));
+  }
+
+  private static RetiredStatus createRetiredStatus(TopologyService service) {
+    Map<String, Long> countsByGroup = new TreeMap<>();
+    service
+        .getRetiredLogs()
+        .forEach((group, log) -> countsByGroup.put(group, log.uncounted().getBatchCount()));
+    countsByGroup.values().removeIf(count -> count == 0);
+    return new RetiredStatus(countsByGroup);
   }
 
   private static void publishTopology(Exchange exchange, TopologyService service)

@@ -9,7 +9,10 @@ paths:
   /readyz:
     get:
       operationId: getReadiness
-      summary: Answers 200 once the node has caught up, and 503 with the reason before.
+      summary: Answers 200 if a load balancer should use the node, and otherwise 503 with the reason.
+      description: >-
+        The code is `not_ready` until the node has caught up, and on a retired site node. It is
+        `refusing_writes` on any other site node that can save nothing.
       security: []
       responses:
         "200": {$ref: "#/components/responses/Healthy"}

@@ -57,8 +57,10 @@ paths:
                 properties:
                   topology: {$ref: "#/components/schemas/Topology"}
                   wall_time_ms: {type: integer}
-                  site_nodes: {type: object, description: "By node name: caught_up, stored and released."}
+                  site_nodes: {type: object, description: "By node name: caught_up, stored, released, disk_id and trusted."}
                   replicas: {type: object, description: "By node name: ready, coverage, durable and watermarks_ms."}
+                  disk_histories: {type: object, description: "By group name: which disks have caught up from which others."}
+                  retired_logs: {type: object, description: "By retired group: running_nodes, stored and uncounted."}
         default: {$ref: "#/components/responses/Problem"}
 components:
   schemas:

@@ -52,7 +52,13 @@ class RetentionTest {
       // The operator's clock alone cannot expire current events.
       ClusterObservation now = observeCluster(cluster);
       var wrongClock =
-          new ClusterObservation(now.topology(), Long.MAX_VALUE, now.siteNodes(), now.replicas());
+          new ClusterObservation(
+              now.topology(),
+              Long.MAX_VALUE,
+              now.siteNodes(),
+              now.replicas(),
+              now.diskHistories(),
+              now.retiredLogs());
       assertThatThrownBy(() -> new RaiseRetentionFloors("2199-01-01", null).planStep(wrongClock))
           .hasMessageContaining("oldest watermark");
 

@@ -1,6 +1,8 @@
 package com.caravel.adrollup.model.topology;
 
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param wholeGroup whether the group was removed, with any batches that no mirror had seen
  * @param watermarkMs the group's watermark at the declaration, or null if it had none; every event
  *     that the group acknowledged earlier is counted
+ * @param diskLoss null unless the group was kept after it lost its disks, with any batch that it
+ *     acknowledged in [watermarkMs, declaredAtMs]
  */
 public record DataLoss(
     String site,
@@ -18,4 +22,19 @@ public record DataLoss(
     boolean wholeGroup,
     @Nullable Long watermarkMs,
     long declaredAtMs,
-    String reason) {}
+    String reason,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable DiskLoss diskLoss) {
+
+  /** Returns a noun phrase for the lost batches. */
+  public String describeBatches() {
+    return wholeGroup || diskLoss != null
+        ? "the unmirrored batches"
+            + (watermarkMs == null ? "" : " since " + Instant.ofEpochMilli(watermarkMs))
+        : ranges.toString();
+  }
+
+  public DataLoss withRanges(Coverage newRanges) {
+    return new DataLoss(
+        site, group, newRanges, wholeGroup, watermarkMs, declaredAtMs, reason, diskLoss);
+  }
+}

@@ -14,5 +14,8 @@ public enum GroupState {
   ACTIVE,
   /** Refuses writes, and is removed once its whole log is released. */
   @JsonProperty("draining")
-  DRAINING
+  DRAINING,
+  /** A retired group that is mirrored again. It refuses writes and is absent from answers. */
+  @JsonProperty("recovering")
+  RECOVERING
 }

@@ -111,12 +111,30 @@ public record Topology(
 
   /** Returns the groups whose minimum watermark, by site, is that site's watermark. */
   public List<SiteGroup> getReportedGroups() {
-    return groups.stream().filter(group -> group.state() != GroupState.PROVISIONING).toList();
+    return groups.stream()
+        .filter(group -> group.state() != GroupState.PROVISIONING)
+        .filter(group -> group.state() != GroupState.RECOVERING)
+        .toList();
   }
 
   /** Returns the batches that an operator has declared lost. */
   public Coverage getLostCoverage() {
     return dataLosses.stream().map(DataLoss::ranges).reduce(Coverage.EMPTY, Coverage::union);
+  }
+
+  /** Returns the declared disk losses of a group, oldest first. */
+  public List<DiskLoss> getDiskLosses(String groupName) {
+    return dataLosses.stream()
+        .filter(loss -> loss.group().equals(groupName))
+        .flatMap(loss -> Stream.ofNullable(loss.diskLoss()))
+        .toList();
+  }
+
+  /** Returns the batches of a group that were mirrored from disks which it has lost since. */
+  public Coverage getMirroredFromLostDisks(String groupName) {
+    return getDiskLosses(groupName).stream()
+        .map(DiskLoss::mirrored)
+        .reduce(Coverage.EMPTY, Coverage::union);
   }
 
   /** Returns the batches of retired groups that a replica must hold before it answers. */
@@ -146,6 +164,36 @@ public record Topology(
     return groups.stream().filter(group -> group.name().equals(name)).findFirst().orElse(null);
   }
 
+  public @Nullable RetiredGroup findRetiredGroup(String name) {
+    return retiredGroups.stream()
+        .filter(group -> group.name().equals(name))
+        .findFirst()
+        .orElse(null);
+  }
+
+  public @Nullable RetiredGroup findRetiredGroupOfNode(String nodeName) {
+    return retiredGroups.stream()
+        .filter(group -> group.getNodeNames().contains(nodeName))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the former nodes of the retired groups. Their names are never reused. */
+  public List<NodeSpec> getRetiredNodes() {
+    return retiredGroups.stream().flatMap(group -> group.nodes().stream()).toList();
+  }
+
+  /** Like {@link #findNode}, but also finds the former nodes of retired groups. */
+  public @Nullable NodeSpec findCurrentOrRetiredNode(String name) {
+    NodeSpec current = findNode(name);
+    return current != null
+        ? current
+        : getRetiredNodes().stream()
+            .filter(node -> node.name().equals(name))
+            .findFirst()
+            .orElse(null);
+  }
+
   public @Nullable Shard findShard(int id) {
     return shards.stream().filter(shard -> shard.id() == id).findFirst().orElse(null);
   }
@@ -171,6 +219,10 @@ public record Topology(
     return requireElement(Stream.ofNullable(findNode(name)), "node", name);
   }
 
+  public NodeSpec getCurrentOrRetiredNode(String name) {
+    return requireElement(Stream.ofNullable(findCurrentOrRetiredNode(name)), "node", name);
+  }
+
   public SiteGroup getGroup(String name) {
     return requireElement(
         groups.stream().filter(group -> group.name().equals(name)), "group", name);
@@ -179,6 +231,12 @@ public record Topology(
   public SiteGroup getGroupOfNode(String nodeName) {
     return requireElement(
         groups.stream().filter(group -> group.nodes().contains(nodeName)), "site node", nodeName);
+  }
+
+  /** Like {@link #getGroupOfNode}; a retired group is returned as it would be during a recovery. */
+  public SiteGroup getCurrentOrRetiredGroupOfNode(String nodeName) {
+    RetiredGroup retired = findRetiredGroupOfNode(nodeName);
+    return retired == null ? getGroupOfNode(nodeName) : retired.toRecoveringGroup();
   }
 
   public Shard getShard(int id) {

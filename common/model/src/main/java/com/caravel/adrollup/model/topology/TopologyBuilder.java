@@ -1,6 +1,7 @@
 package com.caravel.adrollup.model.topology;
 
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.settings.FeatureLevel;
 import com.caravel.adrollup.model.settings.Settings;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -46,8 +47,13 @@ public final class TopologyBuilder {
   /** Removes group and its nodes; coverage is what every replica must hold of its log. */
   public TopologyBuilder retireGroup(SiteGroup group, Coverage coverage) {
     groupsByName.remove(group.name());
+    List<NodeSpec> nodes =
+        FeatureLevel.isEnabled(settings, FeatureLevel.RELEASE_0_2)
+            ? group.nodes().stream().map(base::getNode).toList()
+            : List.of();
     group.nodes().forEach(nodesByName::remove);
-    retiredGroups.add(new RetiredGroup(group.name(), group.site(), coverage));
+    retiredGroups.removeIf(retired -> retired.name().equals(group.name()));
+    retiredGroups.add(new RetiredGroup(group.name(), group.site(), coverage, nodes));
     return this;
   }
 
@@ -60,6 +66,11 @@ public final class TopologyBuilder {
 
   public TopologyBuilder addDataLoss(DataLoss loss) {
     dataLosses.add(loss);
+    return this;
+  }
+
+  public TopologyBuilder removeDataLoss(DataLoss loss) {
+    dataLosses.remove(loss);
     return this;
   }
 

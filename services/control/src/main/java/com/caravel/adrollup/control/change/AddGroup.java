@@ -21,7 +21,7 @@ public record AddGroup(String site, String groupName, List<NodeSpec> nodes)
     Topology topology = observation.topology();
     SiteGroup group = topology.findGroup(groupName);
     if (group == null) {
-      if (topology.retiredGroups().stream().anyMatch(retired -> retired.name().equals(groupName))) {
+      if (topology.findRetiredGroup(groupName) != null) {
         throw TopologyRules.createConflict(
             "group=%s was retired, and its name cannot be reused".formatted(groupName));
       }
@@ -42,7 +42,7 @@ public record AddGroup(String site, String groupName, List<NodeSpec> nodes)
       case PROVISIONING -> includeInWatermarks(observation, group);
       case JOINING -> enableWrites(observation, group);
       case ACTIVE -> new Step.Done("Group %s accepts writes".formatted(groupName));
-      case DRAINING ->
+      case DRAINING, RECOVERING ->
           throw TopologyRules.createConflict("Another change is retiring group=" + groupName);
     };
   }

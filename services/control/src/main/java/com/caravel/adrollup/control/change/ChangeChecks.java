@@ -8,6 +8,7 @@ import com.caravel.adrollup.model.topology.RetiredGroup;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.model.topology.TopologyBuilder;
 import java.util.List;
+import java.util.Optional;
 
 /** The checks that several topology changes share. */
 final class ChangeChecks {
@@ -25,6 +26,9 @@ final class ChangeChecks {
       if (topology.findNode(node.name()) != null) {
         throw TopologyRules.createConflict(
             "node=%s is already in topology version=%d".formatted(node.name(), topology.version()));
+      } else if (topology.findRetiredGroupOfNode(node.name()) != null) {
+        throw TopologyRules.createConflict(
+            "node=%s was retired, and its name cannot be reused".formatted(node.name()));
       }
       builder.putNode(node);
     }
@@ -54,9 +58,7 @@ final class ChangeChecks {
   }
 
   static RetiredGroup getRetiredGroup(Topology topology, String groupName) {
-    return topology.retiredGroups().stream()
-        .filter(group -> group.name().equals(groupName))
-        .findFirst()
+    return Optional.ofNullable(topology.findRetiredGroup(groupName))
         .orElseThrow(() -> createNotFound(topology, "group", groupName));
   }
 

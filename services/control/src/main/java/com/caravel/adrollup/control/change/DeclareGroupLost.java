@@ -3,7 +3,7 @@ package com.caravel.adrollup.control.change;
 import com.caravel.adrollup.control.ClusterObservation;
 import com.caravel.adrollup.control.TopologyRules;
 import com.caravel.adrollup.model.coverage.Coverage;
-import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.model.topology.GroupState;
 import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.model.topology.TopologyBuilder;
@@ -21,6 +21,8 @@ public record DeclareGroupLost(String groupName, String reason) implements Topol
       return new Step.Done(
           "Group %s is removed"
               .formatted(ChangeChecks.getRetiredGroup(topology, groupName).name()));
+    } else if (group.state() == GroupState.RECOVERING) {
+      return new RecoverGroup(groupName).planStep(observation);
     } else if (observation.hasQuorum(group)) {
       throw TopologyRules.createConflict(
           "group=%s has two caught-up nodes, so nothing is lost; retire it instead"
@@ -36,15 +38,9 @@ public record DeclareGroupLost(String groupName, String reason) implements Topol
             .getHeldByAllShards()
             .union(observation.uniteInventories(group, ClusterObservation.SiteNode::stored))
             .difference(topology.getLostCoverage());
-    for (Shard shard : topology.getActiveShards()) {
-      if (observation.getReplicas(shard).stream()
-              .filter(replica -> replica.durable().containsAll(recoverable))
-              .count()
-          < 2) {
-        return new Step.Wait(
-            "Waiting until shard %d has the recoverable batches of group %s on two disks"
-                .formatted(shard.id(), groupName));
-      }
+    wait = assessment.awaitDurable(topology.getActiveShards(), recoverable);
+    if (wait != null) {
+      return wait;
     }
     Coverage lost =
         assessment

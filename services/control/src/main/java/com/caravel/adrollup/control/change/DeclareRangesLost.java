@@ -1,6 +1,7 @@
 package com.caravel.adrollup.control.change;
 
 import com.caravel.adrollup.control.ClusterObservation;
+import com.caravel.adrollup.control.RetiredLog;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.topology.RetiredGroup;
 import com.caravel.adrollup.model.topology.SiteGroup;
@@ -21,7 +22,9 @@ public record DeclareRangesLost(String groupName, Coverage ranges, String reason
     SiteGroup group = topology.findGroup(groupName);
     if (group == null) {
       RetiredGroup retired = ChangeChecks.getRetiredGroup(topology, groupName);
-      return declareLoss(observation, retired.site(), retired.coverage(), Coverage.EMPTY);
+      RetiredLog log = observation.getRetiredLog(groupName);
+      return declareLoss(
+          observation, retired.site(), retired.coverage().union(log.uncounted()), log.stored());
     }
     Step wait =
         Step.Wait.createUnlessAll(

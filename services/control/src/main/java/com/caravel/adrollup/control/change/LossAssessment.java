@@ -1,9 +1,16 @@
 package com.caravel.adrollup.control.change;
 
 import com.caravel.adrollup.control.ClusterObservation;
+import com.caravel.adrollup.log.DiskHistory;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.topology.DataLoss;
+import com.caravel.adrollup.model.topology.DiskLoss;
+import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.model.topology.SiteGroup;
+import com.caravel.adrollup.model.topology.Topology;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +37,59 @@ record LossAssessment(ClusterObservation observation, String groupName) {
     return Step.Wait.createUnlessAll(nodeNames, observation::isReachable, "answer");
   }
 
+  /** Returns a step that waits until each of shards has batches on two disks, or null. */
+  @Nullable Step awaitDurable(List<Shard> shards, Coverage batches) {
+    for (Shard shard : shards) {
+      if (observation.getReplicas(shard).stream()
+              .filter(replica -> replica.durable().containsAll(batches))
+              .count()
+          < 2) {
+        return new Step.Wait(
+            "Waiting until shard %d has the recoverable batches of group %s on two disks"
+                .formatted(shard.id(), groupName));
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Plans the loss of every disk that the group has had, apart from those that answered. Returns
+   * the step that publisher creates from that loss, once the shards' batches are known and durable.
+   */
+  Step planDiskLoss(String reason, Function<DataLoss, Step> publisher) {
+    Topology topology = observation.topology();
+    SiteGroup group = topology.getGroup(groupName);
+    Coverage listed =
+        observation
+            .uniteInventories(group, node -> node.stored().union(node.released()))
+            .union(topology.getLostCoverage());
+    Coverage mirrored = getHeldByAllShards().difference(listed);
+    Step wait = awaitReplicas();
+    if (wait == null) {
+      wait = awaitDurable(topology.getActiveShards(), mirrored);
+    }
+    if (wait != null) {
+      return wait;
+    }
+    List<String> lostDisks =
+        new ArrayList<>(
+            observation.diskHistories().getOrDefault(groupName, DiskHistory.EMPTY).listDisks());
+    observation.siteNodes().values().forEach(node -> lostDisks.remove(node.diskId()));
+    Coverage partlyMirrored = getHeldByAnyShard().difference(listed).difference(mirrored);
+    return publisher.apply(
+        createLoss(group.site(), partlyMirrored, false, reason, new DiskLoss(lostDisks, mirrored)));
+  }
+
   DataLoss createLoss(String site, Coverage ranges, boolean wholeGroup, String reason) {
+    return createLoss(site, ranges, wholeGroup, reason, null);
+  }
+
+  private DataLoss createLoss(
+      String site,
+      Coverage ranges,
+      boolean wholeGroup,
+      String reason,
+      @Nullable DiskLoss diskLoss) {
     long watermarkMs =
         observation.topology().getActiveShards().stream()
             .mapToLong(shard -> observation.getWatermarkMs(shard, groupName))
@@ -43,7 +102,8 @@ record LossAssessment(ClusterObservation observation, String groupName) {
         wholeGroup,
         watermarkMs == 0 ? null : watermarkMs,
         observation.wallTimeMs(),
-        reason);
+        reason,
+        diskLoss);
   }
 
   private Stream<Coverage> listShardCoverages() {

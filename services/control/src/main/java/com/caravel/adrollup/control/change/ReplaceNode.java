@@ -4,6 +4,7 @@ import com.caravel.adrollup.control.ClusterObservation;
 import com.caravel.adrollup.control.TopologyRules;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.NodeSpec;
+import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.model.topology.TopologyBuilder;
 
@@ -33,20 +34,34 @@ public record ReplaceNode(NodeSpec replacement) implements TopologyChange {
       throw TopologyRules.createConflict(
           "node=%s is running; stop it before replacing it".formatted(nodeName));
     }
+    TopologyBuilder builder = new TopologyBuilder(topology).putNode(replacement);
+    String description =
+        "Replacing %s with generation %d".formatted(nodeName, replacement.generation());
     if (current.role() == NodeRole.SITE) {
+      SiteGroup group = topology.getGroupOfNode(nodeName);
       // A batch may be on this node and one peer only, so two empty disks could lose it unreported.
       Step wait =
           Step.Wait.createUnlessAll(
-              topology.getGroupOfNode(nodeName).getPeers(nodeName),
+              group.getPeers(nodeName),
               observation::isReachable,
-              "answer, since %s may share batches with one peer only. If two disks are gone, declare the group lost"
+              "answer, since %s may share batches with one peer only. If its disk is gone too, start it with an empty data_dir, or declare the group lost"
                   .formatted(nodeName));
       if (wait != null) {
         return wait;
       }
+      if (group.getPeers(nodeName).stream().filter(observation::isTrusted).count() == 1) {
+        // One trusted peer suffices, but it lacks the batches that only the other two disks shared.
+        return new LossAssessment(observation, group.name())
+            .planDiskLoss(
+                "Two of the group's three disks were lost",
+                loss ->
+                    new Step.Publish(
+                        builder.addDataLoss(loss).build(),
+                        description
+                            + "; only one peer has a trusted disk, so answers will report %s as lost"
+                                .formatted(loss.describeBatches())));
+      }
     }
-    return new Step.Publish(
-        new TopologyBuilder(topology).putNode(replacement).build(),
-        "Replacing %s with generation %d".formatted(nodeName, replacement.generation()));
+    return new Step.Publish(builder.build(), description);
   }
 }

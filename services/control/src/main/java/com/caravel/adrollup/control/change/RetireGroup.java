@@ -6,9 +6,19 @@ import com.caravel.adrollup.model.topology.GroupState;
 import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.model.topology.TopologyBuilder;
+import org.jspecify.annotations.Nullable;
 
-/** Stops a group's writes, waits until its whole log is released, and removes it and its nodes. */
-public record RetireGroup(String groupName) implements TopologyChange {
+/**
+ * Stops a group's writes, waits until its whole log is released, and removes it and its nodes.
+ *
+ * @param destroyedNode a node whose disk will never run again, and that need not record the change
+ */
+public record RetireGroup(String groupName, @Nullable String destroyedNode)
+    implements TopologyChange {
+  public RetireGroup(String groupName) {
+    this(groupName, null);
+  }
+
   @Override
   public Step planStep(ClusterObservation observation) {
     Topology topology = observation.topology();
@@ -25,13 +35,23 @@ public record RetireGroup(String groupName) implements TopologyChange {
               new TopologyBuilder(topology).putGroup(group.withState(GroupState.DRAINING)).build(),
               "Stopping writes on group " + groupName);
       case DRAINING -> awaitRelease(observation, group);
+      case RECOVERING -> new RecoverGroup(groupName).planStep(observation);
     };
   }
 
   private Step awaitRelease(ClusterObservation observation, SiteGroup group) {
-    // Once two nodes have this version, the third learns it from any confirmation that it needs.
+    // A node that has not stored this version could later take writes with one emptied peer.
+    Step wait =
+        Step.Wait.createUnlessAll(
+            group.nodes(),
+            name -> observation.isReachable(name) || name.equals(destroyedNode),
+            "record the retirement. If one machine is destroyed, name it with --destroyed");
+    if (wait != null) {
+      return wait;
+    }
     if (!observation.hasQuorum(group)) {
-      return new Step.Wait("Waiting for two caught-up nodes of group " + groupName);
+      return new Step.Wait(
+          "Waiting for two caught-up nodes with trusted disks in group " + groupName);
     }
     Coverage released = observation.uniteInventories(group, ClusterObservation.SiteNode::released);
     long unreleasedCount =

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.testing.simulation;
 
 import com.caravel.adrollup.testing.simulation.SimulationRun.Result;
+import com.caravel.adrollup.testing.simulation.topology.SiteLossRun;
 import com.caravel.adrollup.testing.simulation.topology.TierRun;
 import com.caravel.adrollup.testing.simulation.topology.TopologyRun;
 import java.time.Duration;
@@ -45,6 +46,11 @@ public final class SimulationMain implements Callable<Integer> {
       description =
           "Turns the archive on, and splits shards, purges and expires rows. Overrides --topology-changes.")
   boolean usesTiers;
+
+  @Option(
+      names = "--site-loss",
+      description = "Erases a site's disks, or restarts a removed site. Overrides the other modes.")
+  boolean losesSite;
 
   private final AtomicLong startedCount = new AtomicLong();
   private final AtomicLong failureCount = new AtomicLong();
@@ -92,7 +98,9 @@ public final class SimulationMain implements Callable<Integer> {
   }
 
   private Result runSeed(long seed) {
-    if (usesTiers) {
+    if (losesSite) {
+      return SiteLossRun.runSeed(seed);
+    } else if (usesTiers) {
       return TierRun.runSeed(seed);
     }
     return changesTopology ? TopologyRun.runSeed(seed) : SimulationRun.runSeed(seed);

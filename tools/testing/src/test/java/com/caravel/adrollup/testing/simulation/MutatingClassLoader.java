@@ -4,6 +4,7 @@ import static java.lang.constant.ConstantDescs.CD_String;
 import static java.lang.constant.ConstantDescs.CD_boolean;
 
 import com.caravel.adrollup.testing.simulation.fault.FaultType;
+import com.caravel.adrollup.testing.simulation.topology.SiteLossRun;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.ClassFile;
@@ -26,7 +27,10 @@ import java.util.function.BiFunction;
 final class MutatingClassLoader extends ClassLoader {
   static final String PROJECT_PACKAGE = "com.caravel.adrollup.";
 
-  /** Runs a seed inside the mutated copy, and returns the failure message or "". */
+  /**
+   * Runs a seed inside the mutated copy, and returns the failure message or "". Throws if the seed
+   * fails without the mutation too.
+   */
   public static final class MutantRunner implements BiFunction<String, Long, String> {
     // These two faults reach the races soonest. The property selects the faults of an ordinary run.
     private static final List<FaultType> FAULTS =
@@ -42,11 +46,17 @@ final class MutatingClassLoader extends ClassLoader {
 
     @Override
     public String apply(String mutationName, Long seed) {
+      Runnable scenario =
+          Mutation.valueOf(mutationName).needsSiteLoss()
+              ? () -> SiteLossRun.runSeed(seed)
+              : () -> SimulationRun.runSeed(seed, RunConfiguration.draw(seed, FAULTS));
       ACTIVE_MUTATION.set(mutationName);
       try {
-        SimulationRun.runSeed(seed, RunConfiguration.draw(seed, FAULTS));
+        scenario.run();
         return "";
       } catch (AssertionError e) {
+        ACTIVE_MUTATION.remove();
+        scenario.run();
         return e.getMessage().lines().findFirst().orElseThrow();
       }
     }

@@ -9,6 +9,7 @@ import java.lang.classfile.Label;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
+import java.util.Set;
 import java.util.function.BiConsumer;
 
 /** A safety rule, and the call in the production bytecode whose replacement removes it. */
@@ -34,7 +35,28 @@ enum Mutation {
       "store.fold.PreparedChunk",
       "addStoredCopies",
       "getRowCount",
-      (code, _) -> code.pop().iconst_0());
+      (code, _) -> code.pop().iconst_0()),
+  /** A mirror counts the inventory of any disk. */
+  DISK_TRUST(
+      "mirror.InventoryPoller", "isTrusted", "isTrusted", (code, _) -> code.pop2().iconst_1()),
+  /** A central node discards the disk histories on its disk when it starts. */
+  DISK_HISTORY_FILE(
+      "mirror.DiskRegistry", "readHistories", "read", (code, _) -> code.pop2().aconst_null()),
+  /** A central node ignores the disk histories of its peers. */
+  DISK_HISTORY_MERGE(
+      "mirror.DiskRegistry",
+      "lambda$mergeFromNode",
+      "mergeHistories",
+      (code, _) -> code.pop2().iconst_0()),
+  /** A retirement does not wait for a node that is down. */
+  RETIREMENT_RECORD(
+      "control.change.RetireGroup",
+      "lambda$awaitRelease",
+      "isReachable",
+      (code, _) -> code.pop2().iconst_1()),
+  /** A site node never contacts the central site. */
+  HEARTBEAT(
+      "log.HeartbeatSender", "runRound", "selectTargets", (code, _) -> pushEmptyList(code.pop()));
 
   private final String className;
   private final String methodName;
@@ -54,6 +76,12 @@ enum Mutation {
 
   String getClassName() {
     return className;
+  }
+
+  /** Returns whether the rule matters only when a site loses its disks or is removed. */
+  boolean needsSiteLoss() {
+    return Set.of(DISK_TRUST, DISK_HISTORY_FILE, DISK_HISTORY_MERGE, RETIREMENT_RECORD, HEARTBEAT)
+        .contains(this);
   }
 
   /** Returns whether call, in the method callerName, is the mutated one. */

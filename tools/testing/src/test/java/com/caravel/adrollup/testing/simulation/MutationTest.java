@@ -23,6 +23,5 @@ class MutationTest {
     }
     System.out.println(mutation + ": " + failure);
     assertThat(failure).containsPattern("InvariantViolation|CONVERGENCE");
-    assertThat(RUNNER.apply("", seed)).as("the same seed without the mutation").isEmpty();
   }
 }

@@ -4,6 +4,7 @@ import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventIdentity;
+import com.caravel.adrollup.model.topology.DataLoss;
 import com.caravel.adrollup.simulation.Simulation;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -13,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
@@ -53,6 +55,7 @@ public final class History {
   private final NavigableMap<Long, Coverage> savedCoverageByTimeMs = new TreeMap<>();
   private final Set<Long> purgedAdvertisers = new HashSet<>();
   private Coverage savedCoverage = Coverage.EMPTY;
+  private Coverage exposedCoverage = Coverage.EMPTY;
   private long rawFloorMs = Long.MIN_VALUE;
   private long rawFloorRequestTimeMs = Long.MAX_VALUE;
 
@@ -80,10 +83,39 @@ public final class History {
   }
 
   public void addSavedBatch(SavedBatch batch) {
+    indexBatch(batch);
+    saveListeners.forEach(listener -> listener.accept(batch));
+  }
+
+  /** Records that group has lost two or three disks, which may have held any of its batches. */
+  public void recordDiskLoss(String group) {
+    exposedCoverage = exposedCoverage.union(savedCoverage.filterByGroup(group));
+  }
+
+  /** Stops requiring the batches that a disk loss exposed, if they are in the interval of loss. */
+  public void discardLostBatches(DataLoss loss) {
+    List<SavedBatch> remaining = new ArrayList<>(savedBatches);
+    remaining.removeIf(
+        batch ->
+            batch.stream().group().equals(loss.group())
+                && exposedCoverage.contains(batch.stream(), batch.offset())
+                && batch.acknowledgedAtMs() >= Objects.requireNonNullElse(loss.watermarkMs(), 0L)
+                && batch.acknowledgedAtMs() <= loss.declaredAtMs());
+    savedBatches.clear();
+    savedCoverageByTimeMs.clear();
+    savedCoverage = Coverage.EMPTY;
+    remaining.forEach(this::indexBatch);
+  }
+
+  /** Returns the batches that their group had acknowledged when it lost two or three disks. */
+  Coverage getExposedCoverage() {
+    return exposedCoverage;
+  }
+
+  private void indexBatch(SavedBatch batch) {
     savedBatches.add(batch);
     savedCoverage = savedCoverage.with(batch.stream(), batch.offset(), batch.offset() + 1);
     savedCoverageByTimeMs.put(batch.acknowledgedAtMs(), savedCoverage);
-    saveListeners.forEach(listener -> listener.accept(batch));
   }
 
   /** Returns the acknowledged batches in the order of their acknowledgements. */

@@ -14,6 +14,7 @@ public final class InvariantViolation extends AssertionError {
     WATERMARK,
     ANSWER,
     REFUSAL,
+    SITE_LOSS,
     CONVERGENCE
   }
 

@@ -75,7 +75,11 @@ public final class SiteChecker {
   }
 
   private void checkInventoryQuorum(SimulatedNode member) {
-    Coverage saved = history.getSavedCoverage().filterByGroup(member.getReplicaSet());
+    Coverage saved =
+        history
+            .getSavedCoverage()
+            .filterByGroup(member.getReplicaSet())
+            .difference(history.getExposedCoverage());
     Coverage omittedByOne = Coverage.EMPTY;
     for (SimulatedNode node : cluster.getReplicaSet(member)) {
       Observation observation = observeNode(node);

@@ -16,12 +16,14 @@ public final class CentralProcess {
   private static final long QUERY_MEMORY_BYTES = 64 << 20;
   private static final long SCRUB_INTERVAL_MS = 7_000;
 
+  private final Mirror mirror;
   private final Replica replica;
   private final QueryService queryService;
   private @Nullable ShardStore store;
 
   CentralProcess(NodeEnvironment environment, ObjectStorage archive) {
-    new Mirror(environment).start();
+    mirror = new Mirror(environment);
+    mirror.start();
     replica = new Replica(environment, _ -> archive);
     queryService =
         new QueryService(
@@ -38,6 +40,10 @@ public final class CentralProcess {
                       store = replica.getStore();
                       scheduleScrub(environment.loop(), store);
                     }));
+  }
+
+  Mirror getMirror() {
+    return mirror;
   }
 
   public Replica getReplica() {

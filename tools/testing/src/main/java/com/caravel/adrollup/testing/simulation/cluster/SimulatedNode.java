@@ -56,16 +56,17 @@ public final class SimulatedNode {
     } catch (UncheckedIOException e) {
       return;
     }
-    if (environment.topology().findNode(getName()) == null) {
+    if (environment.topology().findCurrentOrRetiredNode(getName()) == null) {
       retire();
       return;
     }
-    // As in production, a process ends when it learns that it has been removed.
+    // As in production, a process ends when it learns that it has been removed, unless its group is
+    // retired.
     environment
         .topologyStore()
         .addListener(
             topology -> {
-              if (topology.findNode(getName()) == null) {
+              if (topology.findCurrentOrRetiredNode(getName()) == null) {
                 retire();
               }
             });
@@ -75,7 +76,7 @@ public final class SimulatedNode {
       var _ = log.start();
     } else {
       central = new CentralProcess(environment, archive);
-      topologyService = new TopologyService(environment);
+      topologyService = new TopologyService(environment, central.getMirror().getDiskRegistry());
       environment.loop().haltOnFailure(topologyService.start());
     }
   }

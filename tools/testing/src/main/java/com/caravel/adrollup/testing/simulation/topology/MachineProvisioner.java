@@ -8,12 +8,14 @@ import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Starts the machines that published topologies add, and switches off those that they remove. */
 public final class MachineProvisioner {
   private static final int MAX_DELAY_MS = 3_000;
 
   private final SimulatedCluster cluster;
+  private boolean keepsRetiredNodes;
   private final Map<Long, Topology> publishedByVersion = new HashMap<>();
   private final Map<SimulatedNode, Long> checkedVersionsByNode = new HashMap<>();
 
@@ -22,8 +24,15 @@ public final class MachineProvisioner {
   }
 
   /** Follows every version that any node installs, and checks that each version is unique. */
-  public static void attachTo(SimulatedCluster cluster) {
-    cluster.addTaskListener(new MachineProvisioner(cluster)::observeNode);
+  public static MachineProvisioner attachTo(SimulatedCluster cluster) {
+    MachineProvisioner provisioner = new MachineProvisioner(cluster);
+    cluster.addTaskListener(provisioner::observeNode);
+    return provisioner;
+  }
+
+  /** Leaves the machines of retired groups switched on, with their installed configuration. */
+  void keepRetiredNodes() {
+    keepsRetiredNodes = true;
   }
 
   private void observeNode(SimulatedNode node) {
@@ -50,19 +59,24 @@ public final class MachineProvisioner {
   private void applyTopology(Topology previous, Topology published) {
     cluster.setTopology(published);
     for (SimulatedNode node : cluster.getNodes()) {
-      if (!Objects.equals(previous.findNode(node.getName()), published.findNode(node.getName()))) {
+      if (!Objects.equals(
+          findNode(previous, node.getName()), findNode(published, node.getName()))) {
         // Until then the old machine runs on, or wakes up, and must do no harm.
         node.getMachine().setPaused(false);
         scheduleRandomly(() -> cluster.retireNode(node));
       }
     }
     for (NodeSpec spec : published.nodes()) {
-      if (!spec.equals(previous.findNode(spec.name()))) {
+      if (!spec.equals(findNode(previous, spec.name()))) {
         SimulatedNode added = cluster.addNode(spec.name());
         added.markDamaged();
         scheduleRandomly(added::start);
       }
     }
+  }
+
+  private @Nullable NodeSpec findNode(Topology topology, String name) {
+    return keepsRetiredNodes ? topology.findCurrentOrRetiredNode(name) : topology.findNode(name);
   }
 
   private void scheduleRandomly(Runnable task) {

@@ -3,9 +3,14 @@ package com.caravel.adrollup.testing.simulation.topology;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.caravel.adrollup.control.TopologyService;
+import com.caravel.adrollup.control.change.AddGroup;
 import com.caravel.adrollup.control.change.CancelSplit;
 import com.caravel.adrollup.control.change.DeclareGroupLost;
+import com.caravel.adrollup.control.change.DeclareIntervalLost;
 import com.caravel.adrollup.control.change.DeclareRangesLost;
+import com.caravel.adrollup.control.change.RecoverGroup;
+import com.caravel.adrollup.control.change.ReplaceNode;
 import com.caravel.adrollup.control.change.RetireGroup;
 import com.caravel.adrollup.control.change.SplitShard;
 import com.caravel.adrollup.control.change.Step;
@@ -18,6 +23,7 @@ import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.SiteGroup;
+import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.query.result.Completeness;
 import com.caravel.adrollup.query.result.Report;
 import com.caravel.adrollup.simulation.SimulatedDisk;
@@ -45,11 +51,12 @@ class TopologyChangeTest {
       new SimulationRun(1, Simulation.createTopology(List.of("east", "west"), 1, NO_RETENTION));
   private final SimulatedCluster cluster = run.getCluster();
   private final Simulation simulation = cluster.getSimulation();
+  private final MachineProvisioner provisioner = MachineProvisioner.attachTo(cluster);
   private final SiteGroup west = cluster.getTopology().getGroup("west");
 
   @BeforeEach
   void loadEvents() {
-    MachineProvisioner.attachTo(cluster);
+
     run.runTraffic(30);
     run.awaitConvergence();
   }
@@ -162,6 +169,139 @@ class TopologyChangeTest {
     assertThat(report.completeness().status()).isEqualTo(Completeness.Status.CURRENT);
     assertThat(report.completeness().dataLoss()).hasSize(2);
     assertThat(cluster.getTopology().getLostCoverage()).isEqualTo(destroyed);
+  }
+
+  @Test
+  void retiresWithoutAStoppedNodeOnlyIfItIsDeclaredDestroyed() {
+    getNode("west-3").getMachine().kill();
+    var waiting = SimulatedOperator.startChange(cluster, new RetireGroup("west"));
+    simulation.runFor(SETTLING_TIME_MS);
+
+    assertThat(waiting).isNotDone();
+    assertThat(executeChange(new RetireGroup("west", "west-3"))).contains("retired");
+    assertThatThrownBy(
+            () ->
+                executeChange(
+                    new AddGroup(
+                        "east", "other", TopologyRun.createNodes("west", NodeRole.SITE, 3))))
+        .hasMessageContaining("node=west-1 was retired");
+  }
+
+  @Test
+  void trustsDisksThatAreReplacedInTurnDuringACut() {
+    cluster.setLinkCut(west, true);
+    for (String nodeName : west.nodes()) {
+      run.runTraffic(10);
+      eraseDisk(nodeName);
+      simulation.runUntil(getNode(nodeName)::isReady, SETTLING_TIME_MS);
+    }
+    cluster.setLinkCut(west, false);
+
+    run.awaitConvergence();
+    assertThat(executeChange(new DeclareIntervalLost("west", "none")))
+        .contains("two trusted disks");
+    assertThat(cluster.getTopology().dataLosses()).isEmpty();
+  }
+
+  @Test
+  void holdsTheWatermarkAfterEachLossOfAllDisksUntilItIsDeclared() {
+    for (int lossCount = 1; lossCount <= 2; lossCount++) {
+      run.getHistory().recordDiskLoss("west");
+      west.nodes().forEach(this::eraseDisk);
+      assertThat(queryAfterSettling().completeness().status())
+          .isEqualTo(Completeness.Status.PARTIAL);
+      simulation.await(run.getIngestClient().sendNewBatch(getNode("west-1")));
+
+      executeChange(new DeclareIntervalLost("west", "flood"));
+
+      Completeness completeness = queryAfterSettling().completeness();
+      assertThat(completeness.status()).isEqualTo(Completeness.Status.CURRENT);
+      assertThat(completeness.dataLoss()).hasSize(lossCount);
+    }
+  }
+
+  @Test
+  void resumesTheWatermarkWithoutALossWhenOneOfTwoDisksIsReattached() {
+    SimulatedDisk detached = getNode("west-1").getMachine().getDisk();
+    List.of("west-1", "west-2").forEach(this::eraseDisk);
+    assertThat(queryAfterSettling().completeness().status()).isEqualTo(Completeness.Status.PARTIAL);
+
+    getNode("west-1").markDamaged();
+    getNode("west-1").getMachine().replaceDisk(detached);
+
+    run.awaitConvergence();
+    assertThat(cluster.getTopology().dataLosses()).isEmpty();
+  }
+
+  @Test
+  void trustsAReplacementWithOneTrustedPeerAndReportsTheInterval() {
+    getNode("west-3").getMachine().kill();
+    eraseDisk("west-2");
+    Topology topology = cluster.getTopology();
+
+    executeChange(
+        new ReplaceNode(topology.getNode("west-3").withGeneration(topology.getNextGeneration())));
+
+    Completeness completeness = queryAfterSettling().completeness();
+    assertThat(completeness.status()).isEqualTo(Completeness.Status.CURRENT);
+    assertThat(completeness.dataLoss()).hasSize(1);
+  }
+
+  @Test
+  void withdrawsTheLossOfAGroupWhoseWholeLogIsRecovered() {
+    declareLostDuringCut();
+
+    assertThat(executeChange(new RecoverGroup("west"))).contains("is counted");
+
+    assertThat(cluster.getTopology().dataLosses()).isEmpty();
+    assertThat(getUncounted()).isEqualTo(Coverage.EMPTY);
+    west.nodes().forEach(name -> cluster.retireNode(getNode(name)));
+    run.awaitConvergence();
+  }
+
+  @Test
+  void reportsUncountedBatchesOfStoppedNodesUntilTheyAreDeclaredLost() {
+    declareLostDuringCut();
+    Coverage uncounted = getUncounted();
+    assertThat(executeChange(new DeclareRangesLost("west", Coverage.EMPTY, "none")))
+        .contains("no further batches");
+    west.nodes().forEach(name -> cluster.retireNode(getNode(name)));
+    simulation.runFor(SETTLING_TIME_MS);
+    assertThat(getUncounted()).isEqualTo(uncounted);
+
+    executeChange(new DeclareRangesLost("west", Coverage.EMPTY, "disks erased"));
+
+    assertThat(getUncounted()).isEqualTo(Coverage.EMPTY);
+    assertThat(cluster.getTopology().getLostCoverage()).isEqualTo(uncounted);
+  }
+
+  private void declareLostDuringCut() {
+    provisioner.keepRetiredNodes();
+    cluster.setLinkCut(west, true);
+    executeChange(new DeclareGroupLost("west", "fire"));
+    run.runTraffic(30);
+    cluster.setLinkCut(west, false);
+    simulation.runFor(SETTLING_TIME_MS);
+    assertThat(getUncounted().getBatchCount()).isPositive();
+  }
+
+  private Coverage getUncounted() {
+    TopologyService service = Objects.requireNonNull(getNode("central-1").getTopologyService());
+    return simulation.await(service.observeCluster()).getRetiredLog("west").uncounted();
+  }
+
+  private SimulatedNode getNode(String nodeName) {
+    return cluster.getNodes().stream()
+        .filter(node -> node.getName().equals(nodeName))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void eraseDisk(String nodeName) {
+    SimulatedNode node = getNode(nodeName);
+    node.markDamaged();
+    node.getMachine().replaceDisk(new SimulatedDisk(1));
+    node.start();
   }
 
   private static SplitShard createSplit(String prefix) {
