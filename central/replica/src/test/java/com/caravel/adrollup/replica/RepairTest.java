@@ -192,7 +192,10 @@ class RepairTest {
               .thenCompose(_ -> store.flush()));
       simulation.getMachine(names.get(index)).cutPower();
     }
+    // The nodes start one after another. The latency makes each first poll find a running peer.
+    setCentralLatencyMs(100);
     names.forEach(fixture::startNode);
+    setCentralLatencyMs(0);
     simulation.runFor(1_000);
 
     assertThat(names.stream().map(name -> fixture.getReplica(name).getStatus()))
@@ -227,5 +230,12 @@ class RepairTest {
         .replaceDisk(twoShards.simulation.getMachine("central-4").getDisk().copy());
     assertThatThrownBy(() -> twoShards.startNode("central-1"))
         .hasMessageContaining("empty data_dir");
+  }
+
+  private void setCentralLatencyMs(long latencyMs) {
+    for (String left : fixture.centralNodes) {
+      fixture.centralNodes.forEach(
+          right -> simulation.getNetwork().setLatencyMs(left, right, latencyMs));
+    }
   }
 }
