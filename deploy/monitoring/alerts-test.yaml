@@ -11,6 +11,7 @@ tests:
       - {series: 'adrollup_max_lag_seconds{instance="n",job="adrollup"}', values: 15+0x45}
       - {series: 'adrollup_backlog_batches{instance="n",job="adrollup"}', values: 90000-500x45}
       - {series: 'adrollup_mirror_range_unavailable{instance="n",job="adrollup",group="east"}', values: 0+0x45}
+      - {series: 'adrollup_retired_uncounted_batches{instance="n",job="adrollup"}', values: 0+0x45}
       - {series: 'adrollup_log_pushback_seconds{instance="n",job="adrollup"}', values: 86400+0x45}
       - {series: 'adrollup_log_refusing_writes{instance="n",job="adrollup"}', values: 0+0x45}
       - {series: 'adrollup_disk_usable_bytes{instance="n",job="adrollup"}', values: 90000-1x45}
@@ -55,6 +56,7 @@ tests:
       - {series: 'adrollup_max_lag_seconds{instance="n",job="adrollup"}', values: 15+0x45}
       - {series: 'adrollup_backlog_batches{instance="n",job="adrollup"}', values: 0+500x45}
       - {series: 'adrollup_mirror_range_unavailable{instance="n",job="adrollup",group="east"}', values: 1+0x45}
+      - {series: 'adrollup_retired_uncounted_batches{instance="n",job="adrollup"}', values: 1+0x45}
       - {series: 'adrollup_log_pushback_seconds{instance="n",job="adrollup"}', values: 7200+0x45}
       - {series: 'adrollup_log_refusing_writes{instance="n",job="adrollup"}', values: 1+0x45}
       - {series: 'adrollup_disk_usable_bytes{instance="n",job="adrollup"}', values: 90000-50x45}
@@ -109,6 +111,11 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, group: east}
             exp_annotations: {summary: "No reachable node of east stores a range that a shard lacks"}
+      - alertname: RetiredSiteHoldsEvents
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "A retired or lost site holds events that no report counts"}
       - alertname: PushbackSoon
         eval_time: 45m
         exp_alerts:

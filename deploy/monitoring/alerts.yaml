@@ -45,6 +45,13 @@ groups:
         annotations:
           summary: "No reachable node of {{ $labels.group }} stores a range that a shard lacks"
 
+      - alert: RetiredSiteHoldsEvents
+        expr: max(adrollup_retired_uncounted_batches) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A retired or lost site holds events that no report counts"
+
       - alert: PushbackSoon
         expr: adrollup_log_pushback_seconds < 6 * 3600
         for: 5m

@@ -55,7 +55,14 @@ public final class HealthFeature implements Feature {
   }
 
   private static void sendReadiness(NodeContext node, Exchange exchange) throws IOException {
-    List<String> reasons = node.collectNotReadyReasons();
+    String check = exchange.getQueryParameter("check");
+    if (check != null && !(check.equals("writes") && node.getRole() == NodeRole.SITE)) {
+      throw ServiceException.invalidRequest(
+          "invalid_parameter",
+          "check=%s is unknown; only site nodes take check=writes".formatted(check));
+    }
+    // A site node takes writes before it has caught up.
+    List<String> reasons = check == null ? node.collectNotReadyReasons() : List.of();
     if (!reasons.isEmpty()) {
       throw ServiceException.unavailable("not_ready", String.join("; ", reasons), RETRY_AFTER_MS);
     }

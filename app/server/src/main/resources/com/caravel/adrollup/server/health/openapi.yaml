@@ -13,6 +13,11 @@ paths:
       description: >-
         The code is `not_ready` until the node has caught up, and on a retired site node. It is
         `refusing_writes` on any other site node that can save nothing.
+      parameters:
+        - name: check
+          in: query
+          description: On a site node, `writes` ignores the catch-up, during which the node saves events too.
+          schema: {type: string, enum: [writes]}
       security: []
       responses:
         "200": {$ref: "#/components/responses/Healthy"}

@@ -265,7 +265,7 @@ components:
               delayed: {type: boolean}
         data_loss:
           type: array
-          description: The log ranges that an operator has declared lost. Absent if there are none.
+          description: The log ranges, intervals and groups that an operator has declared lost. Absent if there are none.
           items:
             type: object
             required: [site, group, ranges, whole_group, watermark, declared_at, reason]

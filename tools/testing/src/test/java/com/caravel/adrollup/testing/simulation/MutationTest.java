@@ -22,6 +22,6 @@ class MutationTest {
       failure = RUNNER.apply(mutation.name(), ++seed);
     }
     System.out.println(mutation + ": " + failure);
-    assertThat(failure).containsPattern("InvariantViolation|CONVERGENCE");
+    assertThat(failure).containsPattern("InvariantViolation|CONVERGENCE|SITE_LOSS");
   }
 }
