@@ -199,8 +199,8 @@ class AccessControlTest {
   }
 
   @Test
-  void siteCredentialsReachNoCentralEndpointAndCannotRelease() {
-    assertThat(listEndpointsOpenToSite("central-1")).containsExactly();
+  void siteCredentialsReachOnlyTheCentralHeartbeatAndCannotRelease() {
+    assertThat(listEndpointsOpenToSite("central-1")).containsExactly("log.heartbeat");
     assertThat(listEndpointsOpenToSite("east-2"))
         .contains("log.replicate")
         .doesNotContain("log.release")
