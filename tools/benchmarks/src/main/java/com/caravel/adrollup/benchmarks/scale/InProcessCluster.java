@@ -87,7 +87,7 @@ final class InProcessCluster implements AutoCloseable {
   /** Stops the nodes and deletes their files. */
   @Override
   public void close() throws IOException {
-    openStores.forEach(open -> CompletableFuture.runAsync(open.store()::close, open.loop()).join());
+    openStores.forEach(open -> Futures.composeOn(open.loop(), open.store()::close).join());
     // Closing a store queues the tasks that unmap its files.
     loops.forEach(loop -> CompletableFuture.runAsync(loop::close, loop).join());
     DataDirectories.deleteRecursively(directory);
