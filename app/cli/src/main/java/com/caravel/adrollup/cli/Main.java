@@ -46,7 +46,7 @@ import picocli.CommandLine.Command;
     description = "Carries ad events from several sites into exact reports.",
     mixinStandardHelpOptions = true,
     scope = CommandLine.ScopeType.INHERIT,
-    version = "adrollup 0.2.0",
+    versionProvider = VersionProvider.class,
     usageHelpWidth = 100,
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {"0:Success", "1:The operation failed", "2:Invalid arguments"})

@@ -1,5 +1,7 @@
 package com.caravel.adrollup.mirror;
 
+import org.slf4j.event.Level;
+import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import com.caravel.adrollup.log.Inventory;
 import com.caravel.adrollup.log.LogProtocol;
 import com.caravel.adrollup.log.LogRecord;
@@ -29,6 +31,7 @@ final class ChunkFetcher {
   private static final long MIN_TIMEOUT_MS = 5_000;
   private static final long MAX_TIMEOUT_MS = 120_000;
   private static final long RETRY_DELAY_MS = 200;
+private static final long UNSUPPORTED_RETRY_DELAY_MS = 5_000;
 
   /** One fetch in this many ignores priority, so that the watermark always advances. */
   private static final int OLDEST_FIRST_PERIOD = 8;
@@ -163,8 +166,7 @@ final class ChunkFetcher {
                 .fetchRecords(fetch.nodeName(), lane, request, requestTimeoutMs)
                 .exceptionally(
                     failure -> {
-                      LOGGER.debug(
-                          "Fetching {} from node={} failed: {}",
+                      LOGGER.atLevel(Futures.unwrap(failure) instanceof UnsupportedFormatException ? Level.ERROR : Level.DEBUG).log("Fetching {} from node={} failed: {}",
                           fetch.run(),
                           fetch.nodeName(),
                           failure.toString());
@@ -206,7 +208,15 @@ final class ChunkFetcher {
                 listener.acceptChunk(chunk);
               }
               finishFetch(fetch);
-            }));
+            }).exceptionallyCompose(failure -> {
+  if (!(Futures.unwrap(failure) instanceof UnsupportedFormatException unsupported)) {
+    return CompletableFuture.failedFuture(failure);
+  }
+  // The batches stay in the site's log, and hold its watermark until this node is upgraded.
+  LOGGER.error("Cannot split {}: {}", fetch.run(), unsupported.getMessage());
+  loop.schedule(UNSUPPORTED_RETRY_DELAY_MS, () -> finishFetch(fetch));
+  return CompletableFuture.allOf();
+}));
   }
 
   private void finishFetch(Fetch fetch) {

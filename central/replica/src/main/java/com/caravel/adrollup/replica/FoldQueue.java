@@ -1,5 +1,6 @@
 package com.caravel.adrollup.replica;
 
+import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import com.caravel.adrollup.mirror.BatchFrames;
 import com.caravel.adrollup.mirror.BatchRun;
 import com.caravel.adrollup.mirror.Stripe;
@@ -153,7 +154,7 @@ final class FoldQueue {
   private static int countRows(ByteBuffer batch) {
     try {
       return Math.max(1, BatchCodec.readRowCount(batch));
-    } catch (CorruptBatchException e) {
+    } catch (CorruptBatchException | UnsupportedFormatException e) {
       return 1;
     }
   }
@@ -227,10 +228,12 @@ final class FoldQueue {
     Coverage coverage = task.run().toCoverage();
     boolean corruptBatch =
         failure != null && Futures.unwrap(failure) instanceof CorruptBatchException;
+    // A batch of a later release is intact, so it is never reported as undecodable.
+    boolean unsupportedBatch = failure != null && Futures.unwrap(failure) instanceof UnsupportedFormatException;
     if (failure == null) {
       queued = queued.difference(coverage);
       watermarks.advanceWatermark(task.run().stream().group());
-    } else if (corruptBatch && task.batches().size() > 1) {
+    } else if ((corruptBatch || unsupportedBatch) && task.batches().size() > 1) {
       addTasks(queue, task.run(), task.batches(), 1);
     } else {
       // The batches stay outside the coverage, so they hold the watermark and are requested again.

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.model;
 
+import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -23,6 +24,8 @@ public final class Json {
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .build();
 
+  private static final ObjectReader MESSAGE_READER = MAPPER.reader().without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+
   private Json() {}
 
   /** Returns value as UTF-8 JSON. */
@@ -34,11 +37,27 @@ public final class Json {
     }
   }
 
+  /** Maps a parsed part of a node's response to type, and ignores unknown properties. */
+  public static <T> T convertMessage(Object message, Class<T> type) {
+    try {
+      return MESSAGE_READER.treeToValue(MAPPER.valueToTree(message), type);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** Parses the remaining bytes of a heap buffer without changing its position. */
   public static <T> T fromBytes(ByteBuffer bytes, Class<T> type) throws IOException {
-    T value =
-        MAPPER.readValue(
-            bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining(), type);
+    return readValue(MAPPER.reader(), bytes, type);
+  }
+
+  /** Like {@link #fromBytes}, but ignores the properties that a node of a later release adds. */
+  public static <T> T readMessage(ByteBuffer bytes, Class<T> type) throws IOException {
+    return readValue(MESSAGE_READER, bytes, type);
+  }
+
+  private static <T> T readValue(ObjectReader reader, ByteBuffer bytes, Class<T> type) throws IOException {
+    T value = reader.forType(type).readValue(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
     if (value == null) {
       throw new IOException(
           "Expected a JSON value of type %s, but found null".formatted(type.getSimpleName()));

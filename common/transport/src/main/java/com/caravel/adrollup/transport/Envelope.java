@@ -1,5 +1,6 @@
 package com.caravel.adrollup.transport;
 
+import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import java.io.IOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -55,6 +56,7 @@ public record Envelope(
     ByteBuffer input = message.slice();
     try {
       byte formatVersion = input.get();
+UnsupportedFormatException.checkVersion("A message", formatVersion, FORMAT_VERSION);
       if (formatVersion != FORMAT_VERSION) {
         throw new IOException(
             "Message has formatVersion=%d, expected %d".formatted(formatVersion, FORMAT_VERSION));

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.transport;
 
+import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
@@ -184,7 +185,7 @@ public final class Rpc {
           "node=%s may not call endpoint=%s on node=%s"
               .formatted(peerName, request.subject(), nodeName));
     }
-    Object body = Json.fromBytes(request.body(), registration.endpoint().requestType());
+    Object body = Json.readMessage(request.body(), registration.endpoint().requestType());
     return registration
         .invoke(
             new Caller(peerName, request.generation(), request.topologyVersion()),
@@ -294,12 +295,12 @@ public final class Rpc {
   private static <R> Message<R> decodeResponse(Endpoint<?, R> endpoint, Envelope response)
       throws IOException {
     if (response.subject().equals(Envelope.FAILURE)) {
-      Failure failure = Json.fromBytes(response.body(), Failure.class);
+      Failure failure = Json.readMessage(response.body(), Failure.class);
       throw new ServiceException(
           failure.category(), failure.code(), failure.detail(), failure.retryAfterMs());
     }
     return new Message<>(
-        Json.fromBytes(response.body(), endpoint.responseType()), response.payload());
+        Json.readMessage(response.body(), endpoint.responseType()), response.payload());
   }
 
   private ServiceException toServiceException(Throwable failure) {
@@ -308,6 +309,9 @@ public final class Rpc {
       return error;
     }
     String detail = "Request failed on node=%s: %s".formatted(nodeName, cause);
+    if (cause instanceof UnsupportedFormatException) {
+      return ServiceException.unavailable("unsupported_format", detail, RETRY_AFTER_MS);
+    }
     if (cause instanceof IOException
         || cause instanceof UncheckedIOException
         || cause instanceof TimeoutException

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.transport;
 
+import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import com.caravel.adrollup.model.Checksums;
 import com.caravel.adrollup.model.Json;
 import java.io.IOException;
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Format, big-endian: int32 magic {@code ADST}, int32 CRC-32C of all following bytes, int32
  * formatVersion, UTF-8 JSON.
+ *
+ * @param formatVersion the version that is written; type must also map the JSON of earlier ones
  */
 public record StateFile<T>(String path, int formatVersion, Class<T> type) {
   private static final int MAGIC = 0x41445354;
@@ -21,6 +24,7 @@ public record StateFile<T>(String path, int formatVersion, Class<T> type) {
    * Returns the stored value, or null if the file does not exist.
    *
    * @throws CorruptFileException if the magic number or checksum is wrong
+   * @throws UnsupportedFormatException if the file has a later formatVersion
    */
   public @Nullable T read(Disk disk) throws IOException {
     return disk.exists(path) ? decode(disk.readAll(path)) : null;
@@ -51,12 +55,7 @@ public record StateFile<T>(String path, int formatVersion, Class<T> type) {
       throw new CorruptFileException(
           path, "checksum=%08x, expected %08x".formatted(actualChecksum, expectedChecksum));
     }
-    int actualVersion = buffer.getInt();
-    if (actualVersion != formatVersion) {
-      throw new IOException(
-          "File %s has formatVersion=%d, but this release reads %d"
-              .formatted(path, actualVersion, formatVersion));
-    }
+    UnsupportedFormatException.checkVersion("File " + path, buffer.getInt(), formatVersion);
     return Json.fromBytes(buffer, type);
   }
 

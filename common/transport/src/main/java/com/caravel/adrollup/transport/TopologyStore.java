@@ -1,5 +1,6 @@
 package com.caravel.adrollup.transport;
 
+import com.caravel.adrollup.model.settings.FeatureLevel;
 import com.caravel.adrollup.model.topology.Topology;
 import java.io.IOException;
 import java.util.List;
@@ -12,7 +13,7 @@ import org.slf4j.LoggerFactory;
 /** Holds a node's newest topology. A version is on disk before any component sees it. */
 public final class TopologyStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(TopologyStore.class);
-  private static final StateFile<Topology> FILE = new StateFile<>("topology", 1, Topology.class);
+  private static final StateFile<Topology> FILE = new StateFile<>("topology", FeatureLevel.LATEST, Topology.class);
 
   private final EventLoop loop;
   private final Disk disk;
@@ -30,6 +31,7 @@ public final class TopologyStore {
   /** Starts with the newer of configuredTopology and the one on disk. Blocks. */
   public static TopologyStore open(EventLoop loop, Disk disk, Topology configuredTopology)
       throws IOException {
+    FeatureLevel.checkSupported(configuredTopology.settings());
     Topology stored = null;
     try {
       stored = FILE.read(disk);
@@ -42,7 +44,7 @@ public final class TopologyStore {
               .formatted(stored.clusterId(), configuredTopology.clusterId()));
     }
     if (stored == null || stored.version() < configuredTopology.version()) {
-      FILE.write(disk, configuredTopology);
+      writeTopology(disk, configuredTopology);
       stored = configuredTopology;
     }
     return new TopologyStore(loop, disk, stored);
@@ -83,11 +85,18 @@ public final class TopologyStore {
     return loop.offload(
             WorkerPool.DISK,
             () -> {
-              verifySignature(published);
-              FILE.write(disk, published);
+              // The signature may cover fields that this build does not read.
+FeatureLevel.checkSupported(published.settings());
+verifySignature(published);
+              writeTopology(disk, published);
               return published;
             })
         .thenApply(this::activateTopology);
+  }
+
+  /** The file's format version is the feature level, so that an older build refuses to start. */
+  private static void writeTopology(Disk disk, Topology topology) throws IOException {
+    new StateFile<>(FILE.path(), topology.settings().get(FeatureLevel.SETTING), Topology.class).write(disk, topology);
   }
 
   private Topology activateTopology(Topology stored) {

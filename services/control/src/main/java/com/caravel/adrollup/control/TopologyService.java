@@ -1,6 +1,7 @@
 package com.caravel.adrollup.control;
 
 import com.caravel.adrollup.log.Inventory;
+import com.caravel.adrollup.model.settings.FeatureLevel;
 import com.caravel.adrollup.log.LogClient;
 import com.caravel.adrollup.log.LogProtocol;
 import com.caravel.adrollup.mirror.CoverageDelta;
@@ -120,6 +121,12 @@ public final class TopologyService {
       throw ServiceException.invalidRequest(
           "invalid_topology",
           "cluster_id=%s, expected %s".formatted(candidate.clusterId(), current.clusterId()));
+    }
+    int currentLevel = current.settings().get(FeatureLevel.SETTING);
+    int level = candidate.settings().get(FeatureLevel.SETTING);
+    if (candidate.version() > current.version() && (level < currentLevel || level > FeatureLevel.LATEST)) {
+      throw ServiceException.invalidRequest("invalid_topology",
+          "feature_level=%d is not between the current %d and the supported %d".formatted(level, currentLevel, FeatureLevel.LATEST));
     }
     TopologyRules.checkTopology(candidate);
     environment.topologyStore().verifySignature(candidate);

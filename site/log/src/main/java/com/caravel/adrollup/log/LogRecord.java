@@ -1,5 +1,6 @@
 package com.caravel.adrollup.log;
 
+import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import com.caravel.adrollup.model.Checksums;
 import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.model.error.ErrorCategory;
@@ -166,9 +167,7 @@ public final class LogRecord {
     }
     // An intact record of another release is not corruption: recovery must not discard it.
     if (bytes.getInt(VERSION_POSITION) != FORMAT_VERSION) {
-      throw new IllegalStateException(
-          "A record of stream=%s has formatVersion=%d, but this release reads %d"
-              .formatted(stream, bytes.getInt(VERSION_POSITION), FORMAT_VERSION));
+throw new UnsupportedFormatException("A record of stream=" + stream, bytes.getInt(VERSION_POSITION), FORMAT_VERSION);
     }
     return bytes.getLong(INCARNATION_POSITION) == stream.incarnation()
         ? new LogRecord(bytes)

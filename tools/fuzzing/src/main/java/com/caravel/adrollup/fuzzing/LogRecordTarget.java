@@ -1,5 +1,6 @@
 package com.caravel.adrollup.fuzzing;
 
+import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import com.caravel.adrollup.log.LogRecord;
 import com.caravel.adrollup.model.error.ServiceException;
 import java.nio.ByteBuffer;
@@ -26,9 +27,8 @@ final class LogRecordTarget implements FuzzTarget {
       return true;
     } catch (ServiceException e) {
       return false;
-    } catch (IllegalStateException e) {
+    } catch (UnsupportedFormatException e) {
       // A record of a later release must stop the node instead of being dropped as corruption.
-      Samples.checkEqual(true, String.valueOf(e.getMessage()).contains("formatVersion="));
       return false;
     }
   }

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.fuzzing;
 
+import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.store.version.Manifest;
 import java.io.IOException;
@@ -12,7 +13,7 @@ final class ManifestTarget implements FuzzTarget {
   public List<byte[]> createSeeds() {
     try {
       return List.of(Samples.createStore().disk().readAll(Manifest.FILE.path()));
-    } catch (IOException e) {
+    } catch (IOException | UnsupportedFormatException e) {
       throw new UncheckedIOException(e);
     }
   }
@@ -23,7 +24,7 @@ final class ManifestTarget implements FuzzTarget {
       Manifest manifest = Manifest.FILE.decode(Samples.repairChecksum(input));
       Samples.checkEqual(manifest, Json.MAPPER.convertValue(manifest, Manifest.class));
       return true;
-    } catch (IOException e) {
+    } catch (IOException | UnsupportedFormatException e) {
       return false;
     }
   }

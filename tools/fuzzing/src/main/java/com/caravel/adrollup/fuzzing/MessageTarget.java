@@ -1,5 +1,6 @@
 package com.caravel.adrollup.fuzzing;
 
+import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import com.caravel.adrollup.log.Inventory;
 import com.caravel.adrollup.log.SiteLog;
 import com.caravel.adrollup.model.Json;
@@ -43,7 +44,7 @@ final class MessageTarget implements FuzzTarget {
       Object body = Json.fromBytes(envelope.body(), type);
       Samples.checkEqual(body, Json.MAPPER.convertValue(body, type));
       return true;
-    } catch (IOException e) {
+    } catch (IOException | UnsupportedFormatException e) {
       return false;
     }
   }

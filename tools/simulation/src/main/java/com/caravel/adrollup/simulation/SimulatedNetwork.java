@@ -22,6 +22,12 @@ public final class SimulatedNetwork {
   private static final int JITTER_MS = 3;
   private static final int MAX_FAULT_DELAY_MS = 20_000;
 
+  /** Observes the messages that reach a node. It must not change the buffers. */
+  public interface MessageListener {
+    /** Receives message, which is either request itself or the response to it. */
+    void acceptMessage(String receiverName, ByteBuffer request, ByteBuffer message);
+  }
+
   private record Link(String source, String target) {}
 
   /** An unbounded first-in, first-out queue that drains at a fixed rate. */
@@ -47,6 +53,7 @@ public final class SimulatedNetwork {
   private final Map<Link, Long> latenciesMs = new HashMap<>();
   private final Map<Link, Bottleneck> bottlenecks = new HashMap<>();
   private final Map<String, Long> sentBytesByNode = new HashMap<>();
+  private MessageListener listener = (_, _, _) -> {};
   private double faultProbability;
   private long messageCount;
   private long byteCount;
@@ -74,6 +81,10 @@ public final class SimulatedNetwork {
         setBlocked(right, left, blocked);
       }
     }
+  }
+
+  public void setListener(MessageListener listener) {
+    this.listener = listener;
   }
 
   public void unblockAll() {
@@ -206,12 +217,13 @@ public final class SimulatedNetwork {
                             new IOException("Connection refused by node=" + targetName))));
         return;
       }
-      Receiver targetReceiver = target.receiver;
+      listener.acceptMessage(targetName, request, request);
+Receiver targetReceiver = target.receiver;
       Consumer<List<ByteBuffer>> responder =
           response -> {
             if (target.process.isAlive()) {
               transmitMessage(
-                  returnLink, response, message -> process.execute(() -> result.complete(message)));
+                  returnLink, response, message -> {listener.acceptMessage(nodeName, request, message); process.execute(() -> result.complete(message));});
             }
           };
       target.process.execute(

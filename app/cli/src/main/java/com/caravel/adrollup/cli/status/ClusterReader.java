@@ -58,7 +58,7 @@ record ClusterReader(ConnectionConfig connection) {
   }
 
   private static Topology fetchTopology(ApiClient client) throws IOException, InterruptedException {
-    return Json.MAPPER.treeToValue(client.getJson("/v1/topology"), Topology.class);
+    return Json.convertMessage(client.getJson("/v1/topology"), Topology.class);
   }
 
   /** Takes a central node's view of all nodes, and directly asks those that it did not reach. */
@@ -68,7 +68,7 @@ record ClusterReader(ConnectionConfig connection) {
       ClusterStatus cluster;
       try {
         cluster =
-            Json.MAPPER.treeToValue(client.getJson("/v1/cluster/status"), ClusterStatus.class);
+            Json.convertMessage(client.getJson("/v1/cluster/status"), ClusterStatus.class);
       } catch (IOException e) {
         cluster = ClusterStatus.listMembers(topology);
       }
@@ -105,7 +105,7 @@ record ClusterReader(ConnectionConfig connection) {
     try {
       return new NodeView(
           member.name(),
-          Json.MAPPER.treeToValue(callNode(node, "GET", "/v1/status"), NodeStatus.class),
+          Json.convertMessage(callNode(node, "GET", "/v1/status"), NodeStatus.class),
           member.error());
     } catch (IOException e) {
       return new NodeView(member.name(), null, e.getMessage());

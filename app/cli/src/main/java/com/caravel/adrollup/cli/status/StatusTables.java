@@ -1,5 +1,6 @@
 package com.caravel.adrollup.cli.status;
 
+import com.caravel.adrollup.model.settings.FeatureLevel;
 import static com.caravel.adrollup.cli.status.Quantities.formatBytes;
 import static com.caravel.adrollup.cli.status.Quantities.formatDuration;
 
@@ -25,12 +26,16 @@ final class StatusTables {
 
   static void printStatus(ClusterView view, List<String> problems, PrintWriter output) {
     Topology topology = view.getTopology();
+int featureLevel = topology.settings().get(FeatureLevel.SETTING);
+boolean upgraded = view.getNodes().stream().map(NodeView::status).allMatch(status -> status != null && status.build().supportedFeatureLevel() > featureLevel);
     output.printf(
-        "Cluster %s, topology version %d: %d of %d nodes are ready%n%n",
+        "Cluster %s, topology version %d: %d of %d nodes are ready%nFeature level %d%s%n%n",
         topology.clusterId(),
         topology.version(),
         view.getNodes().stream().filter(NodeView::isReady).count(),
-        view.getNodes().size());
+        view.getNodes().size(),
+featureLevel,
+upgraded ? "; every node supports a higher one, so run 'adrollup topology raise-feature-level'" : "");
     ArrayNode groupRows = Json.MAPPER.createArrayNode();
     topology.groups().forEach(group -> fillGroupRow(groupRows.addObject(), view, group));
     TextTable.printRows(groupRows, output);
@@ -86,6 +91,8 @@ final class StatusTables {
         .put("shard", node.findReplica().map(ReplicaStatus::shardId).orElse(null))
         .put(
             "stored_events",
-            node.findReplica().map(ReplicaStatus::getStoredEventCount).orElse(null));
+            node.findReplica().map(ReplicaStatus::getStoredEventCount).orElse(null))
+.put("build", status == null ? UNKNOWN : status.build().version())
+.put("max_level", status == null ? null : status.build().supportedFeatureLevel());
   }
 }

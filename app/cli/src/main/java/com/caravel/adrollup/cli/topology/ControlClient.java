@@ -1,5 +1,11 @@
 package com.caravel.adrollup.cli.topology;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.Map;
+import com.caravel.adrollup.server.health.NodeStatus;
+import com.caravel.adrollup.server.health.ClusterStatus;
+import com.caravel.adrollup.model.Build;
 import com.caravel.adrollup.cli.admin.OperatorConnections;
 import com.caravel.adrollup.client.ApiClient;
 import com.caravel.adrollup.client.ApiRequest;
@@ -26,6 +32,12 @@ record ControlClient(ClusterDirectory directory) {
             ClusterObservation.class);
     storeTopology(observation.topology());
     return observation;
+  }
+
+  /** Returns the builds of the nodes that answer a central node. */
+  Map<String, Build> fetchBuilds() throws IOException, InterruptedException {
+    ClusterStatus cluster = Json.convertMessage(Json.MAPPER.readTree(sendRequest(ApiRequest.of("GET", "/v1/cluster/status"))), ClusterStatus.class);
+    return cluster.nodes().stream().flatMap(member -> Stream.ofNullable(member.status())).collect(Collectors.toMap(NodeStatus::name, NodeStatus::build));
   }
 
   void publishTopology(Topology signed, boolean skipVote) throws IOException, InterruptedException {

@@ -1,5 +1,7 @@
 package com.caravel.adrollup.cli.topology;
 
+import com.caravel.adrollup.control.change.RaiseFeatureLevel;
+import com.caravel.adrollup.model.settings.FeatureLevel;
 import com.caravel.adrollup.control.change.AddGroup;
 import com.caravel.adrollup.control.change.CancelSplit;
 import com.caravel.adrollup.control.change.DeclareGroupLost;
@@ -246,6 +248,12 @@ public final class TopologyCommand {
     options
         .createExecutor()
         .executeChange(new UpdateSettings(settings -> settings.withAll(changes)));
+  }
+
+  @Command(name = "raise-feature-level", description = "Ends an upgrade: lets the nodes use this release's formats. It cannot be undone.")
+  void raiseFeatureLevel(@Mixin ChangeOptions options) throws IOException, InterruptedException {
+    ChangeExecutor executor = options.createExecutor();
+    executor.executeChange(new RaiseFeatureLevel(FeatureLevel.LATEST, new ControlClient(executor.getDirectory()).fetchBuilds()));
   }
 
   private static void executeAddition(

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.server.health;
 
+import com.caravel.adrollup.model.Build;
 import com.caravel.adrollup.server.node.NodeContext;
 import com.caravel.adrollup.transport.Access;
 import com.caravel.adrollup.transport.Empty;
@@ -47,6 +48,7 @@ final class StatusCollector {
           environment.nodeName(),
           node.getRole(),
           node.getConfig().generation(),
+Build.CURRENT,
           environment.topology().version(),
           environment.clock().getWallTimeMs(),
           environment.clock().getMonotonicMs(),

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.server.replica;
 
+import java.nio.file.Path;
 import com.caravel.adrollup.backup.storage.ObjectStorages;
 import com.caravel.adrollup.mirror.Mirror;
 import com.caravel.adrollup.mirror.MirrorSettings;
@@ -52,7 +53,7 @@ public final class ReplicaFeature implements Feature {
     environment.loop().haltOnFailure(replica.start());
     node.addComponent(Mirror.class, mirror);
     node.addComponent(Replica.class, replica);
-    ObsoleteFiles.startDeletion(environment);
+    ObsoleteFiles.startDeletion(environment.loop(), Path.of(node.getConfig().dataDir()));
     node.addStatusSection(MIRROR_SECTION, mirror::getStatus);
     node.addStatusSection(REPLICA_SECTION, replica::getStatus);
     node.addReadinessCheck(() -> findNotReadyReason(replica.getStatus()));

@@ -1,5 +1,8 @@
 package com.caravel.adrollup.server.setup;
 
+import java.util.TreeSet;
+import java.util.Set;
+import com.caravel.adrollup.model.settings.FeatureLevel;
 import com.caravel.adrollup.model.settings.ManagedSettings;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.NodeSpec;
@@ -55,7 +58,11 @@ public final class ClusterInitializer {
    */
   public Topology initializeCluster(Topology layout, Function<NodeSpec, NodeOptions> optionsByNode)
       throws IOException {
-    ManagedSettings.checkAbsent(layout.settings().asMap().keySet());
+    // Every layout has the level at which the cluster starts.
+Set<String> keys = new TreeSet<>(layout.settings().asMap().keySet());
+keys.remove(FeatureLevel.SETTING.key());
+ManagedSettings.checkAbsent(keys);
+FeatureLevel.checkSupported(layout.settings());
     return writeCluster(layout, layout.nodes(), optionsByNode);
   }
 

@@ -104,6 +104,11 @@ components:
         topology_version: {type: integer}
         time_ms: {type: integer}
         uptime_ms: {type: integer}
+        build:
+          type: object
+          properties:
+            version: {type: string}
+            supported_feature_level: {type: integer}
         ready: {type: boolean}
         not_ready_reasons: {type: array, items: {type: string}}
         disk_usable_bytes: {type: integer}

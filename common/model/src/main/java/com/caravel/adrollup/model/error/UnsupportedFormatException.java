@@ -13,4 +13,11 @@ public final class UnsupportedFormatException extends RuntimeException {
         "%s has formatVersion=%d, but this release reads versions up to %d. Upgrade this node."
             .formatted(source, formatVersion, maxFormatVersion));
   }
+
+  /** Throws if formatVersion, which was read from source, is above maxFormatVersion. */
+  public static void checkVersion(String source, int formatVersion, int maxFormatVersion) {
+    if (formatVersion > maxFormatVersion) {
+      throw new UnsupportedFormatException(source, formatVersion, maxFormatVersion);
+    }
+  }
 }

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.model.settings;
 
+import com.caravel.adrollup.model.error.UnsupportedFormatException;
 /**
  * The cluster-wide number that says which disk and wire formats nodes may write.
  *
@@ -26,6 +27,12 @@ public final class FeatureLevel {
   /** Returns whether every node of a cluster with these settings reads the formats of level. */
   public static boolean isEnabled(Settings settings, int level) {
     return settings.get(SETTING) >= level;
+  }
+
+  /** Throws {@link UnsupportedFormatException} if the level in settings is above {@link #LATEST}. */
+  public static void checkSupported(Settings settings) {
+    int level = settings.get(SETTING);
+    UnsupportedFormatException.checkVersion("A topology with feature_level=" + level, level, LATEST);
   }
 
   /** Returns the settings of a new cluster: at {@link #LATEST}, unless settings has a level. */

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.transport.netty;
 
+import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -61,8 +62,7 @@ class FrameTest {
               queue.addFrame(Frame.Type.PING, 0, List.of());
               ByteBuf header = Unpooled.copiedBuffer(queue.takeChunk()).setByte(position, 127);
               assertThatThrownBy(() -> new FrameDecoder().decodeNext(header))
-                  .isInstanceOf(IOException.class)
-                  .hasMessageContaining(expectedMessage);
+                  .isInstanceOf(position == 2 ? UnsupportedFormatException.class : IOException.class).hasMessageContaining(expectedMessage);
             });
   }
 }
