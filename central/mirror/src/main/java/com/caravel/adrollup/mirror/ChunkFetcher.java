@@ -1,13 +1,12 @@
 package com.caravel.adrollup.mirror;
 
-import org.slf4j.event.Level;
-import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import com.caravel.adrollup.log.Inventory;
 import com.caravel.adrollup.log.LogProtocol;
 import com.caravel.adrollup.log.LogRecord;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.OffsetRange;
 import com.caravel.adrollup.model.coverage.StreamId;
+import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Lane;
@@ -20,6 +19,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** Keeps a window of fetches outstanding on one lane, and splits their results. Event loop only. */
 final class ChunkFetcher {
@@ -31,7 +31,7 @@ final class ChunkFetcher {
   private static final long MIN_TIMEOUT_MS = 5_000;
   private static final long MAX_TIMEOUT_MS = 120_000;
   private static final long RETRY_DELAY_MS = 200;
-private static final long UNSUPPORTED_RETRY_DELAY_MS = 5_000;
+  private static final long UNSUPPORTED_RETRY_DELAY_MS = 5_000;
 
   /** One fetch in this many ignores priority, so that the watermark always advances. */
   private static final int OLDEST_FIRST_PERIOD = 8;
@@ -166,10 +166,16 @@ private static final long UNSUPPORTED_RETRY_DELAY_MS = 5_000;
                 .fetchRecords(fetch.nodeName(), lane, request, requestTimeoutMs)
                 .exceptionally(
                     failure -> {
-                      LOGGER.atLevel(Futures.unwrap(failure) instanceof UnsupportedFormatException ? Level.ERROR : Level.DEBUG).log("Fetching {} from node={} failed: {}",
-                          fetch.run(),
-                          fetch.nodeName(),
-                          failure.toString());
+                      LOGGER
+                          .atLevel(
+                              Futures.unwrap(failure) instanceof UnsupportedFormatException
+                                  ? Level.ERROR
+                                  : Level.DEBUG)
+                          .log(
+                              "Fetching {} from node={} failed: {}",
+                              fetch.run(),
+                              fetch.nodeName(),
+                              failure.toString());
                       if (Futures.unwrap(failure) instanceof TimeoutException
                           && fetches.contains(fetch)) {
                         // The node answers, so the link may be too slow for one batch within the
@@ -202,21 +208,26 @@ private static final long UNSUPPORTED_RETRY_DELAY_MS = 5_000;
             ? CompletableFuture.completedFuture(splitter.get())
             : loop.offload(WorkerPool.FOLD, splitter::get);
     loop.haltOnFailure(
-        result.thenAccept(
-            chunk -> {
-              if (context.index().addChunk(chunk)) {
-                listener.acceptChunk(chunk);
-              }
-              finishFetch(fetch);
-            }).exceptionallyCompose(failure -> {
-  if (!(Futures.unwrap(failure) instanceof UnsupportedFormatException unsupported)) {
-    return CompletableFuture.failedFuture(failure);
-  }
-  // The batches stay in the site's log, and hold its watermark until this node is upgraded.
-  LOGGER.error("Cannot split {}: {}", fetch.run(), unsupported.getMessage());
-  loop.schedule(UNSUPPORTED_RETRY_DELAY_MS, () -> finishFetch(fetch));
-  return CompletableFuture.allOf();
-}));
+        result
+            .thenAccept(
+                chunk -> {
+                  if (context.index().addChunk(chunk)) {
+                    listener.acceptChunk(chunk);
+                  }
+                  finishFetch(fetch);
+                })
+            .exceptionallyCompose(
+                failure -> {
+                  if (!(Futures.unwrap(failure)
+                      instanceof UnsupportedFormatException unsupported)) {
+                    return CompletableFuture.failedFuture(failure);
+                  }
+                  // The batches stay in the site's log, and hold its watermark until this node is
+                  // upgraded.
+                  LOGGER.error("Cannot split {}: {}", fetch.run(), unsupported.getMessage());
+                  loop.schedule(UNSUPPORTED_RETRY_DELAY_MS, () -> finishFetch(fetch));
+                  return CompletableFuture.allOf();
+                }));
   }
 
   private void finishFetch(Fetch fetch) {

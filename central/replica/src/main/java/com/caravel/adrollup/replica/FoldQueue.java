@@ -1,6 +1,5 @@
 package com.caravel.adrollup.replica;
 
-import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import com.caravel.adrollup.mirror.BatchFrames;
 import com.caravel.adrollup.mirror.BatchRun;
 import com.caravel.adrollup.mirror.Stripe;
@@ -9,6 +8,7 @@ import com.caravel.adrollup.model.batch.CorruptBatchException;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.OffsetRange;
+import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import com.caravel.adrollup.store.archive.Archive;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Lane;
@@ -154,7 +154,7 @@ final class FoldQueue {
   private static int countRows(ByteBuffer batch) {
     try {
       return Math.max(1, BatchCodec.readRowCount(batch));
-    } catch (CorruptBatchException | UnsupportedFormatException e) {
+    } catch (CorruptBatchException e) {
       return 1;
     }
   }
@@ -229,7 +229,8 @@ final class FoldQueue {
     boolean corruptBatch =
         failure != null && Futures.unwrap(failure) instanceof CorruptBatchException;
     // A batch of a later release is intact, so it is never reported as undecodable.
-    boolean unsupportedBatch = failure != null && Futures.unwrap(failure) instanceof UnsupportedFormatException;
+    boolean unsupportedBatch =
+        failure != null && Futures.unwrap(failure) instanceof UnsupportedFormatException;
     if (failure == null) {
       queued = queued.difference(coverage);
       watermarks.advanceWatermark(task.run().stream().group());

@@ -1,12 +1,18 @@
 package com.caravel.adrollup.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.caravel.adrollup.log.LogSettings;
 import com.caravel.adrollup.mirror.MirrorSettings;
+import com.caravel.adrollup.model.Checksums;
+import com.caravel.adrollup.model.batch.BatchCodec;
+import com.caravel.adrollup.model.batch.EventBatch;
+import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.store.StoreSettings;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -232,5 +238,25 @@ class MirroringTest {
     assertThat(fixture.getWatermarkMs("central-1")).isLessThanOrEqualTo(savedMs);
     assertThat(fixture.getGroupStatus("central-1").backlogBatchCount()).isEqualTo(1);
     assertThat(fixture.getGroupStatus("central-1").holdReason()).contains("cannot be decoded");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void holdsWatermarkAtBatchOfLaterReleaseWithoutReportingCorruption(int shardCount) {
+    var fixture = new ReplicationFixture(8, shardCount, Settings.DEFAULTS);
+    fixture.writeFor(1_000);
+    ByteBuffer batch = BatchCodec.encode(EventBatch.of(List.of()));
+    // The checksum is at position 4, and covers the bytes from the version at position 8.
+    batch.order(ByteOrder.LITTLE_ENDIAN).put(8, Byte.MAX_VALUE);
+    batch.putInt(4, Checksums.computeChecksum(batch.duplicate().position(8)));
+    assertThatThrownBy(() -> BatchCodec.decode(batch))
+        .isInstanceOf(UnsupportedFormatException.class);
+    fixture.simulation.await(fixture.getLog("east-1").append(batch, 1));
+    long savedMs = fixture.simulation.getTimeMs();
+    fixture.writeFor(5_000);
+    fixture.simulation.runFor(5_000);
+    assertThat(fixture.getWatermarkMs("central-1")).isLessThanOrEqualTo(savedMs);
+    assertThat(fixture.getGroupStatus("central-1").holdReason())
+        .doesNotContain("cannot be decoded", "lost", "none of the site nodes");
   }
 }

@@ -10,8 +10,11 @@ import java.util.Objects;
  */
 public record Build(String version, int supportedFeatureLevel) {
   /** This build. Maven writes the version into the jar's manifest. */
-  public static final Build CURRENT = new Build(
-      Objects.requireNonNullElse(Build.class.getPackage().getImplementationVersion(), "development"), FeatureLevel.LATEST);
+  public static final Build CURRENT =
+      new Build(
+          Objects.requireNonNullElse(
+              Build.class.getPackage().getImplementationVersion(), "development"),
+          FeatureLevel.LATEST);
 
   /** The only release whose nodes do not report their build. */
   public static final Build RELEASE_0_1 = new Build("0.1.0", FeatureLevel.RELEASE_0_1);

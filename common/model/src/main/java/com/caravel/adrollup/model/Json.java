@@ -1,8 +1,8 @@
 package com.caravel.adrollup.model;
 
-import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
@@ -24,7 +24,8 @@ public final class Json {
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .build();
 
-  private static final ObjectReader MESSAGE_READER = MAPPER.reader().without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+  private static final ObjectReader MESSAGE_READER =
+      MAPPER.reader().without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
   private Json() {}
 
@@ -56,8 +57,12 @@ public final class Json {
     return readValue(MESSAGE_READER, bytes, type);
   }
 
-  private static <T> T readValue(ObjectReader reader, ByteBuffer bytes, Class<T> type) throws IOException {
-    T value = reader.forType(type).readValue(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
+  private static <T> T readValue(ObjectReader reader, ByteBuffer bytes, Class<T> type)
+      throws IOException {
+    T value =
+        reader
+            .forType(type)
+            .readValue(bytes.array(), bytes.arrayOffset() + bytes.position(), bytes.remaining());
     if (value == null) {
       throw new IOException(
           "Expected a JSON value of type %s, but found null".formatted(type.getSimpleName()));

@@ -56,7 +56,7 @@ public record Envelope(
     ByteBuffer input = message.slice();
     try {
       byte formatVersion = input.get();
-UnsupportedFormatException.checkVersion("A message", formatVersion, FORMAT_VERSION);
+      UnsupportedFormatException.checkVersion("A message", formatVersion, FORMAT_VERSION);
       if (formatVersion != FORMAT_VERSION) {
         throw new IOException(
             "Message has formatVersion=%d, expected %d".formatted(formatVersion, FORMAT_VERSION));

@@ -1,9 +1,9 @@
 package com.caravel.adrollup.transport;
 
-import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Topology;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package com.caravel.adrollup.transport;
 
-import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import com.caravel.adrollup.model.Checksums;
 import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;

@@ -13,7 +13,8 @@ import org.slf4j.LoggerFactory;
 /** Holds a node's newest topology. A version is on disk before any component sees it. */
 public final class TopologyStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(TopologyStore.class);
-  private static final StateFile<Topology> FILE = new StateFile<>("topology", FeatureLevel.LATEST, Topology.class);
+  private static final StateFile<Topology> FILE =
+      new StateFile<>("topology", FeatureLevel.LATEST, Topology.class);
 
   private final EventLoop loop;
   private final Disk disk;
@@ -86,8 +87,8 @@ public final class TopologyStore {
             WorkerPool.DISK,
             () -> {
               // The signature may cover fields that this build does not read.
-FeatureLevel.checkSupported(published.settings());
-verifySignature(published);
+              FeatureLevel.checkSupported(published.settings());
+              verifySignature(published);
               writeTopology(disk, published);
               return published;
             })
@@ -96,7 +97,8 @@ verifySignature(published);
 
   /** The file's format version is the feature level, so that an older build refuses to start. */
   private static void writeTopology(Disk disk, Topology topology) throws IOException {
-    new StateFile<>(FILE.path(), topology.settings().get(FeatureLevel.SETTING), Topology.class).write(disk, topology);
+    new StateFile<>(FILE.path(), topology.settings().get(FeatureLevel.SETTING), Topology.class)
+        .write(disk, topology);
   }
 
   private Topology activateTopology(Topology stored) {

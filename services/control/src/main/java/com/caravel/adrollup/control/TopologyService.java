@@ -124,9 +124,12 @@ public final class TopologyService {
     }
     int currentLevel = current.settings().get(FeatureLevel.SETTING);
     int level = candidate.settings().get(FeatureLevel.SETTING);
-    if (candidate.version() > current.version() && (level < currentLevel || level > FeatureLevel.LATEST)) {
-      throw ServiceException.invalidRequest("invalid_topology",
-          "feature_level=%d is not between the current %d and the supported %d".formatted(level, currentLevel, FeatureLevel.LATEST));
+    if (candidate.version() > current.version()
+        && (level < currentLevel || level > FeatureLevel.LATEST)) {
+      throw ServiceException.invalidRequest(
+          "invalid_topology",
+          "feature_level=%d is not between the current %d and the supported %d"
+              .formatted(level, currentLevel, FeatureLevel.LATEST));
     }
     TopologyRules.checkTopology(candidate);
     environment.topologyStore().verifySignature(candidate);

@@ -1,10 +1,10 @@
 package com.caravel.adrollup.log;
 
-import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import com.caravel.adrollup.model.Checksums;
 import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -167,7 +167,8 @@ public final class LogRecord {
     }
     // An intact record of another release is not corruption: recovery must not discard it.
     if (bytes.getInt(VERSION_POSITION) != FORMAT_VERSION) {
-throw new UnsupportedFormatException("A record of stream=" + stream, bytes.getInt(VERSION_POSITION), FORMAT_VERSION);
+      throw new UnsupportedFormatException(
+          "A record of stream=" + stream, bytes.getInt(VERSION_POSITION), FORMAT_VERSION);
     }
     return bytes.getLong(INCARNATION_POSITION) == stream.incarnation()
         ? new LogRecord(bytes)

@@ -1,8 +1,8 @@
 package com.caravel.adrollup.fuzzing;
 
-import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import com.caravel.adrollup.log.LogRecord;
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import java.nio.ByteBuffer;
 import java.util.List;
 

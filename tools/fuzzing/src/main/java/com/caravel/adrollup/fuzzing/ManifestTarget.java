@@ -1,7 +1,7 @@
 package com.caravel.adrollup.fuzzing;
 
-import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import com.caravel.adrollup.store.version.Manifest;
 import java.io.IOException;
 import java.io.UncheckedIOException;

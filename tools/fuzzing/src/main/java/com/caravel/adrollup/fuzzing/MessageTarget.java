@@ -1,10 +1,10 @@
 package com.caravel.adrollup.fuzzing;
 
-import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import com.caravel.adrollup.log.Inventory;
 import com.caravel.adrollup.log.SiteLog;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.transport.Envelope;
@@ -15,8 +15,8 @@ import java.util.Map;
 import java.util.Objects;
 
 /**
- * A node message is rejected with an IOException, or its body survives a round trip. The bodies are
- * those that a site node supplies to central nodes.
+ * A node message is rejected, or its body survives a round trip. The bodies are those that a site
+ * node supplies to central nodes.
  */
 final class MessageTarget implements FuzzTarget {
   private static final Map<String, Class<?>> TYPES_BY_SUBJECT =
@@ -41,7 +41,7 @@ final class MessageTarget implements FuzzTarget {
     try {
       Envelope envelope = Envelope.decode(ByteBuffer.wrap(input));
       Class<?> type = TYPES_BY_SUBJECT.getOrDefault(envelope.subject(), Coverage.class);
-      Object body = Json.fromBytes(envelope.body(), type);
+      Object body = Json.readMessage(envelope.body(), type);
       Samples.checkEqual(body, Json.MAPPER.convertValue(body, type));
       return true;
     } catch (IOException | UnsupportedFormatException e) {

@@ -218,12 +218,17 @@ public final class SimulatedNetwork {
         return;
       }
       listener.acceptMessage(targetName, request, request);
-Receiver targetReceiver = target.receiver;
+      Receiver targetReceiver = target.receiver;
       Consumer<List<ByteBuffer>> responder =
           response -> {
             if (target.process.isAlive()) {
               transmitMessage(
-                  returnLink, response, message -> {listener.acceptMessage(nodeName, request, message); process.execute(() -> result.complete(message));});
+                  returnLink,
+                  response,
+                  message -> {
+                    listener.acceptMessage(nodeName, request, message);
+                    process.execute(() -> result.complete(message));
+                  });
             }
           };
       target.process.execute(

@@ -7,6 +7,7 @@ import com.caravel.adrollup.transport.system.JvmCommands;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -30,7 +31,21 @@ public final class CommandRunner implements AutoCloseable {
 
   private final Path directory;
 
+  private final List<String> launcher;
+
   public CommandRunner(Path directory) {
+    this(directory, LAUNCHER);
+  }
+
+  /** Creates a runner for the build whose jars are in libraryDirectory. */
+  static CommandRunner createForBuild(Path directory, Path libraryDirectory) {
+    List<String> launcher = new ArrayList<>(LAUNCHER);
+    launcher.set(launcher.indexOf("-cp") + 1, libraryDirectory.toAbsolutePath() + "/*");
+    return new CommandRunner(directory, launcher);
+  }
+
+  private CommandRunner(Path directory, List<String> launcher) {
+    this.launcher = launcher;
     this.directory = directory;
   }
 
@@ -49,7 +64,7 @@ public final class CommandRunner implements AutoCloseable {
 
   public Process startProcess(Path logFile, String... arguments) throws IOException {
     List<String> command =
-        Stream.of(LAUNCHER, List.of(arguments), List.of("--data-dir", directory.toString()))
+        Stream.of(launcher, List.of(arguments), List.of("--data-dir", directory.toString()))
             .flatMap(List::stream)
             .toList();
     return new ProcessBuilder(command)

@@ -67,8 +67,7 @@ record ClusterReader(ConnectionConfig connection) {
       Topology topology = fetchTopology(client);
       ClusterStatus cluster;
       try {
-        cluster =
-            Json.convertMessage(client.getJson("/v1/cluster/status"), ClusterStatus.class);
+        cluster = Json.convertMessage(client.getJson("/v1/cluster/status"), ClusterStatus.class);
       } catch (IOException e) {
         cluster = ClusterStatus.listMembers(topology);
       }

@@ -1,12 +1,12 @@
 package com.caravel.adrollup.cli.status;
 
-import com.caravel.adrollup.model.settings.FeatureLevel;
 import static com.caravel.adrollup.cli.status.Quantities.formatBytes;
 import static com.caravel.adrollup.cli.status.Quantities.formatDuration;
 
 import com.caravel.adrollup.cli.query.TextTable;
 import com.caravel.adrollup.log.SiteLogStatus;
 import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.settings.FeatureLevel;
 import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.replica.ReplicaStatus;
@@ -26,16 +26,22 @@ final class StatusTables {
 
   static void printStatus(ClusterView view, List<String> problems, PrintWriter output) {
     Topology topology = view.getTopology();
-int featureLevel = topology.settings().get(FeatureLevel.SETTING);
-boolean upgraded = view.getNodes().stream().map(NodeView::status).allMatch(status -> status != null && status.build().supportedFeatureLevel() > featureLevel);
+    int featureLevel = topology.settings().get(FeatureLevel.SETTING);
+    boolean upgraded =
+        view.getNodes().stream()
+            .map(NodeView::status)
+            .allMatch(
+                status -> status != null && status.build().supportedFeatureLevel() > featureLevel);
     output.printf(
         "Cluster %s, topology version %d: %d of %d nodes are ready%nFeature level %d%s%n%n",
         topology.clusterId(),
         topology.version(),
         view.getNodes().stream().filter(NodeView::isReady).count(),
         view.getNodes().size(),
-featureLevel,
-upgraded ? "; every node supports a higher one, so run 'adrollup topology raise-feature-level'" : "");
+        featureLevel,
+        upgraded
+            ? "; every node supports a higher one, so run 'adrollup topology raise-feature-level'"
+            : "");
     ArrayNode groupRows = Json.MAPPER.createArrayNode();
     topology.groups().forEach(group -> fillGroupRow(groupRows.addObject(), view, group));
     TextTable.printRows(groupRows, output);
@@ -92,7 +98,7 @@ upgraded ? "; every node supports a higher one, so run 'adrollup topology raise-
         .put(
             "stored_events",
             node.findReplica().map(ReplicaStatus::getStoredEventCount).orElse(null))
-.put("build", status == null ? UNKNOWN : status.build().version())
-.put("max_level", status == null ? null : status.build().supportedFeatureLevel());
+        .put("build", status == null ? UNKNOWN : status.build().version())
+        .put("max_level", status == null ? null : status.build().supportedFeatureLevel());
   }
 }

@@ -1,23 +1,23 @@
 package com.caravel.adrollup.cli.topology;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.Map;
-import com.caravel.adrollup.server.health.NodeStatus;
-import com.caravel.adrollup.server.health.ClusterStatus;
-import com.caravel.adrollup.model.Build;
 import com.caravel.adrollup.cli.admin.OperatorConnections;
 import com.caravel.adrollup.client.ApiClient;
 import com.caravel.adrollup.client.ApiRequest;
 import com.caravel.adrollup.control.ClusterObservation;
+import com.caravel.adrollup.model.Build;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.server.health.ClusterStatus;
+import com.caravel.adrollup.server.health.NodeStatus;
 import com.caravel.adrollup.server.setup.ClusterDirectory;
 import com.caravel.adrollup.server.topology.TopologyFeature;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Calls the topology routes of a cluster's central nodes, with the operator's keys. */
 record ControlClient(ClusterDirectory directory) {
@@ -36,8 +36,13 @@ record ControlClient(ClusterDirectory directory) {
 
   /** Returns the builds of the nodes that answer a central node. */
   Map<String, Build> fetchBuilds() throws IOException, InterruptedException {
-    ClusterStatus cluster = Json.convertMessage(Json.MAPPER.readTree(sendRequest(ApiRequest.of("GET", "/v1/cluster/status"))), ClusterStatus.class);
-    return cluster.nodes().stream().flatMap(member -> Stream.ofNullable(member.status())).collect(Collectors.toMap(NodeStatus::name, NodeStatus::build));
+    ClusterStatus cluster =
+        Json.convertMessage(
+            Json.MAPPER.readTree(sendRequest(ApiRequest.of("GET", "/v1/cluster/status"))),
+            ClusterStatus.class);
+    return cluster.nodes().stream()
+        .flatMap(member -> Stream.ofNullable(member.status()))
+        .collect(Collectors.toMap(NodeStatus::name, NodeStatus::build));
   }
 
   void publishTopology(Topology signed, boolean skipVote) throws IOException, InterruptedException {

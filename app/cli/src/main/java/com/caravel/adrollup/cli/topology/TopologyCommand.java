@@ -1,19 +1,19 @@
 package com.caravel.adrollup.cli.topology;
 
-import com.caravel.adrollup.control.change.RaiseFeatureLevel;
-import com.caravel.adrollup.model.settings.FeatureLevel;
 import com.caravel.adrollup.control.change.AddGroup;
 import com.caravel.adrollup.control.change.CancelSplit;
 import com.caravel.adrollup.control.change.DeclareGroupLost;
 import com.caravel.adrollup.control.change.DeclareIntervalLost;
 import com.caravel.adrollup.control.change.DeclareRangesLost;
 import com.caravel.adrollup.control.change.RecoverGroup;
+import com.caravel.adrollup.control.change.RaiseFeatureLevel;
 import com.caravel.adrollup.control.change.RetireGroup;
 import com.caravel.adrollup.control.change.SplitShard;
 import com.caravel.adrollup.control.change.TopologyChange;
 import com.caravel.adrollup.control.change.UpdateSettings;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.StreamId;
+import com.caravel.adrollup.model.settings.FeatureLevel;
 import com.caravel.adrollup.model.settings.ManagedSettings;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.NodeRole;
@@ -250,10 +250,15 @@ public final class TopologyCommand {
         .executeChange(new UpdateSettings(settings -> settings.withAll(changes)));
   }
 
-  @Command(name = "raise-feature-level", description = "Ends an upgrade: lets the nodes use this release's formats. It cannot be undone.")
+  @Command(
+      name = "raise-feature-level",
+      description =
+          "Ends an upgrade: lets the nodes use this release's formats. It cannot be undone.")
   void raiseFeatureLevel(@Mixin ChangeOptions options) throws IOException, InterruptedException {
     ChangeExecutor executor = options.createExecutor();
-    executor.executeChange(new RaiseFeatureLevel(FeatureLevel.LATEST, new ControlClient(executor.getDirectory()).fetchBuilds()));
+    executor.executeChange(
+        new RaiseFeatureLevel(
+            FeatureLevel.LATEST, new ControlClient(executor.getDirectory()).fetchBuilds()));
   }
 
   private static void executeAddition(

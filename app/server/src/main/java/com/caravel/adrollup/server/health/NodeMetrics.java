@@ -1,7 +1,7 @@
 package com.caravel.adrollup.server.health;
 
-import com.caravel.adrollup.model.settings.FeatureLevel;
 import com.caravel.adrollup.model.Build;
+import com.caravel.adrollup.model.settings.FeatureLevel;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.server.config.ConfigFiles;
 import com.caravel.adrollup.server.config.NodeConfig;
@@ -53,9 +53,20 @@ final class NodeMetrics implements Consumer<MetricSink> {
         "adrollup_topology_version",
         "The newest topology version that the node has stored.",
         topology.version());
-sink.addGauge("adrollup_build_info", "Always 1, labelled with the node's version.", 1, "version", Build.CURRENT.version());
-sink.addGauge("adrollup_supported_feature_level", "The highest feature level that the node's build supports.", Build.CURRENT.supportedFeatureLevel());
-sink.addGauge("adrollup_feature_level", "The feature level of the node's topology.", topology.settings().get(FeatureLevel.SETTING));
+    sink.addGauge(
+        "adrollup_build_info",
+        "Always 1, labelled with the node's version.",
+        1,
+        "version",
+        Build.CURRENT.version());
+    sink.addGauge(
+        "adrollup_supported_feature_level",
+        "The highest feature level that the node's build supports.",
+        Build.CURRENT.supportedFeatureLevel());
+    sink.addGauge(
+        "adrollup_feature_level",
+        "The feature level of the node's topology.",
+        topology.settings().get(FeatureLevel.SETTING));
     sink.addCounter(
         "adrollup_rpc_sent_bytes_total",
         "Requests and responses sent to other nodes, without framing and TLS.",

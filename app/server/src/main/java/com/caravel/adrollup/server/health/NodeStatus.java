@@ -1,11 +1,11 @@
 package com.caravel.adrollup.server.health;
 
-import java.util.Objects;
 import com.caravel.adrollup.model.Build;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.topology.NodeRole;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +18,7 @@ public record NodeStatus(
     String name,
     NodeRole role,
     int generation,
-Build build,
+    Build build,
     long topologyVersion,
     long timeMs,
     long uptimeMs,
@@ -28,13 +28,14 @@ Build build,
     long diskTotalBytes,
     Map<String, Object> sections) {
   public NodeStatus {
- build = Objects.requireNonNullElse(build, Build.RELEASE_0_1);
-}
-
+    build = Objects.requireNonNullElse(build, Build.RELEASE_0_1);
+  }
 
   /** Returns the section mapped to type, or null if the node has none of that name. */
   public <T> @Nullable T findSection(String sectionName, Class<T> type) {
     Object section = sections.get(sectionName);
-    return section == null || type.isInstance(section) ? type.cast(section) : Json.convertMessage(section, type);
+    return section == null || type.isInstance(section)
+        ? type.cast(section)
+        : Json.convertMessage(section, type);
   }
 }

@@ -48,7 +48,7 @@ final class StatusCollector {
           environment.nodeName(),
           node.getRole(),
           node.getConfig().generation(),
-Build.CURRENT,
+          Build.CURRENT,
           environment.topology().version(),
           environment.clock().getWallTimeMs(),
           environment.clock().getMonotonicMs(),

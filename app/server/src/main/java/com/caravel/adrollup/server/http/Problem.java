@@ -2,6 +2,7 @@ package com.caravel.adrollup.server.http;
 
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import com.caravel.adrollup.transport.Futures;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.IOException;
@@ -34,6 +35,11 @@ record Problem(int status, String code, String detail, long retryAfterMs) {
               error.getRetryAfterMs());
       case ClientException error -> error.getProblem();
       case UncheckedIOException error -> fromFailure(Objects.requireNonNull(error.getCause()));
+      case UnsupportedFormatException error ->
+          create(
+              HttpStatus.SERVICE_UNAVAILABLE_503,
+              "unsupported_format",
+              String.valueOf(error.getMessage()));
       case JsonProcessingException _ -> createInternalError();
       case IOException _, TimeoutException _, CancellationException _, InterruptedException _ ->
           create(

@@ -1,13 +1,11 @@
 package com.caravel.adrollup.server.replica;
 
-import java.util.stream.Stream;
-import java.nio.file.Path;
-import java.nio.file.Files;
 import com.caravel.adrollup.transport.EventLoop;
-import com.caravel.adrollup.transport.Disk;
-import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,16 +17,23 @@ final class ObsoleteFiles {
 
   /** Deletes the files in the background. After a failure, the node's next start tries again. */
   static void startDeletion(EventLoop loop, Path dataDirectory) {
-    var _ = loop.offload(WorkerPool.BACKGROUND, () -> {
-          // The marker goes first, so that release 0.1.0 never opens a partly deleted store.
-          Files.deleteIfExists(dataDirectory.resolve("home-store"));
-          Files.deleteIfExists(dataDirectory.resolve("reconciled-home"));
-          deleteTree(dataDirectory.resolve("home"));
-          return true;
-        }).exceptionally(failure -> {
-          LOGGER.warn("Cannot delete the home replica in data_dir={}", dataDirectory, failure);
-          return false;
-        });
+    var _ =
+        loop.offload(
+                WorkerPool.BACKGROUND,
+                () -> {
+                  // The marker goes first, so that release 0.1.0 never opens a partly deleted
+                  // store.
+                  Files.deleteIfExists(dataDirectory.resolve("home-store"));
+                  Files.deleteIfExists(dataDirectory.resolve("reconciled-home"));
+                  deleteTree(dataDirectory.resolve("home"));
+                  return true;
+                })
+            .exceptionally(
+                failure -> {
+                  LOGGER.warn(
+                      "Cannot delete the home replica in data_dir={}", dataDirectory, failure);
+                  return false;
+                });
   }
 
   private static void deleteTree(Path root) throws IOException {

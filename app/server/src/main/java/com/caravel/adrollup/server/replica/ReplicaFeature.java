@@ -1,6 +1,5 @@
 package com.caravel.adrollup.server.replica;
 
-import java.nio.file.Path;
 import com.caravel.adrollup.backup.storage.ObjectStorages;
 import com.caravel.adrollup.mirror.Mirror;
 import com.caravel.adrollup.mirror.MirrorSettings;
@@ -16,6 +15,7 @@ import com.caravel.adrollup.store.archive.ArchiveSettings;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;

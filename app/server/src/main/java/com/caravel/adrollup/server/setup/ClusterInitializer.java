@@ -1,7 +1,5 @@
 package com.caravel.adrollup.server.setup;
 
-import java.util.TreeSet;
-import java.util.Set;
 import com.caravel.adrollup.model.settings.FeatureLevel;
 import com.caravel.adrollup.model.settings.ManagedSettings;
 import com.caravel.adrollup.model.settings.Settings;
@@ -20,6 +18,8 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -59,10 +59,10 @@ public final class ClusterInitializer {
   public Topology initializeCluster(Topology layout, Function<NodeSpec, NodeOptions> optionsByNode)
       throws IOException {
     // Every layout has the level at which the cluster starts.
-Set<String> keys = new TreeSet<>(layout.settings().asMap().keySet());
-keys.remove(FeatureLevel.SETTING.key());
-ManagedSettings.checkAbsent(keys);
-FeatureLevel.checkSupported(layout.settings());
+    Set<String> keys = new TreeSet<>(layout.settings().asMap().keySet());
+    keys.remove(FeatureLevel.SETTING.key());
+    ManagedSettings.checkAbsent(keys);
+    FeatureLevel.checkSupported(layout.settings());
     return writeCluster(layout, layout.nodes(), optionsByNode);
   }
 

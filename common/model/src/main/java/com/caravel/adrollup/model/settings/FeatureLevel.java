@@ -1,6 +1,7 @@
 package com.caravel.adrollup.model.settings;
 
 import com.caravel.adrollup.model.error.UnsupportedFormatException;
+
 /**
  * The cluster-wide number that says which disk and wire formats nodes may write.
  *
@@ -29,10 +30,13 @@ public final class FeatureLevel {
     return settings.get(SETTING) >= level;
   }
 
-  /** Throws {@link UnsupportedFormatException} if the level in settings is above {@link #LATEST}. */
+  /**
+   * Throws {@link UnsupportedFormatException} if the level in settings is above {@link #LATEST}.
+   */
   public static void checkSupported(Settings settings) {
     int level = settings.get(SETTING);
-    UnsupportedFormatException.checkVersion("A topology with feature_level=" + level, level, LATEST);
+    UnsupportedFormatException.checkVersion(
+        "A topology with feature_level=" + level, level, LATEST);
   }
 
   /** Returns the settings of a new cluster: at {@link #LATEST}, unless settings has a level. */

@@ -33,7 +33,9 @@ final class FrameDecoder {
   private static Frame parseHeader(ByteBuffer header) throws IOException {
     short magic = header.getShort();
     byte formatVersion = header.get();
-if (magic == Frame.MAGIC) {UnsupportedFormatException.checkVersion("A frame", formatVersion, Frame.FORMAT_VERSION);}
+    if (magic == Frame.MAGIC) {
+      UnsupportedFormatException.checkVersion("A frame", formatVersion, Frame.FORMAT_VERSION);
+    }
     if (magic != Frame.MAGIC || formatVersion != Frame.FORMAT_VERSION) {
       throw new IOException(
           "Frame has magic=%04x and formatVersion=%d, expected %04x and %d"

@@ -1,9 +1,9 @@
 package com.caravel.adrollup.transport.netty;
 
-import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -62,7 +62,9 @@ class FrameTest {
               queue.addFrame(Frame.Type.PING, 0, List.of());
               ByteBuf header = Unpooled.copiedBuffer(queue.takeChunk()).setByte(position, 127);
               assertThatThrownBy(() -> new FrameDecoder().decodeNext(header))
-                  .isInstanceOf(position == 2 ? UnsupportedFormatException.class : IOException.class).hasMessageContaining(expectedMessage);
+                  .isInstanceOf(
+                      position == 2 ? UnsupportedFormatException.class : IOException.class)
+                  .hasMessageContaining(expectedMessage);
             });
   }
 }

@@ -1,11 +1,11 @@
 package com.caravel.adrollup.control.change;
 
+import com.caravel.adrollup.control.ClusterObservation;
+import com.caravel.adrollup.control.TopologyRules;
+import com.caravel.adrollup.model.Build;
+import com.caravel.adrollup.model.settings.FeatureLevel;
 import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Topology;
-import com.caravel.adrollup.control.TopologyRules;
-import com.caravel.adrollup.control.ClusterObservation;
-import com.caravel.adrollup.model.settings.FeatureLevel;
-import com.caravel.adrollup.model.Build;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +15,8 @@ import java.util.Map;
  *
  * @param buildsByNode the builds of the nodes that answered
  */
-public record RaiseFeatureLevel(int level, Map<String, Build> buildsByNode) implements TopologyChange {
+public record RaiseFeatureLevel(int level, Map<String, Build> buildsByNode)
+    implements TopologyChange {
   @Override
   public Step planStep(ClusterObservation observation) {
     Topology topology = observation.topology();
@@ -34,10 +35,12 @@ public record RaiseFeatureLevel(int level, Map<String, Build> buildsByNode) impl
     }
     if (!problems.isEmpty()) {
       throw TopologyRules.createConflict(
-          "Every node must support feature_level=%d, but %s".formatted(level, String.join(", ", problems)));
+          "Every node must support feature_level=%d, but %s"
+              .formatted(level, String.join(", ", problems)));
     }
     return new Step.Publish(
-        topology.withSettings(topology.settings().with(FeatureLevel.SETTING.key(), Integer.toString(level))),
+        topology.withSettings(
+            topology.settings().with(FeatureLevel.SETTING.key(), Integer.toString(level))),
         "Raising the feature level from %d to %d".formatted(currentLevel, level));
   }
 }

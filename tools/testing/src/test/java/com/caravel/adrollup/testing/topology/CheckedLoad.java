@@ -46,8 +46,21 @@ public final class CheckedLoad {
 
   /** Writes to the first of nodeNames that answers. */
   public void start(String... nodeNames) {
+    startWrites(nodeNames);
+    startReports();
+  }
+
+  /** Like {@link #start}, without reports. */
+  public void startWrites(String... nodeNames) {
     tasks.add(executor.submit(() -> sendBatches(List.of(nodeNames), Long.MAX_VALUE)));
+  }
+
+  public void startReports() {
     tasks.add(executor.submit(this::checkReports));
+  }
+
+  public long getSavedCount() {
+    return savedCount.get();
   }
 
   /** Stops the load, rethrows its first failure, and checks the final totals. */

@@ -1,0 +1,256 @@
+package com.caravel.adrollup.server.compatibility;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.caravel.adrollup.backup.BackupRepository;
+import com.caravel.adrollup.backup.BackupVerifier;
+import com.caravel.adrollup.backup.ClusterStorage;
+import com.caravel.adrollup.backup.Takeover;
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.model.topology.NodeSpec;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.server.Features;
+import com.caravel.adrollup.server.TestCluster;
+import com.caravel.adrollup.server.auth.AuthSettings;
+import com.caravel.adrollup.server.auth.Scope;
+import com.caravel.adrollup.server.auth.TopologySignatures;
+import com.caravel.adrollup.server.backup.NodeRestore;
+import com.caravel.adrollup.server.setup.ClusterDirectory;
+import com.caravel.adrollup.server.setup.ClusterInitializer;
+import com.caravel.adrollup.server.setup.NodeOptions;
+import com.caravel.adrollup.transport.StateFile;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.nimbusds.jose.jwk.ECKey;
+import java.io.IOException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Opens the files that release 0.1.0 wrote. The fixture's README.md derives the figures. */
+class ReleaseFixtureTest {
+  private static final Set<String> VOLATILE_PROPERTIES = Set.of("completeness", "stats");
+
+  private final Path root;
+  private final TestCluster cluster;
+  private final ClusterDirectory directory;
+  private final String storageUrl;
+
+  /** Unpacks the fixture, and gives its nodes new keys and free ports. */
+  ReleaseFixtureTest(@TempDir Path root) throws Exception {
+    this.root = root;
+    cluster = new TestCluster(root, "http", 2);
+    directory = cluster.getDirectory();
+    storageUrl = root.resolve("storage").toString();
+    extractFixture(root);
+    Topology stored =
+        new StateFile<>("topology", 1, Topology.class)
+            .decode(Files.readAllBytes(root.resolve("data/east-1/topology")));
+    TopologySignatures.verifyTopology(
+        stored, ECKey.parse(Files.readString(root.resolve("topology-public-key.jwk"))));
+    Topology layout = directory.readTopology();
+    Settings settings =
+        stored
+            .settings()
+            .withAll(
+                Map.of(
+                    "backup_url", storageUrl, "archive_url", storageUrl, "archive_after", "36500d"))
+            .with(
+                AuthSettings.TOKEN_KEYS.key(),
+                Objects.requireNonNull(
+                    layout.settings().asMap().get(AuthSettings.TOKEN_KEYS.key())));
+    directory.writeTopology(directory.signTopology(layout.withSettings(settings)));
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void opensEveryNodeAndContinuesTheStatementChain() throws Exception {
+    assertThat(root.resolve("data/central-1/home")).isNotEmptyDirectory();
+    // Without the site nodes, a discarded store cannot be rebuilt from their logs.
+    startNodes(NodeRole.CENTRAL);
+    JsonNode exchanges = Json.MAPPER.readTree(root.resolve("responses.json").toFile());
+    assertThat(exchanges).hasSize(9);
+    // The last one reads an asynchronous report, which has expired.
+    for (JsonNode exchange : exchanges.valueStream().limit(8).toList()) {
+      String path = exchange.get("path").asText();
+      JsonNode expected = exchange.get("response");
+      JsonNode actual = fetchJson(path, exchange.get("body").textValue());
+      assertContains(actual, expected, path);
+      assertThat(usesRollups(actual))
+          .as(exchange.get("body").asText())
+          .isEqualTo(usesRollups(expected));
+    }
+
+    startNodes(NodeRole.SITE);
+    assertTotals();
+    String previousId = exchanges.at("/2/response/id").asText();
+    JsonNode statement =
+        fetchJson(
+            "/v1/statements",
+            Json.MAPPER.writeValueAsString(
+                Map.of(
+                    "from",
+                    "2027-01-01",
+                    "to",
+                    "2027-01-06",
+                    "time_zone",
+                    "UTC",
+                    "previous",
+                    previousId)));
+    assertThat(sumColumn(statement.get("rows"), "cost_micros")).isEqualTo(29_833);
+    assertThat(sumColumn(statement.get("adjustments"), "cost_micros")).isEqualTo(-200);
+    assertThat(fetchJson("/v1/reconciliation", null).findValues("difference_count"))
+        .isNotEmpty()
+        .allMatch(count -> count.asInt() == 0);
+    TestCluster.waitUntil(() -> Files.notExists(root.resolve("data/central-1/home")));
+    assertThat(root.resolve("data/central-1")).isDirectoryNotContaining("glob:**/*home*");
+  }
+
+  @Test
+  void restoresTheBackups() throws Exception {
+    BackupRepository repository = BackupRepository.open(storageUrl);
+    assertThat(repository.listBackups()).hasSize(2);
+    assertThat(
+            new BackupVerifier(repository, _ -> repository.storage())
+                .verifyBackups(repository.listBackups()))
+        .isEmpty();
+    Topology previous = directory.readTopology();
+    Topology topology =
+        Takeover.startLineage(new ClusterStorage(previous), previous.getCentralNodes(), 1);
+    for (NodeSpec node : topology.getCentralNodes()) {
+      new ClusterInitializer(directory)
+          .writeNodeConfig(
+              node,
+              new NodeOptions(
+                  root.resolve("restored", node.name()),
+                  cluster.getAuditLogFile(node.name()),
+                  Map.of()));
+    }
+    directory.writeTopology(directory.signTopology(topology));
+    for (String nodeName : List.of("central-1", "central-4")) {
+      NodeRestore.restoreNode(cluster.readConfig(nodeName), repository, null);
+    }
+    cluster.startAllNodes();
+    assertTotals();
+    assertThat(fetchJson("/v1/statements", null).findValues("id")).hasSize(2);
+    assertThat(fetchJson("/v1/catalog/7", null).path("name").asText()).isEqualTo("Thé");
+  }
+
+  private void startNodes(NodeRole role) throws Exception {
+    List<String> names =
+        directory.readTopology().nodes().stream()
+            .filter(node -> node.role() == role)
+            .map(NodeSpec::name)
+            .toList();
+    for (String name : names) {
+      cluster.startNode(name, Features.ALL);
+    }
+  }
+
+  private void assertTotals() throws Exception {
+    JsonNode rows =
+        fetchJson(
+                "/v1/query",
+                Json.MAPPER.writeValueAsString(
+                    Map.of(
+                        "from",
+                        "2026-11-01",
+                        "to",
+                        "2027-01-07",
+                        "group_by",
+                        List.of("advertiser"),
+                        "min_watermark",
+                        System.currentTimeMillis())))
+            .get("rows");
+    assertThat(
+            sumColumn(rows, "impressions")
+                + sumColumn(rows, "clicks")
+                + sumColumn(rows, "conversions"))
+        .isEqualTo(970);
+    assertThat(sumColumn(rows, "cost_micros")).isEqualTo(89_500);
+    assertThat(sumColumn(rows, "revenue_micros")).isEqualTo(4_850);
+  }
+
+  /** Repeats the request while its status is 503. A null body selects GET. */
+  private JsonNode fetchJson(String path, @Nullable String body) throws Exception {
+    HttpRequest.Builder request =
+        cluster.createRequest("central-1", path, cluster.createToken(Scope.ADMIN));
+    if (body != null) {
+      request
+          .header("Content-Type", "application/json")
+          .POST(HttpRequest.BodyPublishers.ofString(body));
+    }
+    AtomicReference<String> result = new AtomicReference<>();
+    TestCluster.waitUntil(
+        () -> {
+          HttpResponse<String> response = cluster.sendRequest(request);
+          assertThat(response.statusCode()).as(response.body()).isIn(200, 503);
+          result.set(response.body());
+          return response.statusCode() == 200;
+        });
+    return Json.MAPPER.readTree(result.get());
+  }
+
+  /** Asserts that actual equals expected, apart from properties that a later release adds. */
+  private static void assertContains(JsonNode actual, JsonNode expected, String path) {
+    if (expected.isObject()) {
+      expected
+          .propertyStream()
+          .filter(property -> !VOLATILE_PROPERTIES.contains(property.getKey()))
+          .forEach(
+              property ->
+                  assertContains(
+                      actual.path(property.getKey()),
+                      property.getValue(),
+                      path + "." + property.getKey()));
+    } else if (expected.isArray()) {
+      assertThat(actual.size()).as(path).isEqualTo(expected.size());
+      for (int index = 0; index < expected.size(); index++) {
+        assertContains(actual.path(index), expected.get(index), path + "." + index);
+      }
+    } else {
+      assertThat(actual).as(path).isEqualTo(expected);
+    }
+  }
+
+  private static boolean usesRollups(JsonNode response) {
+    return response.at("/stats/rollup_rows_scanned").asLong() > 0;
+  }
+
+  private static long sumColumn(JsonNode rows, String column) {
+    return rows.findValues(column).stream().mapToLong(JsonNode::asLong).sum();
+  }
+
+  private static void extractFixture(Path root) throws IOException {
+    try (var input =
+        new ZipInputStream(
+            Objects.requireNonNull(
+                ReleaseFixtureTest.class.getResourceAsStream(
+                    "/compatibility/0.1.0/cluster.zip")))) {
+      for (ZipEntry entry = input.getNextEntry(); entry != null; entry = input.getNextEntry()) {
+        if (entry.isDirectory()) {
+          Files.createDirectories(root.resolve(entry.getName()));
+        } else {
+          Files.copy(input, root.resolve(entry.getName()));
+        }
+      }
+    }
+  }
+}

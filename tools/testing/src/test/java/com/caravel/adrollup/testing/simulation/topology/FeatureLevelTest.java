@@ -1,0 +1,113 @@
+package com.caravel.adrollup.testing.simulation.topology;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.caravel.adrollup.control.ClusterObservation;
+import com.caravel.adrollup.control.TopologyService;
+import com.caravel.adrollup.control.change.RaiseFeatureLevel;
+import com.caravel.adrollup.control.change.Step;
+import com.caravel.adrollup.model.Build;
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.error.UnsupportedFormatException;
+import com.caravel.adrollup.model.settings.FeatureLevel;
+import com.caravel.adrollup.model.settings.ManagedSettings;
+import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.simulation.Simulation;
+import com.caravel.adrollup.transport.Access;
+import com.caravel.adrollup.transport.Endpoint;
+import com.caravel.adrollup.transport.Envelope;
+import com.caravel.adrollup.transport.Lane;
+import com.caravel.adrollup.transport.Message;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.StateFile;
+import com.caravel.adrollup.transport.TopologyStore;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class FeatureLevelTest {
+  private static final Topology LEVEL_1 =
+      Simulation.createTopology(List.of("east"), 1, createSettings(1));
+
+  record OldBody(int count) {}
+
+  record NewBody(int count, String addedProperty) {}
+
+  private final Simulation simulation = new Simulation(1, LEVEL_1);
+  private final NodeEnvironment node = simulation.getMachine("central-1").start();
+
+  @Test
+  void raisesTheLevelOnlyWhenEveryNodeSupportsIt() {
+    ClusterObservation observation = simulation.await(new TopologyService(node).observeCluster());
+    Map<String, Build> builds = new TreeMap<>();
+    LEVEL_1.nodes().forEach(spec -> builds.put(spec.name(), Build.CURRENT));
+    Step.Publish step = (Step.Publish) new RaiseFeatureLevel(2, builds).planStep(observation);
+    assertThat(step.successor().settings().get(FeatureLevel.SETTING)).isEqualTo(2);
+
+    builds.put("east-1", Build.RELEASE_0_1);
+    builds.remove("east-2");
+    assertThatThrownBy(() -> new RaiseFeatureLevel(2, builds).planStep(observation))
+        .hasMessageContaining("east-1 runs 0.1.0, east-2 does not answer");
+    assertThatThrownBy(() -> ManagedSettings.checkAbsent(Set.of("feature_level")))
+        .hasMessageContaining("raise-feature-level");
+  }
+
+  @Test
+  void refusesAnUnsupportedOrLowerLevel() {
+    Topology unsupported = LEVEL_1.withSettings(createSettings(FeatureLevel.LATEST + 1));
+    assertThatThrownBy(() -> TopologyStore.open(node.loop(), node.disk(), unsupported))
+        .isInstanceOf(UnsupportedFormatException.class);
+    assertThatThrownBy(() -> simulation.await(node.topologyStore().install(unsupported)))
+        .hasMessageContaining("Upgrade this node");
+
+    Topology raised =
+        simulation.await(node.topologyStore().install(LEVEL_1.withSettings(createSettings(2))));
+    assertThatThrownBy(
+            () ->
+                simulation.await(
+                    new TopologyService(node)
+                        .publishTopology(raised.withSettings(createSettings(1)), true)))
+        .hasMessageContaining("feature_level=1 is not between");
+    // A reader of format version 1, such as release 0.1.0, no longer opens the data directory.
+    assertThatThrownBy(() -> new StateFile<>("topology", 1, Topology.class).read(node.disk()))
+        .isInstanceOf(UnsupportedFormatException.class);
+  }
+
+  @Test
+  void ignoresUnknownPropertiesInMessagesOnly() {
+    NewBody body = new NewBody(3, "added");
+    node.rpc()
+        .register(
+            new Endpoint<>("test", OldBody.class, NewBody.class, Access.CENTRAL),
+            (_, request) ->
+                CompletableFuture.completedFuture(
+                    Message.of(new NewBody(request.body().count() + 1, "added"))));
+    var response =
+        simulation
+            .getMachine("central-2")
+            .start()
+            .rpc()
+            .call(
+                "central-1",
+                Lane.CONTROL,
+                new Endpoint<>("test", NewBody.class, OldBody.class, Access.CENTRAL),
+                Message.of(body),
+                1_000);
+    assertThat(simulation.await(response).body()).isEqualTo(new OldBody(4));
+    assertThatThrownBy(() -> Json.fromBytes(ByteBuffer.wrap(Json.toBytes(body)), OldBody.class))
+        .isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> Envelope.decode(ByteBuffer.wrap(new byte[] {2})))
+        .isInstanceOf(UnsupportedFormatException.class);
+  }
+
+  private static Settings createSettings(int level) {
+    return Settings.DEFAULTS.with(FeatureLevel.SETTING.key(), Integer.toString(level));
+  }
+}
