@@ -12,7 +12,6 @@ import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.store.StoreSettings;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -247,7 +246,7 @@ class MirroringTest {
     fixture.writeFor(1_000);
     ByteBuffer batch = BatchCodec.encode(EventBatch.of(List.of()));
     // The checksum is at position 4, and covers the bytes from the version at position 8.
-    batch.order(ByteOrder.LITTLE_ENDIAN).put(8, Byte.MAX_VALUE);
+    batch.put(8, Byte.MAX_VALUE);
     batch.putInt(4, Checksums.computeChecksum(batch.duplicate().position(8)));
     assertThatThrownBy(() -> BatchCodec.decode(batch))
         .isInstanceOf(UnsupportedFormatException.class);

@@ -1,7 +1,6 @@
 package com.caravel.adrollup.control;
 
 import com.caravel.adrollup.log.Inventory;
-import com.caravel.adrollup.model.settings.FeatureLevel;
 import com.caravel.adrollup.log.LogClient;
 import com.caravel.adrollup.log.LogProtocol;
 import com.caravel.adrollup.mirror.CoverageDelta;
@@ -10,6 +9,7 @@ import com.caravel.adrollup.mirror.MirrorSettings;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.settings.FeatureLevel;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.replica.ReplicaProtocol;

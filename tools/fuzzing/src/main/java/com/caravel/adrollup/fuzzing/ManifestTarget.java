@@ -13,7 +13,7 @@ final class ManifestTarget implements FuzzTarget {
   public List<byte[]> createSeeds() {
     try {
       return List.of(Samples.createStore().disk().readAll(Manifest.FILE.path()));
-    } catch (IOException | UnsupportedFormatException e) {
+    } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }

@@ -5,6 +5,7 @@ import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.PartialResultCodec;
 import com.caravel.adrollup.engine.result.SumColumn;
 import com.caravel.adrollup.model.Checksums;
+import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import com.caravel.adrollup.model.query.Metric;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -34,7 +35,7 @@ final class PartialResultTarget implements FuzzTarget {
     PartialResult result;
     try {
       result = PartialResultCodec.decodeResult(ByteBuffer.wrap(input));
-    } catch (IllegalArgumentException e) {
+    } catch (IllegalArgumentException | UnsupportedFormatException e) {
       return false;
     }
     ByteBuffer encoded = PartialResultCodec.encodeResult(result);

@@ -58,6 +58,7 @@ class UpgradeIT {
       for (String nodeName : List.of("east-1", "east-2", "east-3")) {
         restartNode(nodeName, newBuild);
       }
+      assertOldBuildRefusesToStart("central-3");
       // The old nodes of the other site must read a topology that the new build wrote.
       assertThat(newBuild.runSuccessfully("topology", "set", "max_lag=45s"))
           .doesNotContain("except");

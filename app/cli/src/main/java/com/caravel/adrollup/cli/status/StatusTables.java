@@ -99,6 +99,7 @@ final class StatusTables {
             "stored_events",
             node.findReplica().map(ReplicaStatus::getStoredEventCount).orElse(null))
         .put("build", status == null ? UNKNOWN : status.build().version())
-        .put("max_level", status == null ? null : status.build().supportedFeatureLevel());
+        .put("max_level", status == null ? null : status.build().supportedFeatureLevel())
+        .put("zone_rules", status == null ? null : status.findSection("zone_rules", String.class));
   }
 }

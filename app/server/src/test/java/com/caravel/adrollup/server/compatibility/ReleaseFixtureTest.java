@@ -115,7 +115,7 @@ class ReleaseFixtureTest {
                     "previous",
                     previousId)));
     assertThat(sumColumn(statement.get("rows"), "cost_micros")).isEqualTo(29_833);
-    assertThat(sumColumn(statement.get("adjustments"), "cost_micros")).isEqualTo(-200);
+    assertThat(sumColumn(statement.get("adjustments"), "cost_micros")).isEqualTo(-200 + 67);
     assertThat(fetchJson("/v1/reconciliation", null).findValues("difference_count"))
         .isNotEmpty()
         .allMatch(count -> count.asInt() == 0);

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.engine.result;
 
 import com.caravel.adrollup.model.Checksums;
+import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import com.caravel.adrollup.model.query.Metric;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -81,9 +82,11 @@ public final class PartialResultCodec {
               .formatted(source.remaining(), FIXED_BYTES));
     }
     checkField("magic", MAGIC, source.getInt());
-    checkField("version", VERSION, source.get());
+    byte version = source.get();
     int checksumOffset = source.limit() - Integer.BYTES;
     checkField("checksum", computeChecksum(source, checksumOffset), source.getInt(checksumOffset));
+    UnsupportedFormatException.checkVersion("A partial result", version, VERSION);
+    checkField("version", VERSION, version);
     try {
       return readColumns(source.limit(checksumOffset));
     } catch (BufferUnderflowException | IndexOutOfBoundsException e) {

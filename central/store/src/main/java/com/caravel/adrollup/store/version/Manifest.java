@@ -21,8 +21,14 @@ import org.jspecify.annotations.Nullable;
 public record Manifest(
     Progress progress, List<FileEntry> dictionaries, List<PartitionEntry> partitions) {
   static final String FILE_NAME = "manifest";
+
+  /**
+   * Version 2 has the JSON of version 1, but can name files that 0.1.0 would discard as corrupt.
+   */
+  private static final int FORMAT_VERSION = 2;
+
   public static final StateFile<Manifest> FILE =
-      new StateFile<>(StoreDirectory.getPath(FILE_NAME), 1, Manifest.class);
+      new StateFile<>(StoreDirectory.getPath(FILE_NAME), FORMAT_VERSION, Manifest.class);
 
   /** The files of a {@link Partition}; dictionaryIndex is a position in the manifest's list. */
   public record PartitionEntry(

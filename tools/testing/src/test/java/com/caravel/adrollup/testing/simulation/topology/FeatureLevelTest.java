@@ -7,6 +7,7 @@ import com.caravel.adrollup.control.ClusterObservation;
 import com.caravel.adrollup.control.TopologyService;
 import com.caravel.adrollup.control.change.RaiseFeatureLevel;
 import com.caravel.adrollup.control.change.Step;
+import com.caravel.adrollup.mirror.DiskRegistry;
 import com.caravel.adrollup.model.Build;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.error.UnsupportedFormatException;
@@ -45,7 +46,8 @@ class FeatureLevelTest {
 
   @Test
   void raisesTheLevelOnlyWhenEveryNodeSupportsIt() {
-    ClusterObservation observation = simulation.await(new TopologyService(node).observeCluster());
+    ClusterObservation observation =
+        simulation.await(new TopologyService(node, new DiskRegistry(node)).observeCluster());
     Map<String, Build> builds = new TreeMap<>();
     LEVEL_1.nodes().forEach(spec -> builds.put(spec.name(), Build.CURRENT));
     Step.Publish step = (Step.Publish) new RaiseFeatureLevel(2, builds).planStep(observation);
@@ -72,7 +74,7 @@ class FeatureLevelTest {
     assertThatThrownBy(
             () ->
                 simulation.await(
-                    new TopologyService(node)
+                    new TopologyService(node, new DiskRegistry(node))
                         .publishTopology(raised.withSettings(createSettings(1)), true)))
         .hasMessageContaining("feature_level=1 is not between");
     // A reader of format version 1, such as release 0.1.0, no longer opens the data directory.
