@@ -226,3 +226,14 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "No reconciliation has completed for hours"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'adrollup_clock_timestamp_seconds{instance="exact"}', values: 0+60x10}
+      - {series: 'adrollup_clock_timestamp_seconds{instance="fast"}', values: 3+60x10}
+    alert_rule_test:
+      - alertname: ClockSkew
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: fast}
+            exp_annotations: {summary: "The clock of fast is wrong"}

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.mirror;
 
+import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.log.Inventory;
 import com.caravel.adrollup.log.LogClient;
 import com.caravel.adrollup.model.coverage.Coverage;
@@ -111,12 +112,14 @@ final class InventoryPoller {
     return getInventories().values().stream().map(part).reduce(Coverage.EMPTY, Coverage::union);
   }
 
-  @Nullable Checkpoint getCheckpoint() {
+  /** Returns the latest checkpoint, after discarding one that was made while the clocks were ahead. */
+@Nullable Checkpoint getCheckpoint() {
+if (checkpoint != null && CommonSettings.isInFuture(checkpoint.timeMs(), environment.clock().getWallTimeMs())) { checkpoint = null; }
     return checkpoint;
   }
 
   boolean hasCheckpointWithin(long ageMs) {
-    return checkpoint != null && getNowMs() - checkpointCreatedMs <= ageMs;
+    return getCheckpoint() != null && getNowMs() - checkpointCreatedMs <= ageMs;
   }
 
   /** Returns the latency of the first response of the latest answered round. */

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.replica;
 
+import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.mirror.Checkpoint;
 import com.caravel.adrollup.model.coverage.Coverage;
 import java.util.Comparator;
@@ -28,7 +29,9 @@ final class PendingCheckpoints {
     }
   }
 
-  /** Returns the time of the newest checkpoint that coverage contains, and drops those up to it. */
+  void removeFutureCheckpoints(long nowMs) { coveragesByTimeMs.keySet().removeIf(timeMs -> CommonSettings.isInFuture(timeMs, nowMs)); }
+
+/** Returns the time of the newest checkpoint that coverage contains, and drops those up to it. */
   @Nullable Long takeNewestContained(Coverage coverage) {
     for (var entry : coveragesByTimeMs.descendingMap().entrySet()) {
       if (coverage.containsAll(entry.getValue())) {

@@ -99,7 +99,7 @@ final class ReplicaNode {
                         context, watermarks, nodeName, shard.replicas().contains(nodeName))));
   }
 
-  private void runMaintenance() {
+  private void runMaintenance() { watermarks.discardFutureTimes();
     peersByNode.values().forEach(peer -> peer.runMaintenance(this::updateRecovery));
     subscriptionsByGroup.values().forEach(GroupSubscription::runMaintenance);
     snapshotServer.runMaintenance();

@@ -1,5 +1,7 @@
 package com.caravel.adrollup.replica;
 
+import java.util.concurrent.CompletableFuture;
+import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.mirror.Checkpoint;
 import com.caravel.adrollup.model.coverage.Coverage;
 import java.util.List;
@@ -12,21 +14,28 @@ final class WatermarkTracker {
   private final ReplicaContext context;
   private final NavigableMap<String, PendingCheckpoints> pendingByGroup = new TreeMap<>();
 
-  WatermarkTracker(ReplicaContext context) {
+  private CompletableFuture<?> lastDiscard = CompletableFuture.allOf();
+
+WatermarkTracker(ReplicaContext context) {
     this.context = context;
   }
 
   /** Stores checkpoint for later calls of {@link #advanceWatermarks}. */
   void addCheckpoint(String group, Checkpoint checkpoint) {
-    if (checkpoint.timeMs()
-        > context.store().getWatermarksMs().getOrDefault(group, Long.MIN_VALUE)) {
+    if (!CommonSettings.isInFuture(checkpoint.timeMs(), getWallTimeMs()) && checkpoint.timeMs() > context.store().getWatermarksMs().getOrDefault(group, Long.MIN_VALUE)) {
       pendingByGroup
           .computeIfAbsent(group, _ -> new PendingCheckpoints())
           .addCheckpoint(checkpoint);
     }
   }
 
-  void advanceWatermarks() {
+  /** Forgets the checkpoints and watermarks that were made while the clocks were ahead. */
+void discardFutureTimes() {
+pendingByGroup.values().forEach(pending -> pending.removeFutureCheckpoints(getWallTimeMs()));
+if (lastDiscard.isDone()) { lastDiscard = context.store().discardFutureWatermarks(); }
+}
+
+void advanceWatermarks() {
     advanceGroups(pendingByGroup);
   }
 
@@ -54,4 +63,6 @@ final class WatermarkTracker {
       var _ = context.store().fold(List.of(), Coverage.EMPTY, watermarksMs);
     }
   }
+
+private long getWallTimeMs() { return context.environment().clock().getWallTimeMs(); }
 }

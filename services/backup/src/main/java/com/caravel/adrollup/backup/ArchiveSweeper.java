@@ -1,5 +1,6 @@
 package com.caravel.adrollup.backup;
 
+import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.store.archive.ArchiveId;
 import com.caravel.adrollup.store.archive.ArchiveRepository;
 import com.caravel.adrollup.store.archive.ArchiveSettings;
@@ -98,6 +99,8 @@ final class ArchiveSweeper {
   private List<ArchiveId> updateMarks(
       Set<ArchiveId> ids, NodeReferences references, long nowMs, long delayMs) {
     marks.keySet().retainAll(ids);
+// Replicas have discarded such a watermark, because the clocks were ahead.
+marks.values().removeIf(mark -> references.minWatermarkMs() > 0 && CommonSettings.isInFuture(mark.watermarkMs(), references.maxWatermarkMs()));
     List<ArchiveId> expiredIds = new ArrayList<>();
     for (ArchiveId id : ids) {
       // One sweep can miss a reference that moves between two nodes meanwhile. Watermarks advance

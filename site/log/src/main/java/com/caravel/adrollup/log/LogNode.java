@@ -56,7 +56,7 @@ final class LogNode {
   LogNode(
       NodeEnvironment environment,
       StreamId stream,
-      RecoveredState recovered,
+      GroupClock clock, RecoveredState recovered,
       Runnable statusListener) {
     this.environment = environment;
     this.stream = stream;

@@ -23,7 +23,7 @@ final class PeerSynchronizer {
 
   /** The parts of the log that both synchronizers of a node share. */
   record Context(
-      NodeEnvironment environment,
+      NodeEnvironment environment, GroupClock clock,
       LogClient client,
       LogStore store,
       ReleaseStore releases,

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.log;
 
+import com.caravel.adrollup.log.ClockReading.Agreement;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.transport.Disk;
@@ -24,12 +25,13 @@ final class ReleaseStore {
       new StateFile<>(Segment.DIRECTORY + "/releases", 1, ReleaseState.class);
 
   private final NodeEnvironment environment;
-  private final SerialExecutor executor;
+  private final GroupClock clock;
+private final SerialExecutor executor;
   private ReleaseState durableState;
   private ReleaseState latestState;
   private @Nullable CompletableFuture<Void> nextWrite;
 
-  ReleaseStore(NodeEnvironment environment, ReleaseState state) {
+  ReleaseStore(NodeEnvironment environment, GroupClock clock, ReleaseState state) { this.clock = clock;
     this.environment = environment;
     this.executor = new SerialExecutor(environment.loop());
     this.durableState = state;
@@ -54,9 +56,8 @@ final class ReleaseStore {
     return durableState.released();
   }
 
-  Coverage getExpired() {
-    return durableState.getExpired(
-        environment.clock().getWallTimeMs(),
+  /** Returns the batches whose retention has ended. No window expires by one clock alone. */
+Coverage getExpired() { ClockReading time = clock.readClock(); return durableState.getExpired(time.agreement() == Agreement.UNCONFIRMED ? 0 : time.groupTimeMs(),
         environment.settings().getMillis(LogSettings.RETENTION));
   }
 
@@ -67,7 +68,7 @@ final class ReleaseStore {
         released,
         latestState.released().containsAll(released)
             ? times
-            : new OutageTimes(environment.clock().getWallTimeMs(), times.extendedUntilMs()));
+            : new OutageTimes(clock.readClock().groupTimeMs(), times.extendedUntilMs()));
   }
 
   /** Adds what a peer knows. */
@@ -81,7 +82,7 @@ final class ReleaseStore {
             ? own.lastReleaseMs()
             : Math.min(
                 Math.max(own.lastReleaseMs(), peer.lastReleaseMs()),
-                environment.clock().getWallTimeMs());
+                clock.readClock().groupTimeMs());
     return updateState(
         inventory.released(),
         new OutageTimes(lastReleaseMs, Math.max(own.extendedUntilMs(), peer.extendedUntilMs())));
@@ -102,13 +103,11 @@ final class ReleaseStore {
   }
 
   private CompletableFuture<Void> updateState(Coverage released, OutageTimes times) {
-    latestState =
-        latestState
-            .withReleased(
-                released,
-                environment.clock().getWallTimeMs(),
-                environment.settings().getMillis(LogSettings.RETENTION))
-            .withOutageTimes(times);
+    ClockReading time = clock.readClock();
+boolean timeConfirmed = time.agreement() != Agreement.UNCONFIRMED;
+long retentionMs = environment.settings().getMillis(LogSettings.RETENTION);
+latestState = latestState.withReleased(released, time.groupTimeMs(), timeConfirmed, retentionMs).withOutageTimes(times);
+if (time.agreement() == Agreement.UNANIMOUS) { latestState = latestState.correctFutureTimes(time.groupTimeMs(), retentionMs); }
     if (latestState.equals(durableState)) {
       return CompletableFuture.allOf();
     }

@@ -29,6 +29,7 @@ public final class SiteLog {
 
   private final NodeEnvironment environment;
   private final StreamId stream;
+private final GroupClock clock;
   private final AcknowledgedRuns acknowledgedRuns = new AcknowledgedRuns();
   private final AtomicLong pendingBytes = new AtomicLong();
   private final AtomicLong refusedBatchCount = new AtomicLong();
@@ -37,6 +38,7 @@ public final class SiteLog {
 
   public SiteLog(NodeEnvironment environment) {
     this.environment = environment;
+this.clock = new GroupClock(environment.clock());
     String nodeName = environment.nodeName();
     this.stream =
         new StreamId(
@@ -57,7 +59,7 @@ public final class SiteLog {
             .thenComposeAsync(
                 recovered -> {
                   LogNode recoveredNode =
-                      new LogNode(environment, stream, recovered, this::publishStatus);
+                      new LogNode(environment, stream, clock, recovered, this::publishStatus);
                   return recoveredNode
                       .start()
                       .thenRun(
@@ -120,7 +122,10 @@ public final class SiteLog {
     return stream;
   }
 
-  /** Returns the latest status. Thread-safe. */
+  /** Reads the wall clock, and compares it with the peers' clocks. Thread-safe. */
+public ClockReading readClock() { return clock.readClock(); }
+
+/** Returns the latest status. Thread-safe. */
   public SiteLogStatus getStatus() {
     return status;
   }

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.server.events;
 
+import com.caravel.adrollup.log.ClockReading;
 import com.caravel.adrollup.ingest.EventRules;
 import com.caravel.adrollup.ingest.IngestParser;
 import com.caravel.adrollup.ingest.IngestRequest;
@@ -57,7 +58,9 @@ final class EventsHandler implements RouteHandler {
     senderMetrics.recordTokenUse(exchange.getPrincipal());
     boolean isBackfill = exchange.getPrincipal().hasScope(Scope.BACKFILL);
     long floorMs = environment.settings().get(RetentionSettings.INGEST_FLOOR);
-    IngestResult result = parseBody(exchange, parseHeaders(exchange, isBackfill));
+    ClockReading time = log.readClock();
+IngestResult result = parseBody(exchange, parseHeaders(exchange, isBackfill, time.wallTimeMs()));
+ClockCheck.checkClock(environment.nodeName(), time, result.rejectedCountsByCode().keySet());
     if (isBackfill) {
       exchange.addAuditDetail("backfill_events", result.acceptedCount());
       if (!result.reasons().isEmpty()) {
@@ -133,14 +136,14 @@ final class EventsHandler implements RouteHandler {
     }
   }
 
-  private IngestRequest parseHeaders(Exchange exchange, boolean isBackfill) {
+  private IngestRequest parseHeaders(Exchange exchange, boolean isBackfill, long nowMs) {
     exchange.checkQueryParameters(ReadOptions.PARAMETER_NAMES.toArray(String[]::new));
     Settings settings = environment.settings();
     return IngestRequest.fromHeaders(
         exchange.getHeader("Content-Type"),
         exchange.getHeader("Content-Encoding"),
         ReadOptions.fromParameters(name -> getParameter(exchange, name, isBackfill)),
-        EventRules.create(settings, isBackfill, environment.clock().getWallTimeMs()),
+        EventRules.create(settings, isBackfill, nowMs),
         settings);
   }
 

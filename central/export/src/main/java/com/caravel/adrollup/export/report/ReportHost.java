@@ -1,5 +1,6 @@
 package com.caravel.adrollup.export.report;
 
+import com.caravel.adrollup.export.ExportSettings;
 import com.caravel.adrollup.engine.result.PartialResultCodec;
 import com.caravel.adrollup.export.report.ReportProtocol.BlockRequest;
 import com.caravel.adrollup.export.report.ReportProtocol.Lookup;
@@ -146,7 +147,8 @@ final class ReportHost {
     environment
         .loop()
         .schedule(
-            Math.max(0, descriptor.expiresAtMs() - environment.clock().getWallTimeMs()),
+            // The upper limit applies to a report that was submitted while a clock was ahead.
+Math.clamp(descriptor.expiresAtMs() - environment.clock().getWallTimeMs(), 0, environment.settings().getMillis(ExportSettings.REPORT_RETENTION)),
             () -> {
               reportsById.remove(descriptor.id());
               report.discardRun();

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.query.result;
 
+import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.topology.SiteGroup;
 import java.util.Map;
 
@@ -13,7 +14,8 @@ public record SnapshotWatermarks(long pinnedAtMs, Map<String, Long> watermarkMsB
   /** Stands for a site group that has no watermark; it is earlier than every time. */
   public static final long NO_WATERMARK = Long.MIN_VALUE;
 
-  public long getWatermarkMs(SiteGroup group) {
-    return watermarkMsByGroup.getOrDefault(group.name(), NO_WATERMARK);
+  /** Ignores a watermark from the future, which the replica is about to discard. */
+public long getWatermarkMs(SiteGroup group) { long watermarkMs = watermarkMsByGroup.getOrDefault(group.name(), NO_WATERMARK);
+return CommonSettings.isInFuture(watermarkMs, pinnedAtMs) ? NO_WATERMARK : watermarkMs;
   }
 }

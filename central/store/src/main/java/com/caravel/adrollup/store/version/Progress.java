@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.version;
 
+import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.store.Retention;
 import java.util.Collections;
@@ -23,4 +24,9 @@ public record Progress(Coverage coverage, Map<String, Long> watermarksMs, Retent
     other.watermarksMs.forEach((group, timeMs) -> result.merge(group, timeMs, Math::max));
     return new Progress(coverage.union(other.coverage), result, retention.union(other.retention));
   }
+
+/** Returns a copy without the watermarks that are in the future at the wall time nowMs. */
+public Progress removeFutureWatermarks(long nowMs) {
+Map<String, Long> result = new TreeMap<>(watermarksMs);
+return result.values().removeIf(timeMs -> CommonSettings.isInFuture(timeMs, nowMs)) ? new Progress(coverage, result, retention) : this; }
 }

@@ -51,4 +51,6 @@ public record StoreView(
   public StoreView addFold(MemtableView newActive, Progress addedProgress) {
     return new StoreView(version, flushing, newActive, progress.union(addedProgress));
   }
+
+public StoreView withProgress(Progress newProgress) { return new StoreView(version, flushing, active, newProgress, conflictLog); }
 }

@@ -75,6 +75,7 @@ public final class SimulationRun {
   private final IngestClient ingestClient;
   private final QueryClient queryClient;
   private final FaultInjector injector;
+private final ReplicaChecker replicaChecker;
 
   /** Creates the cluster and starts its nodes. */
   public SimulationRun(long seed, Topology topology) {
@@ -88,7 +89,7 @@ public final class SimulationRun {
             node -> {
               var _ = ingestClient.sendNewBatch(node);
             });
-    ReplicaChecker replicaChecker = new ReplicaChecker(cluster, history);
+    replicaChecker = new ReplicaChecker(cluster, history);
     cluster.addTaskListener(replicaChecker::checkNode);
     cluster.addTaskListener(
         new SiteChecker(cluster, history, replicaChecker::checkRelease)::checkNode);
@@ -148,7 +149,9 @@ public final class SimulationRun {
     return cluster;
   }
 
-  public History getHistory() {
+  public ReplicaChecker getReplicaChecker() { return replicaChecker; }
+
+public History getHistory() {
     return history;
   }
 

@@ -30,7 +30,11 @@ enum Mutation {
   SEGMENT_FSYNC("store.file.DataFileWriter", "finishFile", "sync", (code, _) -> code.pop()),
   /** A replica reports what it has on disk, whether or not a peer has it too. */
   RELEASE_RULE("replica.ReleaseReporter", "lambda$handle", "intersection", (code, _) -> code.pop()),
-  /** A fold ignores the copies of an event that have been flushed. */
+  /** A replica keeps the watermarks from a corrected clock jump. */
+FUTURE_WATERMARK("replica.ReplicaNode", "runMaintenance", "discardFutureTimes", (code, _) -> code.pop()),
+/** A mirror keeps its checkpoint from a corrected clock jump. */
+FUTURE_CHECKPOINT("mirror.InventoryPoller", "getCheckpoint", "isInFuture", (code, _) -> code.pop2().pop2().iconst_0()),
+/** A fold ignores the copies of an event that have been flushed. */
   DEDUPLICATION(
       "store.fold.PreparedChunk",
       "addStoredCopies",

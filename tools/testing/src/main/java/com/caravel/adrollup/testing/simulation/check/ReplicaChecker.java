@@ -40,13 +40,16 @@ public final class ReplicaChecker {
   // For each hash range, what two of its replicas have had on disk at the same time.
   private final Map<HashRange, Coverage> replicatedByRange = new HashMap<>();
   private int foldCount;
+private boolean watermarkCheckEnabled = true;
 
   public ReplicaChecker(SimulatedCluster cluster, History history) {
     this.cluster = cluster;
     this.history = history;
   }
 
-  public void checkNode(SimulatedNode node) {
+  public void setWatermarkCheckEnabled(boolean enabled) { watermarkCheckEnabled = enabled; }
+
+public void checkNode(SimulatedNode node) {
     ShardStore store = node.getStore();
     if (store == null) {
       return;
@@ -108,7 +111,8 @@ public final class ReplicaChecker {
 
   private void checkWatermarks(
       SimulatedNode node, Coverage coverage, Map<String, Long> watermarksMs) {
-    watermarksMs.forEach(
+    if (!watermarkCheckEnabled) { return; }
+watermarksMs.forEach(
         (group, watermarkMs) -> {
           Coverage missing =
               history
