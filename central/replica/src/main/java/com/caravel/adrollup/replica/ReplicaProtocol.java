@@ -13,13 +13,16 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The operations between replicas. Only {@link #GET_STATE} is meant for other modules. */
+/** The operations between replicas. The public ones are also for other modules. */
 public final class ReplicaProtocol {
   /** Fails with {@code replica_corrupt} if the replica's coverage cannot be trusted. */
   public static final Endpoint<StateRequest, StateResponse> GET_STATE =
       new Endpoint<>("replica.get_state", StateRequest.class, StateResponse.class, Access.CENTRAL);
 
-  static final Endpoint<OpenRowsRequest, OpenRowsResponse> OPEN_ROWS =
+  /** The backup service of the replica's node serves this. */
+public static final Endpoint<Empty, BackupState> GET_BACKUP = new Endpoint<>("replica.get_backup", Empty.class, BackupState.class, Access.CENTRAL);
+
+static final Endpoint<OpenRowsRequest, OpenRowsResponse> OPEN_ROWS =
       new Endpoint<>(
           "replica.open_rows", OpenRowsRequest.class, OpenRowsResponse.class, Access.CENTRAL);
 
@@ -97,4 +100,7 @@ public final class ReplicaProtocol {
   record ReadRowsRequest(long sessionId, long pageIndex) {}
 
   record ReadFileRequest(long sessionId, String name, long offset) {}
+
+/** The batches in the backup at url from which the replica's shard can be restored. */
+public record BackupState(String url, Coverage coverage) { public static final BackupState NONE = new BackupState("", Coverage.EMPTY); }
 }

@@ -1,5 +1,9 @@
 package com.caravel.adrollup.backup;
 
+import com.caravel.adrollup.model.topology.Topology;
+import java.util.concurrent.CompletableFuture;
+import com.caravel.adrollup.replica.ReplicaProtocol.BackupState;
+import com.caravel.adrollup.replica.ReplicaProtocol;
 import com.caravel.adrollup.log.LogProtocol;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.coverage.Coverage;
@@ -40,11 +44,13 @@ public final class BackupService implements AutoCloseable {
   // Keeps a series of statements from displacing all older backups.
   private static final int MAX_BACKUPS_PER_INTERVAL = 12;
   private static final long REPORT_TIMEOUT_MS = 10_000;
+private static final long CHANGE_POLL_INTERVAL_MS = 2_000;
 
   private final NodeEnvironment environment;
   private final Replica replica;
   private final DocumentStore documents;
   private final Shard shard;
+private final ChangeDemand demand;
   private final Semaphore wakeups = new Semaphore(0);
   private final AtomicLong requestCount = new AtomicLong();
   private final Thread thread;
@@ -53,6 +59,7 @@ public final class BackupService implements AutoCloseable {
 
   // Only the background thread writes these. It writes completedRequest last.
   private volatile @Nullable BackupManifest newest;
+private volatile BackupState restorable = BackupState.NONE;
   private final AtomicLong uploadedBytes = new AtomicLong();
   private volatile @Nullable String error;
   private volatile @Nullable String requestError;
@@ -80,11 +87,13 @@ public final class BackupService implements AutoCloseable {
     this.replica = replica;
     this.documents = documents;
     shard = environment.topology().getShardOfNode(environment.nodeName());
-    startMonotonicMs = environment.clock().getMonotonicMs();
+    demand = new ChangeDemand(shard);
+startMonotonicMs = environment.clock().getMonotonicMs();
     thread = Thread.ofPlatform().daemon().name("backup").unstarted(this::runSchedule);
   }
 
   public void start() {
+environment.rpc().register(ReplicaProtocol.GET_BACKUP, (_, _) -> CompletableFuture.completedFuture(Message.of(restorable)));
     environment.topologyStore().addListener(_ -> wakeups.release());
     thread.start();
   }
@@ -131,7 +140,7 @@ public final class BackupService implements AutoCloseable {
         }
         var _ =
             wakeups.tryAcquire(
-                BackupSettings.getPollIntervalMs(environment.settings()), TimeUnit.MILLISECONDS);
+                getPollIntervalMs(), TimeUnit.MILLISECONDS);
         wakeups.drainPermits();
       }
     } catch (InterruptedException e) {
@@ -155,6 +164,7 @@ public final class BackupService implements AutoCloseable {
       }
       error = null;
     } catch (IOException | RuntimeException e) {
+restorable = BackupState.NONE;
       error = e.getClass() == IOException.class ? String.valueOf(e.getMessage()) : e.toString();
       LOGGER.warn("The backup of shard={} failed, and will be repeated: {}", shard.id(), error);
     }
@@ -167,16 +177,19 @@ public final class BackupService implements AutoCloseable {
   private void updateBackups(ClusterStorage storage, BackupRepository repository, boolean requested)
       throws IOException, InterruptedException {
     var author = new BackupId.Author(storage.getLineage(), environment.nodeName());
-    if (requested || (replica.getStatus().ready() && (isDue(author) || hasNewStatement()))) {
+    if (requested || (replica.getStatus().ready() && (isDue(author) || isUrgent(repository, author) || hasNewStatement()))) {
       writeBackup(repository, author);
     }
     BackupManifest manifest = newest;
     if (manifest == null) {
+restorable = BackupState.NONE;
       return;
     }
     // Sites delete what is reported, so a later lineage's restore must be able to see this backup.
     storage.checkOwnership();
     reportCoverage(manifest.coverage());
+// The backup of a cancelled split's child can be older than the sites' logs.
+restorable = manifest.coverage().containsAll(demand.readInherited(environment.topology(), repository)) ? new BackupState(url, manifest.coverage()) : BackupState.NONE;
     if (!manifest.id().equals(lastCleanupBackup)) {
       cleanupWatermarkMs = Math.min(cleanupWatermarkMs, manifest.createdAtMs());
     }
@@ -245,7 +258,19 @@ public final class BackupService implements AutoCloseable {
         >= intervalCount * getIntervalMs();
   }
 
-  /** Sites cannot replay statements, the immutable documents, so these are backed up early. */
+  /**
+ * Returns whether this node is the next author, and the newest backup lacks what a topology change needs, or has
+ * the watermarks of a clock that was ahead.
+ */
+private boolean isUrgent(BackupRepository repository, BackupId.Author author) throws IOException {
+BackupManifest manifest = newest;
+if (manifest == null || !manifest.id().getAuthor().equals(author)) { return false; }
+Topology topology = environment.topology();
+Coverage required = demand.pollRetiring(topology, replica.getStore().getCoverage()).union(demand.readInherited(topology, repository));
+return !manifest.coverage().containsAll(required) || CommonSettings.isInFuture(manifest.createdAtMs(), environment.clock().getWallTimeMs());
+}
+
+/** Sites cannot replay statements, the immutable documents, so these are backed up early. */
   private boolean hasNewStatement() throws IOException, InterruptedException {
     BackupManifest manifest = newest;
     if (manifest == null
@@ -283,7 +308,7 @@ public final class BackupService implements AutoCloseable {
         new BackupWriter(repository, author, previous == null ? List.of() : previous.files());
     writer.addDocuments(documents);
     try (FileSnapshot snapshot = replica.getStore().pinFiles()) {
-      writer.addStore(snapshot, environment.disk());
+      writer.addStore(snapshot, environment.disk(), replica.getStore()::reportCorruption);
       BackupManifest manifest =
           new BackupManifest(
               id,
@@ -320,4 +345,8 @@ public final class BackupService implements AutoCloseable {
   private long getIntervalMs() {
     return environment.settings().getMillis(BackupSettings.INTERVAL);
   }
+
+private long getPollIntervalMs() {
+long intervalMs = BackupSettings.getPollIntervalMs(environment.settings());
+return demand.isChangePending(environment.topology()) ? Math.min(intervalMs, CHANGE_POLL_INTERVAL_MS) : intervalMs; }
 }

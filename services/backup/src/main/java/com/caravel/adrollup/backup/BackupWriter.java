@@ -1,5 +1,7 @@
 package com.caravel.adrollup.backup;
 
+import java.util.function.Consumer;
+import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.backup.BackupManifest.StoredFile;
 import com.caravel.adrollup.metadata.DocumentId;
 import com.caravel.adrollup.metadata.DocumentStore;
@@ -64,7 +66,7 @@ final class BackupWriter {
   }
 
   /** Adds the files of snapshot, which is a snapshot of the store on disk. Call this last. */
-  void addStore(FileSnapshot snapshot, Disk disk) throws IOException {
+  void addStore(FileSnapshot snapshot, Disk disk, Consumer<String> corruptionListener) throws IOException {
     for (FileEntry entry : snapshot.getDescriptor().files()) {
       String path = StoreDirectory.getPath(entry.name());
       // Dictionaries grow, so their paths do not identify their contents.
@@ -73,7 +75,7 @@ final class BackupWriter {
       }
       try {
         Manifest.verifyFile(disk, entry);
-      } catch (NoSuchFileException e) {
+      } catch (CorruptFileException e) { corruptionListener.accept(String.valueOf(e.getMessage())); throw e; } catch (NoSuchFileException e) {
         LOGGER.debug("Compaction has read and deleted {}; uploading its mapping", path, e);
       }
       List<String> chunks = new ArrayList<>();

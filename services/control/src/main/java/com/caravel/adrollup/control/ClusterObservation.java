@@ -36,9 +36,12 @@ public record ClusterObservation(
       @Nullable String diskId,
       boolean trusted) {}
 
-  /** The contents of a replica. */
-  public record ReplicaNode(
-      boolean ready, Coverage coverage, Coverage durable, Map<String, Long> watermarksMs) {}
+  /**
+ * The contents of a replica.
+ *
+ * @param backedUp the batches in its shard's newest backup; null if it knows of no usable one
+ */
+public record ReplicaNode( boolean ready, Coverage coverage, Coverage durable, Map<String, Long> watermarksMs, @Nullable Coverage backedUp) {}
 
   public boolean isReachable(String nodeName) {
     return siteNodes.containsKey(nodeName) || replicas.containsKey(nodeName);

@@ -215,15 +215,19 @@ public final class TopologyService {
             ReplicaProtocol.GET_STATE,
             Message.of(new ReplicaProtocol.StateRequest(base.id())),
             OBSERVATION_TIMEOUT_MS)
-        .thenApply(
-            message -> {
-              ReplicaProtocol.StateResponse state = message.body();
+        .thenCombine(observeBackup(nodeName), (message, backedUp) -> { ReplicaProtocol.StateResponse state = message.body();
               Coverage coverage = state.coverage().decodeCoverage(base);
               return new ClusterObservation.ReplicaNode(
                   state.ready(),
                   coverage,
                   coverage.difference(state.unflushed()),
-                  state.watermarksMs());
+                  state.watermarksMs(), backedUp.orElse(null));
             });
   }
+
+private CompletableFuture<Optional<Coverage>> observeBackup(String nodeName) {
+String url = environment.settings().get(CommonSettings.BACKUP_URL);
+if (url.isEmpty()) { return CompletableFuture.completedFuture(Optional.empty()); }
+return environment.rpc().call(nodeName, Lane.CONTROL, ReplicaProtocol.GET_BACKUP, Empty.MESSAGE, OBSERVATION_TIMEOUT_MS)
+.handle((message, failure) -> failure == null && message.body().url().equals(url) ? Optional.of(message.body().coverage()) : Optional.empty()); }
 }

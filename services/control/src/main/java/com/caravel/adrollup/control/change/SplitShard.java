@@ -1,5 +1,6 @@
 package com.caravel.adrollup.control.change;
 
+import org.jspecify.annotations.Nullable;
 import com.caravel.adrollup.control.ClusterObservation;
 import com.caravel.adrollup.control.TopologyRules;
 import com.caravel.adrollup.model.coverage.Coverage;
@@ -89,6 +90,7 @@ public record SplitShard(int shardId, List<NodeSpec> nodes) implements TopologyC
             childNodes,
             nodeName -> isCurrent(observation, parent, nodeName),
             "start and copy shard " + shardId);
+if (wait == null) { wait = awaitChildBackups(observation, parent); }
     if (wait != null) {
       return wait;
     }
@@ -125,6 +127,7 @@ public record SplitShard(int shardId, List<NodeSpec> nodes) implements TopologyC
               return replica != null && replica.durable().containsAll(required);
             },
             "have the final coverage of shard %d on disk".formatted(shardId));
+if (wait == null) { wait = awaitChildBackups(observation, parent); }
     return wait != null
         ? wait
         : new Step.Publish(
@@ -132,7 +135,12 @@ public record SplitShard(int shardId, List<NodeSpec> nodes) implements TopologyC
             "Removing shard %d and its nodes %s".formatted(shardId, parent.replicas()));
   }
 
-  private static boolean isCurrent(ClusterObservation observation, Shard parent, String nodeName) {
+  /** A restore needs a backup of every active shard, and cannot divide that of a parent. */
+private static @Nullable Step awaitChildBackups(ClusterObservation observation, Shard parent) {
+Topology topology = observation.topology();
+return BackupWait.createUnlessCovered(observation, topology.getChildren(parent), topology.getRetiredCoverage()); }
+
+private static boolean isCurrent(ClusterObservation observation, Shard parent, String nodeName) {
     ClusterObservation.ReplicaNode replica = observation.replicas().get(nodeName);
     long toleranceMs =
         observation.topology().settings().getMillis(CommonSettings.MAX_LAG) / MAX_LAG_DIVISOR;
