@@ -64,7 +64,7 @@ runUntil(cluster, split, Step.Publish.class);
 
 // The six new nodes have not started.
 cluster.nodes.stopNode("central-2");
-startNodes(cluster, List.of(cluster.nodes.getDirectory().readTopology().getNode("central-2")));
+cluster.nodes.startNode("central-2", Features.ALL);
 TestCluster.waitUntil(() -> cluster.nodes.getContext("central-2").collectNotReadyReasons().isEmpty());
 JsonNode statement = cluster.fetchJson("central-1", "/v1/statements", RecoverySteps.MARCH);
 assertThat(createBackup(cluster, "central-1").requestError()).isNull();
@@ -87,7 +87,7 @@ void corruptionThatABackupFindsIsRepaired() throws Exception {
 try (BillingCluster cluster = createCluster()) {
 sendEvents(cluster, 0, 100);
 assertTotals(cluster, "central-1", 100);
-TestCluster.waitUntil(() -> RecoverySteps.getStore(cluster.nodes.getContext("central-1")).getStatus().eventCount() == 100);
+
 assertThat(createBackup(cluster, "central-1").requestError()).isNull();
 try (var paths = Files.newDirectoryStream(root.resolve("data/central-1/store"), "*.dictionary");
 var file = new RandomAccessFile(paths.iterator().next().toFile(), "rw")) {
@@ -110,7 +110,7 @@ return IntStream.range(firstNumber, firstNumber + nodeCount).mapToObj(number -> 
 
 private static void startNodes(BillingCluster cluster, List<NodeSpec> nodes) throws Exception {
 ClusterDirectory directory = cluster.nodes.getDirectory();
-for (NodeSpec node : nodes) { new ClusterInitializer(directory).writeNodeConfig(node, RecoverySteps.createNodeOptions(directory, node)); }
+for (NodeSpec node : nodes) { new ClusterInitializer(directory).writeNodeConfig(node, RecoverySteps.createNodeOptions(directory, node)); new ClusterInitializer(directory).writeNodeCredentials(node); }
 directory.writeTopology(directory.readTopology());
 for (NodeSpec node : nodes) { cluster.nodes.startNode(node.name(), Features.ALL); }
 }

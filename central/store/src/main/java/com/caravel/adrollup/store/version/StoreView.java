@@ -52,5 +52,5 @@ public record StoreView(
     return new StoreView(version, flushing, newActive, progress.union(addedProgress));
   }
 
-public StoreView withProgress(Progress newProgress) { return new StoreView(version, flushing, active, newProgress, conflictLog); }
+public StoreView withProgress(Progress newProgress) { return new StoreView(version, flushing, active, newProgress); }
 }

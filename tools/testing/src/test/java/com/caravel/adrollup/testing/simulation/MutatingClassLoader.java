@@ -44,7 +44,10 @@ final class MutatingClassLoader extends ClassLoader {
       return mutationName.equals(ACTIVE_MUTATION.get());
     }
 
-    @Override
+    private static void runScenario(String mutationName, long seed) {
+if (mutationName.startsWith("FUTURE_")) { ClockJumpTest.runSeed(seed); } else { SimulationRun.runSeed(seed, RunConfiguration.draw(seed, FAULTS)); } }
+
+@Override
     public String apply(String mutationName, Long seed) {
       Runnable scenario =
           Mutation.valueOf(mutationName).needsSiteLoss()
