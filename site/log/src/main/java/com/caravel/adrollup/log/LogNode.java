@@ -68,7 +68,7 @@ final class LogNode {
             .getPeers(environment.nodeName());
     store = new LogStore(environment, recovered.segments(), recovered.usableBytes());
     reader = new LogReader(environment, store);
-    releases = new ReleaseStore(environment, recovered.releaseState());
+    releases = new ReleaseStore(environment, clock, recovered.releaseState());
     identity = new DiskIdentityStore(environment, recovered.identity());
     heartbeats = new HeartbeatSender(environment, stream.group(), store);
     backups = new BackupCoverage(environment);
@@ -78,7 +78,7 @@ final class LogNode {
     LogClient client = new LogClient(environment.rpc());
     var context =
         new PeerSynchronizer.Context(
-            environment,
+            environment, clock,
             client,
             store,
             releases,

@@ -60,6 +60,7 @@ final class PeerSynchronizer {
       return;
     }
     long roundCatchUpNumber = catchUpNumber;
+long requestTimeMs = context.environment().clock().getMonotonicMs();
     fillsGaps = caughtUp && !context.identity().isNewSource(peerName, peerDisk);
     loop.haltOnFailure(
         context
@@ -76,6 +77,7 @@ final class PeerSynchronizer {
                   target =
                       fillsGaps ? inventory.stored().intersection(peerStored) : inventory.stored();
                   peerStored = inventory.stored();
+context.clock().recordPeerTime(peerName, inventory.wallTimeMs(), requestTimeMs);
                   peerDisk = inventory.disk();
                   return context.releases().mergeInventory(inventory);
                 })
@@ -168,7 +170,7 @@ final class PeerSynchronizer {
         && reachable
         && !context.identity().isNewSource(peerName, peerDisk)
         && context.store().getStored().equals(peerStored)
-        && ++idleIntervalCount < MAX_IDLE_INTERVALS) {
+        && context.clock().readClock().agreement() != ClockReading.Agreement.WRONG && ++idleIntervalCount < MAX_IDLE_INTERVALS) {
       scheduleRound();
     } else {
       idleIntervalCount = 0;
