@@ -1,9 +1,9 @@
 package com.caravel.adrollup.mirror;
 
-import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.log.Inventory;
 import com.caravel.adrollup.log.LogClient;
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.ArrayList;
 import java.util.List;
@@ -112,9 +112,14 @@ final class InventoryPoller {
     return getInventories().values().stream().map(part).reduce(Coverage.EMPTY, Coverage::union);
   }
 
-  /** Returns the latest checkpoint, after discarding one that was made while the clocks were ahead. */
-@Nullable Checkpoint getCheckpoint() {
-if (checkpoint != null && CommonSettings.isInFuture(checkpoint.timeMs(), environment.clock().getWallTimeMs())) { checkpoint = null; }
+  /**
+   * Returns the latest checkpoint, after discarding one that was made while the clocks were ahead.
+   */
+  @Nullable Checkpoint getCheckpoint() {
+    if (checkpoint != null
+        && CommonSettings.isInFuture(checkpoint.timeMs(), environment.clock().getWallTimeMs())) {
+      checkpoint = null;
+    }
     return checkpoint;
   }
 

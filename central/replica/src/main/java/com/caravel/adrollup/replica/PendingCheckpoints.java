@@ -1,8 +1,8 @@
 package com.caravel.adrollup.replica;
 
-import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.mirror.Checkpoint;
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.settings.CommonSettings;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
@@ -29,9 +29,11 @@ final class PendingCheckpoints {
     }
   }
 
-  void removeFutureCheckpoints(long nowMs) { coveragesByTimeMs.keySet().removeIf(timeMs -> CommonSettings.isInFuture(timeMs, nowMs)); }
+  void removeFutureCheckpoints(long nowMs) {
+    coveragesByTimeMs.keySet().removeIf(timeMs -> CommonSettings.isInFuture(timeMs, nowMs));
+  }
 
-/** Returns the time of the newest checkpoint that coverage contains, and drops those up to it. */
+  /** Returns the time of the newest checkpoint that coverage contains, and drops those up to it. */
   @Nullable Long takeNewestContained(Coverage coverage) {
     for (var entry : coveragesByTimeMs.descendingMap().entrySet()) {
       if (coverage.containsAll(entry.getValue())) {

@@ -99,7 +99,8 @@ final class ReplicaNode {
                         context, watermarks, nodeName, shard.replicas().contains(nodeName))));
   }
 
-  private void runMaintenance() { watermarks.discardFutureTimes();
+  private void runMaintenance() {
+    watermarks.discardFutureTimes();
     peersByNode.values().forEach(peer -> peer.runMaintenance(this::updateRecovery));
     subscriptionsByGroup.values().forEach(GroupSubscription::runMaintenance);
     snapshotServer.runMaintenance();

@@ -20,9 +20,10 @@ public final class ReplicaProtocol {
       new Endpoint<>("replica.get_state", StateRequest.class, StateResponse.class, Access.CENTRAL);
 
   /** The backup service of the replica's node serves this. */
-public static final Endpoint<Empty, BackupState> GET_BACKUP = new Endpoint<>("replica.get_backup", Empty.class, BackupState.class, Access.CENTRAL);
+  public static final Endpoint<Empty, BackupState> GET_BACKUP =
+      new Endpoint<>("replica.get_backup", Empty.class, BackupState.class, Access.CENTRAL);
 
-static final Endpoint<OpenRowsRequest, OpenRowsResponse> OPEN_ROWS =
+  static final Endpoint<OpenRowsRequest, OpenRowsResponse> OPEN_ROWS =
       new Endpoint<>(
           "replica.open_rows", OpenRowsRequest.class, OpenRowsResponse.class, Access.CENTRAL);
 
@@ -101,6 +102,8 @@ static final Endpoint<OpenRowsRequest, OpenRowsResponse> OPEN_ROWS =
 
   record ReadFileRequest(long sessionId, String name, long offset) {}
 
-/** The batches in the backup at url from which the replica's shard can be restored. */
-public record BackupState(String url, Coverage coverage) { public static final BackupState NONE = new BackupState("", Coverage.EMPTY); }
+  /** The batches in the backup at url from which the replica's shard can be restored. */
+  public record BackupState(String url, Coverage coverage) {
+    public static final BackupState NONE = new BackupState("", Coverage.EMPTY);
+  }
 }

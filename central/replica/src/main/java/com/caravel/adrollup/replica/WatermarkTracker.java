@@ -1,13 +1,13 @@
 package com.caravel.adrollup.replica;
 
-import java.util.concurrent.CompletableFuture;
-import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.mirror.Checkpoint;
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.settings.CommonSettings;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 
 /** Raises each group's watermark to its newest checkpoint that is folded. Event loop only. */
 final class WatermarkTracker {
@@ -16,13 +16,15 @@ final class WatermarkTracker {
 
   private CompletableFuture<?> lastDiscard = CompletableFuture.allOf();
 
-WatermarkTracker(ReplicaContext context) {
+  WatermarkTracker(ReplicaContext context) {
     this.context = context;
   }
 
   /** Stores checkpoint for later calls of {@link #advanceWatermarks}. */
   void addCheckpoint(String group, Checkpoint checkpoint) {
-    if (!CommonSettings.isInFuture(checkpoint.timeMs(), getWallTimeMs()) && checkpoint.timeMs() > context.store().getWatermarksMs().getOrDefault(group, Long.MIN_VALUE)) {
+    if (!CommonSettings.isInFuture(checkpoint.timeMs(), getWallTimeMs())
+        && checkpoint.timeMs()
+            > context.store().getWatermarksMs().getOrDefault(group, Long.MIN_VALUE)) {
       pendingByGroup
           .computeIfAbsent(group, _ -> new PendingCheckpoints())
           .addCheckpoint(checkpoint);
@@ -30,12 +32,14 @@ WatermarkTracker(ReplicaContext context) {
   }
 
   /** Forgets the checkpoints and watermarks that were made while the clocks were ahead. */
-void discardFutureTimes() {
-pendingByGroup.values().forEach(pending -> pending.removeFutureCheckpoints(getWallTimeMs()));
-if (lastDiscard.isDone()) { lastDiscard = context.store().discardFutureWatermarks(); }
-}
+  void discardFutureTimes() {
+    pendingByGroup.values().forEach(pending -> pending.removeFutureCheckpoints(getWallTimeMs()));
+    if (lastDiscard.isDone()) {
+      lastDiscard = context.store().discardFutureWatermarks();
+    }
+  }
 
-void advanceWatermarks() {
+  void advanceWatermarks() {
     advanceGroups(pendingByGroup);
   }
 
@@ -64,5 +68,7 @@ void advanceWatermarks() {
     }
   }
 
-private long getWallTimeMs() { return context.environment().clock().getWallTimeMs(); }
+  private long getWallTimeMs() {
+    return context.environment().clock().getWallTimeMs();
+  }
 }

@@ -61,11 +61,12 @@ public interface ShardStore {
    */
   CompletableFuture<Coverage> flush();
 
-/**
- * Removes the watermarks that are ahead of this node's clock, from memory at once and from the disk when the result completes.
- * A running fold or flush can bring one back, so call it regularly.
- */
-CompletableFuture<?> discardFutureWatermarks();
+  /**
+   * Removes the watermarks that are ahead of this node's clock, from memory at once and from the
+   * disk when the result completes. A running fold or flush can bring one back, so call it
+   * regularly.
+   */
+  CompletableFuture<?> discardFutureWatermarks();
 
   /** Flushes, then completes once no compaction or rollup is left to do, even for an idle store. */
   CompletableFuture<StoreStatus> compact();

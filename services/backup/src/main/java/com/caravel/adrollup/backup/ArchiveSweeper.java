@@ -99,8 +99,13 @@ final class ArchiveSweeper {
   private List<ArchiveId> updateMarks(
       Set<ArchiveId> ids, NodeReferences references, long nowMs, long delayMs) {
     marks.keySet().retainAll(ids);
-// Replicas have discarded such a watermark, because the clocks were ahead.
-marks.values().removeIf(mark -> references.minWatermarkMs() > 0 && CommonSettings.isInFuture(mark.watermarkMs(), references.maxWatermarkMs()));
+    // Replicas have discarded such a watermark, because the clocks were ahead.
+    marks
+        .values()
+        .removeIf(
+            mark ->
+                references.minWatermarkMs() > 0
+                    && CommonSettings.isInFuture(mark.watermarkMs(), references.maxWatermarkMs()));
     List<ArchiveId> expiredIds = new ArrayList<>();
     for (ArchiveId id : ids) {
       // One sweep can miss a reference that moves between two nodes meanwhile. Watermarks advance

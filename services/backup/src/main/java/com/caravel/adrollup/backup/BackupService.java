@@ -1,9 +1,5 @@
 package com.caravel.adrollup.backup;
 
-import com.caravel.adrollup.model.topology.Topology;
-import java.util.concurrent.CompletableFuture;
-import com.caravel.adrollup.replica.ReplicaProtocol.BackupState;
-import com.caravel.adrollup.replica.ReplicaProtocol;
 import com.caravel.adrollup.log.LogProtocol;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.coverage.Coverage;
@@ -12,7 +8,10 @@ import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.SiteGroup;
+import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.replica.Replica;
+import com.caravel.adrollup.replica.ReplicaProtocol;
+import com.caravel.adrollup.replica.ReplicaProtocol.BackupState;
 import com.caravel.adrollup.store.FileSnapshot;
 import com.caravel.adrollup.store.archive.ArchiveSettings;
 import com.caravel.adrollup.transport.Clock;
@@ -24,6 +23,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -44,13 +44,13 @@ public final class BackupService implements AutoCloseable {
   // Keeps a series of statements from displacing all older backups.
   private static final int MAX_BACKUPS_PER_INTERVAL = 12;
   private static final long REPORT_TIMEOUT_MS = 10_000;
-private static final long CHANGE_POLL_INTERVAL_MS = 2_000;
+  private static final long CHANGE_POLL_INTERVAL_MS = 2_000;
 
   private final NodeEnvironment environment;
   private final Replica replica;
   private final DocumentStore documents;
   private final Shard shard;
-private final ChangeDemand demand;
+  private final ChangeDemand demand;
   private final Semaphore wakeups = new Semaphore(0);
   private final AtomicLong requestCount = new AtomicLong();
   private final Thread thread;
@@ -59,7 +59,7 @@ private final ChangeDemand demand;
 
   // Only the background thread writes these. It writes completedRequest last.
   private volatile @Nullable BackupManifest newest;
-private volatile BackupState restorable = BackupState.NONE;
+  private volatile BackupState restorable = BackupState.NONE;
   private final AtomicLong uploadedBytes = new AtomicLong();
   private volatile @Nullable String error;
   private volatile @Nullable String requestError;
@@ -88,12 +88,16 @@ private volatile BackupState restorable = BackupState.NONE;
     this.documents = documents;
     shard = environment.topology().getShardOfNode(environment.nodeName());
     demand = new ChangeDemand(shard);
-startMonotonicMs = environment.clock().getMonotonicMs();
+    startMonotonicMs = environment.clock().getMonotonicMs();
     thread = Thread.ofPlatform().daemon().name("backup").unstarted(this::runSchedule);
   }
 
   public void start() {
-environment.rpc().register(ReplicaProtocol.GET_BACKUP, (_, _) -> CompletableFuture.completedFuture(Message.of(restorable)));
+    environment
+        .rpc()
+        .register(
+            ReplicaProtocol.GET_BACKUP,
+            (_, _) -> CompletableFuture.completedFuture(Message.of(restorable)));
     environment.topologyStore().addListener(_ -> wakeups.release());
     thread.start();
   }
@@ -138,9 +142,7 @@ environment.rpc().register(ReplicaProtocol.GET_BACKUP, (_, _) -> CompletableFutu
         if (isConfigured() || requestCount.get() > completedRequest) {
           runRound();
         }
-        var _ =
-            wakeups.tryAcquire(
-                getPollIntervalMs(), TimeUnit.MILLISECONDS);
+        var _ = wakeups.tryAcquire(getPollIntervalMs(), TimeUnit.MILLISECONDS);
         wakeups.drainPermits();
       }
     } catch (InterruptedException e) {
@@ -164,7 +166,7 @@ environment.rpc().register(ReplicaProtocol.GET_BACKUP, (_, _) -> CompletableFutu
       }
       error = null;
     } catch (IOException | RuntimeException e) {
-restorable = BackupState.NONE;
+      restorable = BackupState.NONE;
       error = e.getClass() == IOException.class ? String.valueOf(e.getMessage()) : e.toString();
       LOGGER.warn("The backup of shard={} failed, and will be repeated: {}", shard.id(), error);
     }
@@ -177,19 +179,24 @@ restorable = BackupState.NONE;
   private void updateBackups(ClusterStorage storage, BackupRepository repository, boolean requested)
       throws IOException, InterruptedException {
     var author = new BackupId.Author(storage.getLineage(), environment.nodeName());
-    if (requested || (replica.getStatus().ready() && (isDue(author) || isUrgent(repository, author) || hasNewStatement()))) {
+    if (requested
+        || (replica.getStatus().ready()
+            && (isDue(author) || isUrgent(repository, author) || hasNewStatement()))) {
       writeBackup(repository, author);
     }
     BackupManifest manifest = newest;
     if (manifest == null) {
-restorable = BackupState.NONE;
+      restorable = BackupState.NONE;
       return;
     }
     // Sites delete what is reported, so a later lineage's restore must be able to see this backup.
     storage.checkOwnership();
     reportCoverage(manifest.coverage());
-// The backup of a cancelled split's child can be older than the sites' logs.
-restorable = manifest.coverage().containsAll(demand.readInherited(environment.topology(), repository)) ? new BackupState(url, manifest.coverage()) : BackupState.NONE;
+    // The backup of a cancelled split's child can be older than the sites' logs.
+    restorable =
+        manifest.coverage().containsAll(demand.readInherited(environment.topology(), repository))
+            ? new BackupState(url, manifest.coverage())
+            : BackupState.NONE;
     if (!manifest.id().equals(lastCleanupBackup)) {
       cleanupWatermarkMs = Math.min(cleanupWatermarkMs, manifest.createdAtMs());
     }
@@ -259,18 +266,24 @@ restorable = manifest.coverage().containsAll(demand.readInherited(environment.to
   }
 
   /**
- * Returns whether this node is the next author, and the newest backup lacks what a topology change needs, or has
- * the watermarks of a clock that was ahead.
- */
-private boolean isUrgent(BackupRepository repository, BackupId.Author author) throws IOException {
-BackupManifest manifest = newest;
-if (manifest == null || !manifest.id().getAuthor().equals(author)) { return false; }
-Topology topology = environment.topology();
-Coverage required = demand.pollRetiring(topology, replica.getStore().getCoverage()).union(demand.readInherited(topology, repository));
-return !manifest.coverage().containsAll(required) || CommonSettings.isInFuture(manifest.createdAtMs(), environment.clock().getWallTimeMs());
-}
+   * Returns whether this node is the next author, and the newest backup lacks what a topology
+   * change needs, or has the watermarks of a clock that was ahead.
+   */
+  private boolean isUrgent(BackupRepository repository, BackupId.Author author) throws IOException {
+    BackupManifest manifest = newest;
+    if (manifest == null || !manifest.id().getAuthor().equals(author)) {
+      return false;
+    }
+    Topology topology = environment.topology();
+    Coverage required =
+        demand
+            .pollRetiring(topology, replica.getStore().getCoverage())
+            .union(demand.readInherited(topology, repository));
+    return !manifest.coverage().containsAll(required)
+        || CommonSettings.isInFuture(manifest.createdAtMs(), environment.clock().getWallTimeMs());
+  }
 
-/** Sites cannot replay statements, the immutable documents, so these are backed up early. */
+  /** Sites cannot replay statements, the immutable documents, so these are backed up early. */
   private boolean hasNewStatement() throws IOException, InterruptedException {
     BackupManifest manifest = newest;
     if (manifest == null
@@ -346,7 +359,10 @@ return !manifest.coverage().containsAll(required) || CommonSettings.isInFuture(m
     return environment.settings().getMillis(BackupSettings.INTERVAL);
   }
 
-private long getPollIntervalMs() {
-long intervalMs = BackupSettings.getPollIntervalMs(environment.settings());
-return demand.isChangePending(environment.topology()) ? Math.min(intervalMs, CHANGE_POLL_INTERVAL_MS) : intervalMs; }
+  private long getPollIntervalMs() {
+    long intervalMs = BackupSettings.getPollIntervalMs(environment.settings());
+    return demand.isChangePending(environment.topology())
+        ? Math.min(intervalMs, CHANGE_POLL_INTERVAL_MS)
+        : intervalMs;
+  }
 }

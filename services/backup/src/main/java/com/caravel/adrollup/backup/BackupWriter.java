@@ -1,7 +1,5 @@
 package com.caravel.adrollup.backup;
 
-import java.util.function.Consumer;
-import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.backup.BackupManifest.StoredFile;
 import com.caravel.adrollup.metadata.DocumentId;
 import com.caravel.adrollup.metadata.DocumentStore;
@@ -10,6 +8,7 @@ import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.dictionary.DictionaryFile;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.version.Manifest;
+import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.transport.Disk;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -19,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,7 +66,8 @@ final class BackupWriter {
   }
 
   /** Adds the files of snapshot, which is a snapshot of the store on disk. Call this last. */
-  void addStore(FileSnapshot snapshot, Disk disk, Consumer<String> corruptionListener) throws IOException {
+  void addStore(FileSnapshot snapshot, Disk disk, Consumer<String> corruptionListener)
+      throws IOException {
     for (FileEntry entry : snapshot.getDescriptor().files()) {
       String path = StoreDirectory.getPath(entry.name());
       // Dictionaries grow, so their paths do not identify their contents.
@@ -75,7 +76,10 @@ final class BackupWriter {
       }
       try {
         Manifest.verifyFile(disk, entry);
-      } catch (CorruptFileException e) { corruptionListener.accept(String.valueOf(e.getMessage())); throw e; } catch (NoSuchFileException e) {
+      } catch (CorruptFileException e) {
+        corruptionListener.accept(String.valueOf(e.getMessage()));
+        throw e;
+      } catch (NoSuchFileException e) {
         LOGGER.debug("Compaction has read and deleted {}; uploading its mapping", path, e);
       }
       List<String> chunks = new ArrayList<>();

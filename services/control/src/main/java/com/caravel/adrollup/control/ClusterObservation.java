@@ -37,11 +37,16 @@ public record ClusterObservation(
       boolean trusted) {}
 
   /**
- * The contents of a replica.
- *
- * @param backedUp the batches in its shard's newest backup; null if it knows of no usable one
- */
-public record ReplicaNode( boolean ready, Coverage coverage, Coverage durable, Map<String, Long> watermarksMs, @Nullable Coverage backedUp) {}
+   * The contents of a replica.
+   *
+   * @param backedUp the batches in its shard's newest backup; null if it knows of no usable one
+   */
+  public record ReplicaNode(
+      boolean ready,
+      Coverage coverage,
+      Coverage durable,
+      Map<String, Long> watermarksMs,
+      @Nullable Coverage backedUp) {}
 
   public boolean isReachable(String nodeName) {
     return siteNodes.containsKey(nodeName) || replicas.containsKey(nodeName);

@@ -13,6 +13,7 @@ import com.caravel.adrollup.model.settings.FeatureLevel;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.replica.ReplicaProtocol;
+import com.caravel.adrollup.transport.Empty;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Lane;
 import com.caravel.adrollup.transport.Message;
@@ -22,6 +23,7 @@ import com.caravel.adrollup.transport.paxos.PaxosProposer;
 import com.caravel.adrollup.transport.paxos.PaxosProtocol;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -215,19 +217,37 @@ public final class TopologyService {
             ReplicaProtocol.GET_STATE,
             Message.of(new ReplicaProtocol.StateRequest(base.id())),
             OBSERVATION_TIMEOUT_MS)
-        .thenCombine(observeBackup(nodeName), (message, backedUp) -> { ReplicaProtocol.StateResponse state = message.body();
+        .thenCombine(
+            observeBackup(nodeName),
+            (message, backedUp) -> {
+              ReplicaProtocol.StateResponse state = message.body();
               Coverage coverage = state.coverage().decodeCoverage(base);
               return new ClusterObservation.ReplicaNode(
                   state.ready(),
                   coverage,
                   coverage.difference(state.unflushed()),
-                  state.watermarksMs(), backedUp.orElse(null));
+                  state.watermarksMs(),
+                  backedUp.orElse(null));
             });
   }
 
-private CompletableFuture<Optional<Coverage>> observeBackup(String nodeName) {
-String url = environment.settings().get(CommonSettings.BACKUP_URL);
-if (url.isEmpty()) { return CompletableFuture.completedFuture(Optional.empty()); }
-return environment.rpc().call(nodeName, Lane.CONTROL, ReplicaProtocol.GET_BACKUP, Empty.MESSAGE, OBSERVATION_TIMEOUT_MS)
-.handle((message, failure) -> failure == null && message.body().url().equals(url) ? Optional.of(message.body().coverage()) : Optional.empty()); }
+  private CompletableFuture<Optional<Coverage>> observeBackup(String nodeName) {
+    String url = environment.settings().get(CommonSettings.BACKUP_URL);
+    if (url.isEmpty()) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    return environment
+        .rpc()
+        .call(
+            nodeName,
+            Lane.CONTROL,
+            ReplicaProtocol.GET_BACKUP,
+            Empty.MESSAGE,
+            OBSERVATION_TIMEOUT_MS)
+        .handle(
+            (message, failure) ->
+                failure == null && message.body().url().equals(url)
+                    ? Optional.of(message.body().coverage())
+                    : Optional.empty());
+  }
 }

@@ -56,7 +56,8 @@ final class LogNode {
   LogNode(
       NodeEnvironment environment,
       StreamId stream,
-      GroupClock clock, RecoveredState recovered,
+      GroupClock clock,
+      RecoveredState recovered,
       Runnable statusListener) {
     this.environment = environment;
     this.stream = stream;
@@ -78,7 +79,8 @@ final class LogNode {
     LogClient client = new LogClient(environment.rpc());
     var context =
         new PeerSynchronizer.Context(
-            environment, clock,
+            environment,
+            clock,
             client,
             store,
             releases,

@@ -23,7 +23,8 @@ final class PeerSynchronizer {
 
   /** The parts of the log that both synchronizers of a node share. */
   record Context(
-      NodeEnvironment environment, GroupClock clock,
+      NodeEnvironment environment,
+      GroupClock clock,
       LogClient client,
       LogStore store,
       ReleaseStore releases,
@@ -60,7 +61,7 @@ final class PeerSynchronizer {
       return;
     }
     long roundCatchUpNumber = catchUpNumber;
-long requestTimeMs = context.environment().clock().getMonotonicMs();
+    long requestTimeMs = context.environment().clock().getMonotonicMs();
     fillsGaps = caughtUp && !context.identity().isNewSource(peerName, peerDisk);
     loop.haltOnFailure(
         context
@@ -77,7 +78,7 @@ long requestTimeMs = context.environment().clock().getMonotonicMs();
                   target =
                       fillsGaps ? inventory.stored().intersection(peerStored) : inventory.stored();
                   peerStored = inventory.stored();
-context.clock().recordPeerTime(peerName, inventory.wallTimeMs(), requestTimeMs);
+                  context.clock().recordPeerTime(peerName, inventory.wallTimeMs(), requestTimeMs);
                   peerDisk = inventory.disk();
                   return context.releases().mergeInventory(inventory);
                 })
@@ -170,7 +171,8 @@ context.clock().recordPeerTime(peerName, inventory.wallTimeMs(), requestTimeMs);
         && reachable
         && !context.identity().isNewSource(peerName, peerDisk)
         && context.store().getStored().equals(peerStored)
-        && context.clock().readClock().agreement() != ClockReading.Agreement.WRONG && ++idleIntervalCount < MAX_IDLE_INTERVALS) {
+        && context.clock().readClock().agreement() != ClockReading.Agreement.WRONG
+        && ++idleIntervalCount < MAX_IDLE_INTERVALS) {
       scheduleRound();
     } else {
       idleIntervalCount = 0;

@@ -1,7 +1,7 @@
 package com.caravel.adrollup.log;
 
-import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.settings.CommonSettings;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -20,35 +20,43 @@ record ReleaseState(Coverage released, List<RetentionWindow> windows, OutageTime
   record RetentionWindow(long endMs, Coverage coverage) {}
 
   /** Adds a release. The windows that have expired at nowMs are dropped only if timeConfirmed. */
-ReleaseState withReleased(Coverage additional, long nowMs, boolean timeConfirmed, long retentionMs) {
+  ReleaseState withReleased(
+      Coverage additional, long nowMs, boolean timeConfirmed, long retentionMs) {
     Coverage added = additional.difference(released);
     if (added.isEmpty()) {
       return this;
     }
-    List<RetentionWindow> newWindows = new ArrayList<>(timeConfirmed ? getRetainedWindows(nowMs, retentionMs) : windows);
+    List<RetentionWindow> newWindows =
+        new ArrayList<>(timeConfirmed ? getRetainedWindows(nowMs, retentionMs) : windows);
     RetentionWindow current =
         !newWindows.isEmpty() && nowMs <= newWindows.getLast().endMs()
             ? newWindows.removeLast()
             : new RetentionWindow(nowMs + retentionMs / WINDOWS_PER_RETENTION, Coverage.EMPTY);
-    newWindows.add(
-        new RetentionWindow(
-            current.endMs(),
-            current.coverage().union(added)));
+    newWindows.add(new RetentionWindow(current.endMs(), current.coverage().union(added)));
     return new ReleaseState(released.union(added), List.copyOf(newWindows), outageTimes);
   }
 
   /**
- * Dates the releases that were recorded while the clocks were ahead to nowMs. They happened before
- * nowMs, so no retention or outage period becomes too short.
- */
-ReleaseState correctFutureTimes(long nowMs, long retentionMs) {
-long maxEndMs = nowMs + retentionMs / WINDOWS_PER_RETENTION;
-return new ReleaseState(released,
-windows.stream().map(window -> CommonSettings.isInFuture(window.endMs(), maxEndMs) ? new RetentionWindow(maxEndMs, window.coverage()) : window).toList(),
-CommonSettings.isInFuture(outageTimes.lastReleaseMs(), nowMs) ? new OutageTimes(nowMs, outageTimes.extendedUntilMs()) : outageTimes);
-}
+   * Dates the releases that were recorded while the clocks were ahead to nowMs. They happened
+   * before nowMs, so no retention or outage period becomes too short.
+   */
+  ReleaseState correctFutureTimes(long nowMs, long retentionMs) {
+    long maxEndMs = nowMs + retentionMs / WINDOWS_PER_RETENTION;
+    return new ReleaseState(
+        released,
+        windows.stream()
+            .map(
+                window ->
+                    CommonSettings.isInFuture(window.endMs(), maxEndMs)
+                        ? new RetentionWindow(maxEndMs, window.coverage())
+                        : window)
+            .toList(),
+        CommonSettings.isInFuture(outageTimes.lastReleaseMs(), nowMs)
+            ? new OutageTimes(nowMs, outageTimes.extendedUntilMs())
+            : outageTimes);
+  }
 
-ReleaseState withOutageTimes(OutageTimes newOutageTimes) {
+  ReleaseState withOutageTimes(OutageTimes newOutageTimes) {
     return new ReleaseState(released, windows, newOutageTimes);
   }
 

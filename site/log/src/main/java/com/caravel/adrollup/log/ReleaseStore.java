@@ -26,12 +26,13 @@ final class ReleaseStore {
 
   private final NodeEnvironment environment;
   private final GroupClock clock;
-private final SerialExecutor executor;
+  private final SerialExecutor executor;
   private ReleaseState durableState;
   private ReleaseState latestState;
   private @Nullable CompletableFuture<Void> nextWrite;
 
-  ReleaseStore(NodeEnvironment environment, GroupClock clock, ReleaseState state) { this.clock = clock;
+  ReleaseStore(NodeEnvironment environment, GroupClock clock, ReleaseState state) {
+    this.clock = clock;
     this.environment = environment;
     this.executor = new SerialExecutor(environment.loop());
     this.durableState = state;
@@ -57,7 +58,10 @@ private final SerialExecutor executor;
   }
 
   /** Returns the batches whose retention has ended. No window expires by one clock alone. */
-Coverage getExpired() { ClockReading time = clock.readClock(); return durableState.getExpired(time.agreement() == Agreement.UNCONFIRMED ? 0 : time.groupTimeMs(),
+  Coverage getExpired() {
+    ClockReading time = clock.readClock();
+    return durableState.getExpired(
+        time.agreement() == Agreement.UNCONFIRMED ? 0 : time.groupTimeMs(),
         environment.settings().getMillis(LogSettings.RETENTION));
   }
 
@@ -104,10 +108,15 @@ Coverage getExpired() { ClockReading time = clock.readClock(); return durableSta
 
   private CompletableFuture<Void> updateState(Coverage released, OutageTimes times) {
     ClockReading time = clock.readClock();
-boolean timeConfirmed = time.agreement() != Agreement.UNCONFIRMED;
-long retentionMs = environment.settings().getMillis(LogSettings.RETENTION);
-latestState = latestState.withReleased(released, time.groupTimeMs(), timeConfirmed, retentionMs).withOutageTimes(times);
-if (time.agreement() == Agreement.UNANIMOUS) { latestState = latestState.correctFutureTimes(time.groupTimeMs(), retentionMs); }
+    boolean timeConfirmed = time.agreement() != Agreement.UNCONFIRMED;
+    long retentionMs = environment.settings().getMillis(LogSettings.RETENTION);
+    latestState =
+        latestState
+            .withReleased(released, time.groupTimeMs(), timeConfirmed, retentionMs)
+            .withOutageTimes(times);
+    if (time.agreement() == Agreement.UNANIMOUS) {
+      latestState = latestState.correctFutureTimes(time.groupTimeMs(), retentionMs);
+    }
     if (latestState.equals(durableState)) {
       return CompletableFuture.allOf();
     }

@@ -29,7 +29,7 @@ public final class SiteLog {
 
   private final NodeEnvironment environment;
   private final StreamId stream;
-private final GroupClock clock;
+  private final GroupClock clock;
   private final AcknowledgedRuns acknowledgedRuns = new AcknowledgedRuns();
   private final AtomicLong pendingBytes = new AtomicLong();
   private final AtomicLong refusedBatchCount = new AtomicLong();
@@ -38,7 +38,7 @@ private final GroupClock clock;
 
   public SiteLog(NodeEnvironment environment) {
     this.environment = environment;
-this.clock = new GroupClock(environment.clock());
+    this.clock = new GroupClock(environment.clock());
     String nodeName = environment.nodeName();
     this.stream =
         new StreamId(
@@ -123,9 +123,11 @@ this.clock = new GroupClock(environment.clock());
   }
 
   /** Reads the wall clock, and compares it with the peers' clocks. Thread-safe. */
-public ClockReading readClock() { return clock.readClock(); }
+  public ClockReading readClock() {
+    return clock.readClock();
+  }
 
-/** Returns the latest status. Thread-safe. */
+  /** Returns the latest status. Thread-safe. */
   public SiteLogStatus getStatus() {
     return status;
   }

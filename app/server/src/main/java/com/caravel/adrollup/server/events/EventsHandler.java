@@ -1,6 +1,5 @@
 package com.caravel.adrollup.server.events;
 
-import com.caravel.adrollup.log.ClockReading;
 import com.caravel.adrollup.ingest.EventRules;
 import com.caravel.adrollup.ingest.IngestParser;
 import com.caravel.adrollup.ingest.IngestRequest;
@@ -8,6 +7,7 @@ import com.caravel.adrollup.ingest.IngestResult;
 import com.caravel.adrollup.ingest.LineError;
 import com.caravel.adrollup.ingest.LocalTimeZone;
 import com.caravel.adrollup.ingest.ReadOptions;
+import com.caravel.adrollup.log.ClockReading;
 import com.caravel.adrollup.log.SiteLog;
 import com.caravel.adrollup.model.batch.BatchCodec;
 import com.caravel.adrollup.model.coverage.PositionCodec;
@@ -59,8 +59,9 @@ final class EventsHandler implements RouteHandler {
     boolean isBackfill = exchange.getPrincipal().hasScope(Scope.BACKFILL);
     long floorMs = environment.settings().get(RetentionSettings.INGEST_FLOOR);
     ClockReading time = log.readClock();
-IngestResult result = parseBody(exchange, parseHeaders(exchange, isBackfill, time.wallTimeMs()));
-ClockCheck.checkClock(environment.nodeName(), time, result.rejectedCountsByCode().keySet());
+    IngestResult result =
+        parseBody(exchange, parseHeaders(exchange, isBackfill, time.wallTimeMs()));
+    ClockCheck.checkClock(environment.nodeName(), time, result.rejectedCountsByCode().keySet());
     if (isBackfill) {
       exchange.addAuditDetail("backfill_events", result.acceptedCount());
       if (!result.reasons().isEmpty()) {

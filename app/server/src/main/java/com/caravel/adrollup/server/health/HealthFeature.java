@@ -52,7 +52,13 @@ public final class HealthFeature implements Feature {
         exchange -> exchange.sendJson(200, node.getEnvironment().topology()));
     node.getMetrics().addSource(new NodeMetrics(node));
     node.getMetrics().addSource(JvmMetrics::collectMetrics);
-node.getMetrics().addSource(sink -> sink.addGauge("adrollup_clock_timestamp_seconds", "The wall clock of this node.", node.getEnvironment().clock().getWallTimeMs() / 1e3));
+    node.getMetrics()
+        .addSource(
+            sink ->
+                sink.addGauge(
+                    "adrollup_clock_timestamp_seconds",
+                    "The wall clock of this node.",
+                    node.getEnvironment().clock().getWallTimeMs() / 1e3));
   }
 
   private static void sendReadiness(NodeContext node, Exchange exchange) throws IOException {

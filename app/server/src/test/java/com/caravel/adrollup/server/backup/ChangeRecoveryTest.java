@@ -1,141 +1,199 @@
 package com.caravel.adrollup.server.backup;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import static com.caravel.adrollup.server.backup.RecoverySteps.createBackup;
 import static com.caravel.adrollup.server.backup.RecoverySteps.assertTotals;
+import static com.caravel.adrollup.server.backup.RecoverySteps.createBackup;
 import static com.caravel.adrollup.server.backup.RecoverySteps.sendEvents;
-import org.junit.jupiter.api.io.TempDir;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.io.RandomAccessFile;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.Iterator;
-import java.util.Map;
-import java.util.List;
-import com.caravel.adrollup.control.TopologyService;
-import com.caravel.adrollup.transport.Futures;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.caravel.adrollup.backup.BackupRepository;
-import com.caravel.adrollup.model.topology.Shard;
-import com.caravel.adrollup.model.topology.Topology;
-import com.caravel.adrollup.server.Features;
-import com.caravel.adrollup.server.setup.ClusterInitializer;
-import com.caravel.adrollup.server.setup.ClusterDirectory;
-import com.caravel.adrollup.control.change.Step;
-import com.caravel.adrollup.control.change.SplitShard;
-import com.caravel.adrollup.control.change.RetireGroup;
+import com.caravel.adrollup.control.TopologyService;
 import com.caravel.adrollup.control.change.AddGroup;
+import com.caravel.adrollup.control.change.RetireGroup;
+import com.caravel.adrollup.control.change.SplitShard;
+import com.caravel.adrollup.control.change.Step;
 import com.caravel.adrollup.control.change.TopologyChange;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.NodeSpec;
+import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.server.Features;
 import com.caravel.adrollup.server.TestCluster;
 import com.caravel.adrollup.server.billing.BillingCluster;
+import com.caravel.adrollup.server.setup.ClusterDirectory;
+import com.caravel.adrollup.server.setup.ClusterInitializer;
+import com.caravel.adrollup.transport.Futures;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 /** Loses every central disk during and after topology changes. */
 class ChangeRecoveryTest {
-@TempDir private Path root;
-@TempDir private Path storage;
+  @TempDir private Path root;
+  @TempDir private Path storage;
 
-@Test
-void retirementWaitsForABackupThatRestoresItsEvents() throws Exception {
-try (BillingCluster cluster = createCluster()) {
-assertThat(createBackup(cluster, "central-1").requestError()).isNull();
-List<NodeSpec> nodes = createNodes(cluster, "west", NodeRole.SITE, 1, 3);
-TopologyChange addition = new AddGroup("west", "west", nodes);
-runUntil(cluster, addition, Step.Publish.class);
-startNodes(cluster, nodes);
-runUntil(cluster, addition, Step.Done.class);
-sendEvents(cluster, 0, 100);
-runUntil(cluster, new RetireGroup("east"), Step.Done.class);
-List.of("east-1", "east-2", "east-3").forEach(cluster.nodes::stopNode);
+  @Test
+  void retirementWaitsForABackupThatRestoresItsEvents() throws Exception {
+    try (BillingCluster cluster = createCluster()) {
+      assertThat(createBackup(cluster, "central-1").requestError()).isNull();
+      List<NodeSpec> nodes = createNodes(cluster, "west", NodeRole.SITE, 1, 3);
+      TopologyChange addition = new AddGroup("west", "west", nodes);
+      runUntil(cluster, addition, Step.Publish.class);
+      startNodes(cluster, nodes);
+      runUntil(cluster, addition, Step.Done.class);
+      sendEvents(cluster, 0, 100);
+      runUntil(cluster, new RetireGroup("east"), Step.Done.class);
+      List.of("east-1", "east-2", "east-3").forEach(cluster.nodes::stopNode);
 
-loseAndRestoreCentralNodes(cluster);
-assertTotals(cluster, "central-1", 100);
-}}
+      loseAndRestoreCentralNodes(cluster);
+      assertTotals(cluster, "central-1", 100);
+    }
+  }
 
-@Test
-void splitBlocksNothingAndSurvivesARestoreInEachPhase() throws Exception {
-try (BillingCluster cluster = createCluster()) {
-sendEvents(cluster, 0, 100);
-List<NodeSpec> nodes = createNodes(cluster, "central", NodeRole.CENTRAL, 4, 6);
-TopologyChange split = new SplitShard(0, nodes);
-runUntil(cluster, split, Step.Publish.class);
+  @Test
+  void splitBlocksNothingAndSurvivesARestoreInEachPhase() throws Exception {
+    try (BillingCluster cluster = createCluster()) {
+      sendEvents(cluster, 0, 100);
+      List<NodeSpec> nodes = createNodes(cluster, "central", NodeRole.CENTRAL, 4, 6);
+      TopologyChange split = new SplitShard(0, nodes);
+      runUntil(cluster, split, Step.Publish.class);
 
-// The six new nodes have not started.
-cluster.nodes.stopNode("central-2");
-cluster.nodes.startNode("central-2", Features.ALL);
-TestCluster.waitUntil(() -> cluster.nodes.getContext("central-2").collectNotReadyReasons().isEmpty());
-JsonNode statement = cluster.fetchJson("central-1", "/v1/statements", RecoverySteps.MARCH);
-assertThat(createBackup(cluster, "central-1").requestError()).isNull();
+      // The six new nodes have not started.
+      cluster.nodes.stopNode("central-2");
+      cluster.nodes.startNode("central-2", Features.ALL);
+      TestCluster.waitUntil(
+          () -> cluster.nodes.getContext("central-2").collectNotReadyReasons().isEmpty());
+      JsonNode statement = cluster.fetchJson("central-1", "/v1/statements", RecoverySteps.MARCH);
+      assertThat(createBackup(cluster, "central-1").requestError()).isNull();
 
-startNodes(cluster, nodes);
-sendEvents(cluster, 100, 200);
-loseAndRestoreCentralNodes(cluster);
-assertTotals(cluster, "central-1", 200);
+      startNodes(cluster, nodes);
+      sendEvents(cluster, 100, 200);
+      loseAndRestoreCentralNodes(cluster);
+      assertTotals(cluster, "central-1", 200);
 
-runUntil(cluster, split, Step.Publish.class);
-sendEvents(cluster, 200, 300);
-loseAndRestoreCentralNodes(cluster);
-assertTotals(cluster, "central-4", 300);
-assertThat(cluster.fetchJson("central-9", "/v1/statements/" + statement.get("id").asText(), null)).isEqualTo(statement);
-TestCluster.waitUntil(() -> planStep(cluster, split).description().startsWith("Removing shard 0"));
-}}
+      runUntil(cluster, split, Step.Publish.class);
+      sendEvents(cluster, 200, 300);
+      loseAndRestoreCentralNodes(cluster);
+      assertTotals(cluster, "central-4", 300);
+      assertThat(
+              cluster.fetchJson(
+                  "central-9", "/v1/statements/" + statement.get("id").asText(), null))
+          .isEqualTo(statement);
+      TestCluster.waitUntil(
+          () -> planStep(cluster, split).description().startsWith("Removing shard 0"));
+    }
+  }
 
-@Test
-void corruptionThatABackupFindsIsRepaired() throws Exception {
-try (BillingCluster cluster = createCluster()) {
-sendEvents(cluster, 0, 100);
-assertTotals(cluster, "central-1", 100);
+  @Test
+  void corruptionThatABackupFindsIsRepaired() throws Exception {
+    try (BillingCluster cluster = createCluster()) {
+      sendEvents(cluster, 0, 100);
+      assertTotals(cluster, "central-1", 100);
 
-assertThat(createBackup(cluster, "central-1").requestError()).isNull();
-try (var paths = Files.newDirectoryStream(root.resolve("data/central-1/store"), "*.dictionary");
-var file = new RandomAccessFile(paths.iterator().next().toFile(), "rw")) {
-file.seek(file.length() - 1);
-int lastByte = file.read();
-file.seek(file.length() - 1);
-file.write(~lastByte);
-}
-assertThat(createBackup(cluster, "central-1").requestError()).contains(".dictionary");
-TestCluster.waitUntil(() -> createBackup(cluster, "central-1").requestError() == null);
-}}
+      assertThat(createBackup(cluster, "central-1").requestError()).isNull();
+      try (var paths =
+              Files.newDirectoryStream(root.resolve("data/central-1/store"), "*.dictionary");
+          var file = new RandomAccessFile(paths.iterator().next().toFile(), "rw")) {
+        file.seek(file.length() - 1);
+        int lastByte = file.read();
+        file.seek(file.length() - 1);
+        file.write(~lastByte);
+      }
+      assertThat(createBackup(cluster, "central-1").requestError()).contains(".dictionary");
+      TestCluster.waitUntil(() -> createBackup(cluster, "central-1").requestError() == null);
+    }
+  }
 
-private BillingCluster createCluster() throws Exception {
-return new BillingCluster(root, Map.of("backup_url", storage.toString(), "log_retention", "0s", "log_segment_size", "1B", "store_flush_interval", "200ms")); }
+  private BillingCluster createCluster() throws Exception {
+    return new BillingCluster(
+        root,
+        Map.of(
+            "backup_url",
+            storage.toString(),
+            "log_retention",
+            "0s",
+            "log_segment_size",
+            "1B",
+            "store_flush_interval",
+            "200ms"));
+  }
 
-private static List<NodeSpec> createNodes(BillingCluster cluster, String prefix, NodeRole role, int firstNumber, int nodeCount) throws IOException {
-Iterator<Integer> ports = TestCluster.findFreePorts(2 * nodeCount).iterator();
-int generation = cluster.nodes.getDirectory().readTopology().getNextGeneration();
-return IntStream.range(firstNumber, firstNumber + nodeCount).mapToObj(number -> new NodeSpec(prefix + "-" + number, role, generation, "127.0.0.1:" + ports.next(), "http://127.0.0.1:" + ports.next())).toList(); }
+  private static List<NodeSpec> createNodes(
+      BillingCluster cluster, String prefix, NodeRole role, int firstNumber, int nodeCount)
+      throws IOException {
+    Iterator<Integer> ports = TestCluster.findFreePorts(2 * nodeCount).iterator();
+    int generation = cluster.nodes.getDirectory().readTopology().getNextGeneration();
+    return IntStream.range(firstNumber, firstNumber + nodeCount)
+        .mapToObj(
+            number ->
+                new NodeSpec(
+                    prefix + "-" + number,
+                    role,
+                    generation,
+                    "127.0.0.1:" + ports.next(),
+                    "http://127.0.0.1:" + ports.next()))
+        .toList();
+  }
 
-private static void startNodes(BillingCluster cluster, List<NodeSpec> nodes) throws Exception {
-ClusterDirectory directory = cluster.nodes.getDirectory();
-for (NodeSpec node : nodes) { new ClusterInitializer(directory).writeNodeConfig(node, RecoverySteps.createNodeOptions(directory, node)); new ClusterInitializer(directory).writeNodeCredentials(node); }
-directory.writeTopology(directory.readTopology());
-for (NodeSpec node : nodes) { cluster.nodes.startNode(node.name(), Features.ALL); }
-}
+  private static void startNodes(BillingCluster cluster, List<NodeSpec> nodes) throws Exception {
+    ClusterDirectory directory = cluster.nodes.getDirectory();
+    for (NodeSpec node : nodes) {
+      new ClusterInitializer(directory)
+          .writeNodeConfig(node, RecoverySteps.createNodeOptions(directory, node));
+      new ClusterInitializer(directory).writeNodeCredentials(node);
+    }
+    directory.writeTopology(directory.readTopology());
+    for (NodeSpec node : nodes) {
+      cluster.nodes.startNode(node.name(), Features.ALL);
+    }
+  }
 
-private static void loseAndRestoreCentralNodes(BillingCluster cluster) throws Exception {
-Topology topology = cluster.nodes.getDirectory().readTopology();
-for (NodeSpec node : topology.getCentralNodes()) { cluster.nodes.stopNode(node.name()); RecoverySteps.removeDataDirectory(cluster.nodes.readConfig(node.name())); }
-BackupRepository repository = RecoverySteps.takeOver(cluster).openBackups();
-for (Shard shard : topology.getActiveShards()) { NodeRestore.restoreNode(cluster.nodes.readConfig(shard.replicas().getFirst()), repository, null); }
-for (NodeSpec node : topology.getCentralNodes()) { cluster.nodes.startNode(node.name(), Features.ALL); }
-}
+  private static void loseAndRestoreCentralNodes(BillingCluster cluster) throws Exception {
+    Topology topology = cluster.nodes.getDirectory().readTopology();
+    for (NodeSpec node : topology.getCentralNodes()) {
+      cluster.nodes.stopNode(node.name());
+      RecoverySteps.removeDataDirectory(cluster.nodes.readConfig(node.name()));
+    }
+    BackupRepository repository = RecoverySteps.takeOver(cluster).openBackups();
+    for (Shard shard : topology.getActiveShards()) {
+      NodeRestore.restoreNode(
+          cluster.nodes.readConfig(shard.replicas().getFirst()), repository, null);
+    }
+    for (NodeSpec node : topology.getCentralNodes()) {
+      cluster.nodes.startNode(node.name(), Features.ALL);
+    }
+  }
 
-/** Executes the steps of change up to and including the first one of lastStepType. */
-private static void runUntil(BillingCluster cluster, TopologyChange change, Class<? extends Step> lastStepType) throws Exception {
-ClusterDirectory directory = cluster.nodes.getDirectory();
-TestCluster.waitUntil(() -> {
-Step step = planStep(cluster, change);
-if (step instanceof Step.Publish publish) {
-directory.writeTopology(Futures.await(getService(cluster).publishTopology(directory.signTopology(publish.successor()), true)));
-}
-return lastStepType.isInstance(step);
-});
-}
+  /** Executes the steps of change up to and including the first one of lastStepType. */
+  private static void runUntil(
+      BillingCluster cluster, TopologyChange change, Class<? extends Step> lastStepType)
+      throws Exception {
+    ClusterDirectory directory = cluster.nodes.getDirectory();
+    TestCluster.waitUntil(
+        () -> {
+          Step step = planStep(cluster, change);
+          if (step instanceof Step.Publish publish) {
+            directory.writeTopology(
+                Futures.await(
+                    getService(cluster)
+                        .publishTopology(directory.signTopology(publish.successor()), true)));
+          }
+          return lastStepType.isInstance(step);
+        });
+  }
 
-private static Step planStep(BillingCluster cluster, TopologyChange change) throws Exception { return change.planStep(Futures.await(getService(cluster).observeCluster())); }
+  private static Step planStep(BillingCluster cluster, TopologyChange change) throws Exception {
+    return change.planStep(Futures.await(getService(cluster).observeCluster()));
+  }
 
-private static TopologyService getService(BillingCluster cluster) { return cluster.nodes.getContext("central-1").getComponent(TopologyService.class); }
+  private static TopologyService getService(BillingCluster cluster) {
+    return cluster.nodes.getContext("central-1").getComponent(TopologyService.class);
+  }
 }

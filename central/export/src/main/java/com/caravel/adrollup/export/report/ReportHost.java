@@ -1,7 +1,7 @@
 package com.caravel.adrollup.export.report;
 
-import com.caravel.adrollup.export.ExportSettings;
 import com.caravel.adrollup.engine.result.PartialResultCodec;
+import com.caravel.adrollup.export.ExportSettings;
 import com.caravel.adrollup.export.report.ReportProtocol.BlockRequest;
 import com.caravel.adrollup.export.report.ReportProtocol.Lookup;
 import com.caravel.adrollup.export.spill.BlockFile;
@@ -148,7 +148,10 @@ final class ReportHost {
         .loop()
         .schedule(
             // The upper limit applies to a report that was submitted while a clock was ahead.
-Math.clamp(descriptor.expiresAtMs() - environment.clock().getWallTimeMs(), 0, environment.settings().getMillis(ExportSettings.REPORT_RETENTION)),
+            Math.clamp(
+                descriptor.expiresAtMs() - environment.clock().getWallTimeMs(),
+                0,
+                environment.settings().getMillis(ExportSettings.REPORT_RETENTION)),
             () -> {
               reportsById.remove(descriptor.id());
               report.discardRun();

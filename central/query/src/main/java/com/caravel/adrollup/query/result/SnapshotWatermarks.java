@@ -15,7 +15,8 @@ public record SnapshotWatermarks(long pinnedAtMs, Map<String, Long> watermarkMsB
   public static final long NO_WATERMARK = Long.MIN_VALUE;
 
   /** Ignores a watermark from the future, which the replica is about to discard. */
-public long getWatermarkMs(SiteGroup group) { long watermarkMs = watermarkMsByGroup.getOrDefault(group.name(), NO_WATERMARK);
-return CommonSettings.isInFuture(watermarkMs, pinnedAtMs) ? NO_WATERMARK : watermarkMs;
+  public long getWatermarkMs(SiteGroup group) {
+    long watermarkMs = watermarkMsByGroup.getOrDefault(group.name(), NO_WATERMARK);
+    return CommonSettings.isInFuture(watermarkMs, pinnedAtMs) ? NO_WATERMARK : watermarkMs;
   }
 }

@@ -131,17 +131,28 @@ public final class LogStructuredStore implements ShardStore {
     return scheduler.requestFlush();
   }
 
-@Override
-public CompletableFuture<?> discardFutureWatermarks() {
-if (!state.isUsable()) { return CompletableFuture.allOf(); }
-long nowMs = state.getDirectory().environment().clock().getWallTimeMs();
-StoreView view = state.getView();
-Progress progress = view.progress().removeFutureWatermarks(nowMs);
-if (!progress.equals(view.progress())) { state.setView(view.withProgress(progress)); }
-Progress durable = view.version().getContents().progress();
-return durable.removeFutureWatermarks(nowMs).equals(durable) ? CompletableFuture.allOf()
-: state.commitChange(contents -> new Contents(contents.progress().removeFutureWatermarks(nowMs), contents.dictionaries(), contents.partitions()), newView -> newView);
-}
+  @Override
+  public CompletableFuture<?> discardFutureWatermarks() {
+    if (!state.isUsable()) {
+      return CompletableFuture.allOf();
+    }
+    long nowMs = state.getDirectory().environment().clock().getWallTimeMs();
+    StoreView view = state.getView();
+    Progress progress = view.progress().removeFutureWatermarks(nowMs);
+    if (!progress.equals(view.progress())) {
+      state.setView(view.withProgress(progress));
+    }
+    Progress durable = view.version().getContents().progress();
+    return durable.removeFutureWatermarks(nowMs).equals(durable)
+        ? CompletableFuture.allOf()
+        : state.commitChange(
+            contents ->
+                new Contents(
+                    contents.progress().removeFutureWatermarks(nowMs),
+                    contents.dictionaries(),
+                    contents.partitions()),
+            newView -> newView);
+  }
 
   @Override
   public CompletableFuture<StoreStatus> compact() {

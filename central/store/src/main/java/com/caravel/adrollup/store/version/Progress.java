@@ -1,7 +1,7 @@
 package com.caravel.adrollup.store.version;
 
-import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.store.Retention;
 import java.util.Collections;
 import java.util.Map;
@@ -25,8 +25,11 @@ public record Progress(Coverage coverage, Map<String, Long> watermarksMs, Retent
     return new Progress(coverage.union(other.coverage), result, retention.union(other.retention));
   }
 
-/** Returns a copy without the watermarks that are in the future at the wall time nowMs. */
-public Progress removeFutureWatermarks(long nowMs) {
-Map<String, Long> result = new TreeMap<>(watermarksMs);
-return result.values().removeIf(timeMs -> CommonSettings.isInFuture(timeMs, nowMs)) ? new Progress(coverage, result, retention) : this; }
+  /** Returns a copy without the watermarks that are in the future at the wall time nowMs. */
+  public Progress removeFutureWatermarks(long nowMs) {
+    Map<String, Long> result = new TreeMap<>(watermarksMs);
+    return result.values().removeIf(timeMs -> CommonSettings.isInFuture(timeMs, nowMs))
+        ? new Progress(coverage, result, retention)
+        : this;
+  }
 }

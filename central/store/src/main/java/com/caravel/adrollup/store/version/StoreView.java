@@ -52,5 +52,7 @@ public record StoreView(
     return new StoreView(version, flushing, newActive, progress.union(addedProgress));
   }
 
-public StoreView withProgress(Progress newProgress) { return new StoreView(version, flushing, active, newProgress); }
+  public StoreView withProgress(Progress newProgress) {
+    return new StoreView(version, flushing, active, newProgress);
+  }
 }

@@ -34,15 +34,18 @@ public final class CommonSettings {
       List.of(MAX_LATENESS, MAX_LAG, BACKUP_URL, FeatureLevel.SETTING);
 
   /** The clock difference up to which a node believes a time that another node has recorded. */
-private static final long MAX_CLOCK_SKEW_MS = 5_000;
+  private static final long MAX_CLOCK_SKEW_MS = 5_000;
 
-private CommonSettings() {}
+  private CommonSettings() {}
 
-/**
- * Returns whether timeMs, recorded as the time of a past action, shows that a clock is or was wrong.
- * The caller must discard such a time: one that is kept or clamped becomes believable later.
- */
-public static boolean isInFuture(long timeMs, long nowMs) { return timeMs > nowMs + MAX_CLOCK_SKEW_MS; }
+  /**
+   * Returns whether timeMs, recorded as the time of a past action, shows that a clock is or was
+   * wrong. The caller must discard such a time: one that is kept or clamped becomes believable
+   * later.
+   */
+  public static boolean isInFuture(long timeMs, long nowMs) {
+    return timeMs > nowMs + MAX_CLOCK_SKEW_MS;
+  }
 
   /** Returns text if it is empty or names a directory or bucket, and throws otherwise. */
   public static String parseStorageUrl(String text) {

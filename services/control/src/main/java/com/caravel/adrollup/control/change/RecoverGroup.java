@@ -93,6 +93,9 @@ public record RecoverGroup(String groupName) implements TopologyChange {
           "Withdrawing the loss of the batches " + loss.ranges().intersection(stored));
     }
     wait = assessment.awaitDurable(topology.getFoldingShards(), stored);
+    if (wait == null) {
+      wait = BackupWait.createUnlessCovered(observation, topology.getFoldingShards(), stored);
+    }
     if (wait != null) {
       return wait;
     }

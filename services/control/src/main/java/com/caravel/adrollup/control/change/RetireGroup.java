@@ -60,9 +60,15 @@ public record RetireGroup(String groupName, @Nullable String destroyedNode)
             .difference(released)
             .difference(observation.topology().getLostCoverage())
             .getBatchCount();
-    if (unreleasedCount > 0) { return new Step.Wait( "Waiting for the release of %d batches of group %s" .formatted(unreleasedCount, groupName)); }
-Step backupWait = BackupWait.createUnlessCovered(observation, observation.topology().getFoldingShards(), released);
-return backupWait != null ? backupWait : removeGroup(observation.topology(), group, released);
+    if (unreleasedCount > 0) {
+      return new Step.Wait(
+          "Waiting for the release of %d batches of group %s"
+              .formatted(unreleasedCount, groupName));
+    }
+    Step backupWait =
+        BackupWait.createUnlessCovered(
+            observation, observation.topology().getFoldingShards(), released);
+    return backupWait != null ? backupWait : removeGroup(observation.topology(), group, released);
   }
 
   private static Step removeGroup(Topology topology, SiteGroup group, Coverage coverage) {

@@ -1,6 +1,5 @@
 package com.caravel.adrollup.control.change;
 
-import org.jspecify.annotations.Nullable;
 import com.caravel.adrollup.control.ClusterObservation;
 import com.caravel.adrollup.control.TopologyRules;
 import com.caravel.adrollup.model.coverage.Coverage;
@@ -14,6 +13,7 @@ import com.caravel.adrollup.model.topology.ShardState;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.model.topology.TopologyBuilder;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Splits a shard into two halves on six new nodes, and then removes it and its nodes.
@@ -90,7 +90,9 @@ public record SplitShard(int shardId, List<NodeSpec> nodes) implements TopologyC
             childNodes,
             nodeName -> isCurrent(observation, parent, nodeName),
             "start and copy shard " + shardId);
-if (wait == null) { wait = awaitChildBackups(observation, parent); }
+    if (wait == null) {
+      wait = awaitChildBackups(observation, parent);
+    }
     if (wait != null) {
       return wait;
     }
@@ -127,7 +129,9 @@ if (wait == null) { wait = awaitChildBackups(observation, parent); }
               return replica != null && replica.durable().containsAll(required);
             },
             "have the final coverage of shard %d on disk".formatted(shardId));
-if (wait == null) { wait = awaitChildBackups(observation, parent); }
+    if (wait == null) {
+      wait = awaitChildBackups(observation, parent);
+    }
     return wait != null
         ? wait
         : new Step.Publish(
@@ -136,11 +140,13 @@ if (wait == null) { wait = awaitChildBackups(observation, parent); }
   }
 
   /** A restore needs a backup of every active shard, and cannot divide that of a parent. */
-private static @Nullable Step awaitChildBackups(ClusterObservation observation, Shard parent) {
-Topology topology = observation.topology();
-return BackupWait.createUnlessCovered(observation, topology.getChildren(parent), topology.getRetiredCoverage()); }
+  private static @Nullable Step awaitChildBackups(ClusterObservation observation, Shard parent) {
+    Topology topology = observation.topology();
+    return BackupWait.createUnlessCovered(
+        observation, topology.getChildren(parent), topology.getRetiredCoverage());
+  }
 
-private static boolean isCurrent(ClusterObservation observation, Shard parent, String nodeName) {
+  private static boolean isCurrent(ClusterObservation observation, Shard parent, String nodeName) {
     ClusterObservation.ReplicaNode replica = observation.replicas().get(nodeName);
     long toleranceMs =
         observation.topology().settings().getMillis(CommonSettings.MAX_LAG) / MAX_LAG_DIVISOR;

@@ -75,7 +75,7 @@ public final class SimulationRun {
   private final IngestClient ingestClient;
   private final QueryClient queryClient;
   private final FaultInjector injector;
-private final ReplicaChecker replicaChecker;
+  private final ReplicaChecker replicaChecker;
 
   /** Creates the cluster and starts its nodes. */
   public SimulationRun(long seed, Topology topology) {
@@ -149,9 +149,11 @@ private final ReplicaChecker replicaChecker;
     return cluster;
   }
 
-  public ReplicaChecker getReplicaChecker() { return replicaChecker; }
+  public ReplicaChecker getReplicaChecker() {
+    return replicaChecker;
+  }
 
-public History getHistory() {
+  public History getHistory() {
     return history;
   }
 

@@ -1,71 +1,81 @@
 package com.caravel.adrollup.testing.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.time.Duration;
-import java.util.List;
+
 import com.caravel.adrollup.model.settings.Settings;
-import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.SiteGroup;
+import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.simulation.Simulation;
-import com.caravel.adrollup.testing.simulation.cluster.SimulatedNode;
 import com.caravel.adrollup.testing.simulation.cluster.SimulatedCluster;
+import com.caravel.adrollup.testing.simulation.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** All clocks jump together, and are corrected while a site is cut off. */
 class ClockJumpTest {
-private static final int BURST_TICKS = 24;
-private static final long JUMP_MS = Duration.ofHours(1).toMillis();
+  private static final int BURST_TICKS = 24;
+  private static final long JUMP_MS = Duration.ofHours(1).toMillis();
 
-@ParameterizedTest
-@ValueSource(longs = {1, 2, 3, 4, 5, 6})
-void noWrongTimeOutlastsTheCorrection(long seed) {
-assertThat(runSeed(seed).partialAnswerCount()).isPositive(); }
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void noWrongTimeOutlastsTheCorrection(long seed) {
+    assertThat(runSeed(seed).partialAnswerCount()).isPositive();
+  }
 
-/** Runs the scenario under the simulation's invariants, and throws an AssertionError if one fails. */
-static SimulationRun.Result runSeed(long seed) {
-Topology topology = Simulation.createTopology(List.of("east", "west"), 1, Settings.DEFAULTS.with("store_flush_interval", "1s"));
-SimulationRun run = new SimulationRun(seed, topology);
-return run.runScenario(seed, () -> runJump(run, seed % 6 == 0 ? -JUMP_MS : JUMP_MS));
-}
+  /**
+   * Runs the scenario under the simulation's invariants, and throws an AssertionError if one fails.
+   */
+  static SimulationRun.Result runSeed(long seed) {
+    Topology topology =
+        Simulation.createTopology(
+            List.of("east", "west"), 1, Settings.DEFAULTS.with("store_flush_interval", "1s"));
+    SimulationRun run = new SimulationRun(seed, topology);
+    return run.runScenario(seed, () -> runJump(run, seed % 6 == 0 ? -JUMP_MS : JUMP_MS));
+  }
 
-private static void runJump(SimulationRun run, long offsetMs) {
-SimulatedCluster cluster = run.getCluster();
-Simulation simulation = cluster.getSimulation();
-SiteGroup east = cluster.getTopology().getGroup("east");
-run.runTraffic(BURST_TICKS);
-run.awaitConvergence();
+  private static void runJump(SimulationRun run, long offsetMs) {
+    SimulatedCluster cluster = run.getCluster();
+    Simulation simulation = cluster.getSimulation();
+    SiteGroup east = cluster.getTopology().getGroup("east");
+    run.runTraffic(BURST_TICKS);
+    run.awaitConvergence();
 
-// Nothing is promised about watermarks while every clock is wrong.
-run.getReplicaChecker().setWatermarkCheckEnabled(false);
-cluster.getNodes().forEach(node -> node.setClockOffsetMs(offsetMs));
-for (int second = 0; second < 8; second++) {
-var _ = run.getIngestClient().sendNewBatch(cluster.pickRandom(cluster.getNodes(NodeRole.SITE)));
-simulation.runFor(1_000);
-}
-cluster.setLinkCut(east, true);
-for (SimulatedNode node : cluster.getNodes()) {
-node.setClockOffsetMs(0);
-simulation.runFor(simulation.getRandom().nextInt(500));
-}
-restartSomeReplicas(cluster);
-simulation.runFor(1_000);
-run.getReplicaChecker().setWatermarkCheckEnabled(true);
-run.runTraffic(BURST_TICKS);
+    // Nothing is promised about watermarks while every clock is wrong.
+    run.getReplicaChecker().setWatermarkCheckEnabled(false);
+    cluster.getNodes().forEach(node -> node.setClockOffsetMs(offsetMs));
+    for (int second = 0; second < 8; second++) {
+      var _ =
+          run.getIngestClient().sendNewBatch(cluster.pickRandom(cluster.getNodes(NodeRole.SITE)));
+      simulation.runFor(1_000);
+    }
+    cluster.setLinkCut(east, true);
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.setClockOffsetMs(0);
+      simulation.runFor(simulation.getRandom().nextInt(500));
+    }
+    restartSomeReplicas(cluster);
+    simulation.runFor(1_000);
+    run.getReplicaChecker().setWatermarkCheckEnabled(true);
+    run.runTraffic(BURST_TICKS);
 
-// From here on, a time that the wrong clocks gave is in the past.
-simulation.skipTime(JUMP_MS + 10_000);
-run.runTraffic(BURST_TICKS);
-restartSomeReplicas(cluster);
-run.runTraffic(BURST_TICKS);
-cluster.setLinkCut(east, false);
-run.awaitConvergence();
-}
+    // From here on, a time that the wrong clocks gave is in the past.
+    simulation.skipTime(JUMP_MS + 10_000);
+    run.runTraffic(BURST_TICKS);
+    restartSomeReplicas(cluster);
+    run.runTraffic(BURST_TICKS);
+    cluster.setLinkCut(east, false);
+    run.awaitConvergence();
+  }
 
-private static void restartSomeReplicas(SimulatedCluster cluster) {
-for (SimulatedNode node : cluster.getNodes(NodeRole.CENTRAL)) {
-if (cluster.getSimulation().getRandom().nextBoolean()) { node.getMachine().kill(); }
-}
-cluster.startNodes();
-}
+  private static void restartSomeReplicas(SimulatedCluster cluster) {
+    for (SimulatedNode node : cluster.getNodes(NodeRole.CENTRAL)) {
+      if (cluster.getSimulation().getRandom().nextBoolean()) {
+        node.getMachine().kill();
+      }
+    }
+    cluster.startNodes();
+  }
 }

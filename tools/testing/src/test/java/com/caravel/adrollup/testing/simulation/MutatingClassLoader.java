@@ -44,15 +44,19 @@ final class MutatingClassLoader extends ClassLoader {
       return mutationName.equals(ACTIVE_MUTATION.get());
     }
 
-    private static void runScenario(String mutationName, long seed) {
-if (mutationName.startsWith("FUTURE_")) { ClockJumpTest.runSeed(seed); } else { SimulationRun.runSeed(seed, RunConfiguration.draw(seed, FAULTS)); } }
+    private static void runScenario(Mutation mutation, long seed) {
+      if (mutation.needsClockJump()) {
+        ClockJumpTest.runSeed(seed);
+      } else if (mutation.needsSiteLoss()) {
+        SiteLossRun.runSeed(seed);
+      } else {
+        SimulationRun.runSeed(seed, RunConfiguration.draw(seed, FAULTS));
+      }
+    }
 
-@Override
+    @Override
     public String apply(String mutationName, Long seed) {
-      Runnable scenario =
-          Mutation.valueOf(mutationName).needsSiteLoss()
-              ? () -> SiteLossRun.runSeed(seed)
-              : () -> SimulationRun.runSeed(seed, RunConfiguration.draw(seed, FAULTS));
+      Runnable scenario = () -> runScenario(Mutation.valueOf(mutationName), seed);
       ACTIVE_MUTATION.set(mutationName);
       try {
         scenario.run();

@@ -31,10 +31,15 @@ enum Mutation {
   /** A replica reports what it has on disk, whether or not a peer has it too. */
   RELEASE_RULE("replica.ReleaseReporter", "lambda$handle", "intersection", (code, _) -> code.pop()),
   /** A replica keeps the watermarks from a corrected clock jump. */
-FUTURE_WATERMARK("replica.ReplicaNode", "runMaintenance", "discardFutureTimes", (code, _) -> code.pop()),
-/** A mirror keeps its checkpoint from a corrected clock jump. */
-FUTURE_CHECKPOINT("mirror.InventoryPoller", "getCheckpoint", "isInFuture", (code, _) -> code.pop2().pop2().iconst_0()),
-/** A fold ignores the copies of an event that have been flushed. */
+  FUTURE_WATERMARK(
+      "replica.ReplicaNode", "runMaintenance", "discardFutureTimes", (code, _) -> code.pop()),
+  /** A mirror keeps its checkpoint from a corrected clock jump. */
+  FUTURE_CHECKPOINT(
+      "mirror.InventoryPoller",
+      "getCheckpoint",
+      "isInFuture",
+      (code, _) -> code.pop2().pop2().iconst_0()),
+  /** A fold ignores the copies of an event that have been flushed. */
   DEDUPLICATION(
       "store.fold.PreparedChunk",
       "addStoredCopies",
@@ -86,6 +91,11 @@ FUTURE_CHECKPOINT("mirror.InventoryPoller", "getCheckpoint", "isInFuture", (code
   boolean needsSiteLoss() {
     return Set.of(DISK_TRUST, DISK_HISTORY_FILE, DISK_HISTORY_MERGE, RETIREMENT_RECORD, HEARTBEAT)
         .contains(this);
+  }
+
+  /** Returns whether the rule matters only after all clocks have been ahead. */
+  boolean needsClockJump() {
+    return this == FUTURE_WATERMARK || this == FUTURE_CHECKPOINT;
   }
 
   /** Returns whether call, in the method callerName, is the mutated one. */

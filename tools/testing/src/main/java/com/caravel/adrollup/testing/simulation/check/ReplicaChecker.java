@@ -40,16 +40,18 @@ public final class ReplicaChecker {
   // For each hash range, what two of its replicas have had on disk at the same time.
   private final Map<HashRange, Coverage> replicatedByRange = new HashMap<>();
   private int foldCount;
-private boolean watermarkCheckEnabled = true;
+  private boolean watermarkCheckEnabled = true;
 
   public ReplicaChecker(SimulatedCluster cluster, History history) {
     this.cluster = cluster;
     this.history = history;
   }
 
-  public void setWatermarkCheckEnabled(boolean enabled) { watermarkCheckEnabled = enabled; }
+  public void setWatermarkCheckEnabled(boolean enabled) {
+    watermarkCheckEnabled = enabled;
+  }
 
-public void checkNode(SimulatedNode node) {
+  public void checkNode(SimulatedNode node) {
     ShardStore store = node.getStore();
     if (store == null) {
       return;
@@ -111,8 +113,10 @@ public void checkNode(SimulatedNode node) {
 
   private void checkWatermarks(
       SimulatedNode node, Coverage coverage, Map<String, Long> watermarksMs) {
-    if (!watermarkCheckEnabled) { return; }
-watermarksMs.forEach(
+    if (!watermarkCheckEnabled) {
+      return;
+    }
+    watermarksMs.forEach(
         (group, watermarkMs) -> {
           Coverage missing =
               history
