@@ -1,5 +1,6 @@
 package com.caravel.adrollup.control;
 
+import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.log.Inventory;
 import com.caravel.adrollup.log.LogClient;
 import com.caravel.adrollup.log.LogProtocol;
