@@ -1,6 +1,5 @@
 package com.caravel.adrollup.control;
 
-import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.log.Inventory;
 import com.caravel.adrollup.log.LogClient;
 import com.caravel.adrollup.log.LogProtocol;
@@ -10,6 +9,7 @@ import com.caravel.adrollup.mirror.MirrorSettings;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.settings.FeatureLevel;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.Topology;

@@ -5,6 +5,7 @@ import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.TimeRange;
+import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.settings.Setting;
 import com.caravel.adrollup.reconcile.repeats.RepeatFinder;
 import com.caravel.adrollup.replica.Replica;
@@ -116,6 +117,7 @@ public final class Reconciler implements AutoCloseable {
     long nowMs = environment.clock().getWallTimeMs();
     List<RunStatus> runs =
         runsByCoordinator.values().stream()
+            .filter(run -> !CommonSettings.isInFuture(run.updatedAt().epochMs(), nowMs))
             .filter(
                 run ->
                     run.finishedAt() != null
