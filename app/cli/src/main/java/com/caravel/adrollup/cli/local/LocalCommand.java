@@ -1,6 +1,7 @@
 package com.caravel.adrollup.cli.local;
 
 import com.caravel.adrollup.cli.local.link.LinkProxy;
+import com.caravel.adrollup.model.topology.Topology;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -55,8 +56,8 @@ public final class LocalCommand {
       @Parameters(paramLabel = "NODE", arity = "1..*") List<String> nodeNames)
       throws IOException, InterruptedException {
     LocalCluster cluster = directory.openCluster();
-    ClusterFile clusterFile = cluster.readClusterFile();
+    Topology topology = cluster.getDirectory().readTopology();
     cluster.stopProcesses(
-        nodeNames.stream().map(name -> clusterFile.getNode(name).name()).toList());
+        nodeNames.stream().map(name -> topology.getCurrentOrRetiredNode(name).name()).toList());
   }
 }
