@@ -68,3 +68,15 @@ A purge used to leave the advertiser's ids, and the publishers that only it used
 
 Replayed batches would bring the advertiser into each new generation and so start the next, at every
 flush. Folds therefore drop purged rows before they look tuples up.
+
+## Backups during topology changes
+
+A restore after `retire-site` lacked 2,500 acknowledged events, and one after a split whose child had no backup was refused.
+
+One option was to restore a child from its parent's backup. That needs an offline division of a store, with its long-term rollups and
+archived rows, for a state that lasts minutes. Instead the children become active only when each has a backup, so every active shard
+always has one. A retirement waits until every shard's backup has the group's final coverage.
+
+A cancelled split frees its shard ids, so a later child can find an old backup with its own id and range. A child's backup therefore
+counts only if it contains the parent's, which bounds what the sites have deleted. A draining group starts a backup only once its coverage
+stops growing; one per round would displace the retained history.
