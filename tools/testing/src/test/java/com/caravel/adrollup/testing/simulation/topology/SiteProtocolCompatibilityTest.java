@@ -133,6 +133,8 @@ class SiteProtocolCompatibilityTest {
             "log.fetch response",
             "log.replicate response",
             "log.release");
+    // Release 0.1.0 never sends this request, so it never receives the response.
+    propertiesByMessage.remove("log.heartbeat response");
     assertThat(PROPERTIES_BY_MESSAGE.keySet()).containsAll(propertiesByMessage.keySet());
     propertiesByMessage.forEach(
         (name, properties) ->
