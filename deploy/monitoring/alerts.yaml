@@ -173,13 +173,6 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lacks the newest topology"
 
-      - alert: ClockSkew
-        expr: abs(adrollup_clock_timestamp_seconds - timestamp(adrollup_clock_timestamp_seconds)) > 2
-        for: 2m
-        labels: {severity: warning}
-        annotations:
-          summary: "The clock of {{ $labels.instance }} is wrong"
-
       - alert: BackupOverdue
         expr: time() - adrollup_backup_last_success_timestamp_seconds > 2 * adrollup_backup_interval_seconds
         for: 30m
@@ -218,3 +211,10 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "No reconciliation has completed for hours"
+
+      - alert: ClockSkew
+        expr: abs(adrollup_clock_timestamp_seconds - timestamp(adrollup_clock_timestamp_seconds)) > 2
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is wrong"
