@@ -1,0 +1,235 @@
+package com.caravel.adrollup.testing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.caravel.adrollup.cli.Main;
+import com.caravel.adrollup.cli.billing.StatementCommand;
+import com.caravel.adrollup.cli.correct.CorrectCommand;
+import com.caravel.adrollup.cli.load.LoadCommand;
+import com.caravel.adrollup.model.topology.NodeSpec;
+import com.caravel.adrollup.server.config.NodeConfig;
+import com.caravel.adrollup.server.setup.ClusterDirectory;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Runs {@code correct} and {@code load} in this process against real nodes. Each test has its own
+ * advertiser.
+ */
+class CorrectionIT {
+  private static final String HEADER = "event_id,event_time,type,advertiser";
+  private static final String TIME = "2026-03-01T10:00:00.250Z";
+
+  @TempDir private static Path root;
+  private static CommandRunner cluster;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster = new CommandRunner(root.resolve("cluster"));
+    cluster.runSuccessfully("local", "up", "--sites", "us-east", "--detach");
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    cluster.close();
+  }
+
+  @Test
+  void loadReportsLostRowsAndReplacesThem() throws Exception {
+    String columns = HEADER + ",cost_micros";
+    assertThat(
+            runCommand(
+                0,
+                "load "
+                    + writeFile(columns, "a,%s,click,1,10", "b,%s,click,1,20", "c,%s,click,1,30")))
+        .doesNotContain("warning");
+    String repaired = writeFile(columns, "a,%s,click,1,10", "b,%s,click,1,25", "c,%s,click,1,30");
+    assertThat(runCommand(0, "load " + repaired))
+        .contains(":3: cost_micros is 25, but stored as 20", "1 rows lost");
+    runCommand(0, "correct void-file " + writeFile(HEADER, "c,%s,click,1"));
+
+    assertThat(runCommand(0, "load --replace " + repaired))
+        .contains("0 new, 1 equal, 2 differing, 0 rejected", "stay void: 1", "1 events saved");
+    assertThat(runCommand(0, "load --replace " + repaired))
+        .contains("2 equal", "stay void: 1", "0 events saved");
+
+    String newRow = "d,%s,click,1,40";
+    String overwritingRow = "b,%s,click,1,26";
+    assertThat(runCommand(1, "load --replace " + writeFile(columns, "a,%s,click,1,11", newRow)))
+        .contains("Nothing was saved, because 1 rows are new");
+    assertThat(runCommand(1, "load --replace " + writeFile(columns, overwritingRow)))
+        .contains("1 would overwrite a correction");
+    assertThat(
+            runCommand(
+                1,
+                "load --replace --proceed "
+                    + writeFile(columns, "a,%s,click,1,11", "a,%s,click,1,12")))
+        .contains("line 3 differs from an earlier row");
+    String mixed =
+        writeFile(
+            columns, "a,%s,click,1,10", newRow, overwritingRow, "e,2099-01-01T00:00:00Z,click,1,1");
+    assertThat(runCommand(1, "load --dry-run " + mixed))
+        .contains("1 new, 1 equal, 1 differing, 1 rejected");
+    assertThat(runCommand(1, "load --replace --proceed " + mixed)).contains("2 events saved");
+    assertThat(runCommand(1, "load --dry-run " + mixed)).contains("0 new, 3 equal, 0 differing");
+  }
+
+  @Test
+  void voidFileReadsLikeLoadAndKeepsRowsThatAreNotMarkedVoid() throws Exception {
+    String events = writeFile(HEADER, "a,%s,click,2", "b,%s,click,2", "c,%s,click,2");
+    runCommand(0, "load " + events);
+    Path partition = Files.createDirectories(root.resolve("flags/advertiser=2"));
+    Files.move(
+        Path.of(
+            writeFile(
+                "id,event_time,type,void,score",
+                "a,%s,click,true,9",
+                "b,%s,click,false,1",
+                "c,%s,click,,1")),
+        partition.resolve("part.csv"));
+
+    assertThat(
+            runCommand(
+                0,
+                "correct void-file --map id=event_id --ignore-fields score --reason ticket-41 "
+                    + partition.getParent()))
+        .contains("void is not true: 2", "Events changed: 1");
+
+    assertThat(readAuditLogs()).contains("\"reasons\":[\"ticket-41\"]");
+    assertThat(runCommand(0, "load --dry-run " + events))
+        .contains("2 equal", ":2: void is false, but stored as true");
+  }
+
+  @Test
+  void voidFileFindsAVendorsIdsWithinARange() throws Exception {
+    runCommand(
+        0,
+        "load "
+            + writeFile(
+                HEADER + ",cost_micros",
+                "x,%s,impression,3,1",
+                "x,%s,click,3,20",
+                "y,%s,click,3,300",
+                "z,%s,click,3,4000",
+                "x,2026-03-02T00:00:00Z,click,3,50000",
+                "y,%s,click,4,600000"));
+    String command = "correct void-file --from 2026-03-01 --to 2026-03-02 ";
+    String ids = writeFile("event_id", "x", "y", "unknown");
+
+    assertThat(runCommand(1, "correct void-file " + ids)).contains("Nothing was changed", "--from");
+    assertThat(runCommand(1, command + ids)).contains("Nothing was changed", "advertisers 3 and 4");
+    assertThat(
+            runCommand(0, command + "--dry-run --type click --columns event_id " + writeFile("x")))
+        .contains("-20", "would change: 1");
+    assertThat(runCommand(1, command + "--advertiser 3 " + ids))
+        .contains("-321", "Events changed: 3", "event_id=\"unknown\"");
+  }
+
+  @Test
+  void voidRepeatsKeepsTheFirstSavedEvent() throws Exception {
+    String columns = HEADER + ",cost_micros";
+    runCommand(
+        0,
+        "load "
+            + writeFile(columns, "order,2026-03-05T00:00:00Z,conversion,5,1", "c,%s,click,5,20"));
+    runCommand(
+        0,
+        "load "
+            + writeFile(
+                columns, "order,%s,conversion,5,300", "c,2026-03-01T10:00:00Z,click,5,4000"));
+    String period = " --advertiser 5 --from 2026-03-01 --to 2026-04-01";
+
+    assertThat(runCommand(0, "correct void-repeats" + period)).contains("Events changed: 2");
+    assertThat(createStatement(period)).contains(",0,1,1,21,0");
+  }
+
+  @Test
+  void voidLateVoidsAnEventThatArrivesAfterTheVoidOfAnOpenRange() throws Exception {
+    String columns = HEADER + ",publisher,cost_micros";
+    runCommand(
+        0,
+        "load "
+            + writeFile(columns, "a,%s,click,6,fraud.example,1", "b,%s,click,6,news.example,20"));
+    assertThat(runCommand(0, "correct void --from 2026-03-01 --filter publisher=fraud.example"))
+        .contains("still open", "Events changed: 1");
+    assertThat(
+            runCommand(
+                0,
+                "correct void --from 2026-03-01 --to 2026-04-01 --filter publisher=other.example"))
+        .doesNotContain("still open");
+    runCommand(0, "load " + writeFile(columns, "late,%s,click,6,fraud.example,300"));
+    String period = " --advertiser 6 --from 2026-03-01 --to 2026-04-01";
+
+    String output = runCommand(0, "correct void-late");
+    assertThat(output).contains("-300", "Events changed: 1").doesNotContain("other.example");
+    assertThat(createStatement(period)).contains(",0,1,0,20,0");
+
+    runCommand(0, "correct void-late --cancel " + output.replaceFirst("(?s).*?id=(\\w+).*", "$1"));
+    assertThat(runCommand(0, "correct void-late")).doesNotContain("fraud.example");
+  }
+
+  @Test
+  void timeoutNamesTheCutOffSite() throws Exception {
+    cluster.runSuccessfully("local", "link", "cut", "us-east");
+    try {
+      assertThat(
+              runCommand(1, "correct void --advertiser 7 --from 2026-03-01 --dry-run --timeout 5s"))
+          .contains("Timed out", "us-east");
+    } finally {
+      cluster.runSuccessfully("local", "link", "heal", "us-east");
+    }
+    runCommand(0, "correct void --advertiser 7 --from 2026-03-01 --dry-run");
+  }
+
+  private static String createStatement(String options) throws Exception {
+    return cluster.runSuccessfully(("statement create --format csv" + options).split(" ", -1));
+  }
+
+  /** Returns the standard output and standard error of commandLine, which is split at spaces. */
+  private static String runCommand(int expectedExitCode, String commandLine) {
+    String[] words = (commandLine + " --data-dir " + root.resolve("cluster")).split(" ", -1);
+    Object command =
+        switch (words[0]) {
+          case "load" -> new LoadCommand();
+          case "correct" -> new CorrectCommand();
+          default -> new StatementCommand();
+        };
+    StringWriter output = new StringWriter();
+    PrintWriter writer = new PrintWriter(output);
+    int exitCode =
+        Main.createCommandLine(command)
+            .setOut(writer)
+            .setErr(writer)
+            .execute(Arrays.copyOfRange(words, 1, words.length));
+    assertThat(exitCode).as("%s: %s", commandLine, output).isEqualTo(expectedExitCode);
+
+    return output.toString();
+  }
+
+  /** Writes lines, in which %s stands for {@link #TIME}, to a new CSV file. */
+  private static String writeFile(String... lines) throws IOException {
+    return Files.writeString(
+            Files.createTempFile(root, "rows", ".csv"),
+            String.join("\n", lines).replace("%s", TIME) + "\n")
+        .toString();
+  }
+
+  private static String readAuditLogs() throws IOException {
+    ClusterDirectory directory = new ClusterDirectory(root.resolve("cluster"));
+    StringBuilder entries = new StringBuilder();
+    for (NodeSpec node : directory.readTopology().nodes()) {
+      entries.append(
+          Files.readString(
+              Path.of(NodeConfig.read(directory.getNodeConfigFile(node.name())).auditLogFile())));
+    }
+    return entries.toString();
+  }
+}
