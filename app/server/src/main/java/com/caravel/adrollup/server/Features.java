@@ -1,5 +1,6 @@
 package com.caravel.adrollup.server;
 
+import com.caravel.adrollup.server.billing.StatementFeature;
 import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.settings.LineageSettings;
 import com.caravel.adrollup.model.settings.RetentionSettings;
@@ -42,7 +43,8 @@ public final class Features {
           new BillingFeature(),
           new BackupFeature(),
           new ArchiveFeature(),
-          new ExportFeature());
+          new ExportFeature(),
+ new StatementFeature());
 
   private Features() {}
 

@@ -1,38 +1,58 @@
 package com.caravel.adrollup.billing;
 
-import com.caravel.adrollup.model.query.TimeRange;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import java.util.SortedMap;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import com.caravel.adrollup.model.query.TimeRange;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 
 /**
- * The event times that one period of a chain bills, for each advertiser.
+ * The event times that one period of a chain bills, for each advertiser. A range may be empty.
  *
  * @param advertiser the only billed advertiser, or null for all advertisers
  * @param defaultRange the range of every billed advertiser that rangesByAdvertiser lacks
  */
-public record BilledPeriod(
-    @Nullable Long advertiser,
-    TimeRange defaultRange,
-    SortedMap<Long, TimeRange> rangesByAdvertiser) {
-  public TimeRange getRange(long advertiserId) {
+record BilledPeriod(@Nullable Long advertiser, TimeRange defaultRange, SortedMap<Long, TimeRange> rangesByAdvertiser) {
+  TimeRange getRange(long advertiserId) {
     return rangesByAdvertiser.getOrDefault(advertiserId, defaultRange);
   }
 
-  public boolean containsEvent(long advertiserId, long eventTimeMs) {
-    TimeRange range = getRange(advertiserId);
-    return (advertiser == null || advertiser == advertiserId)
-        && eventTimeMs >= range.fromMs()
-        && eventTimeMs < range.toMs();
+  boolean isEmptyFor(long advertiserId) {
+    return isEmpty(getRange(advertiserId));
   }
 
-  /** Returns the smallest range that contains the range of every advertiser. */
-  public TimeRange getEnclosingRange() {
-    return Stream.concat(Stream.of(defaultRange), rangesByAdvertiser.values().stream())
-        .reduce(
-            defaultRange,
-            (left, right) ->
-                new TimeRange(
-                    Math.min(left.fromMs(), right.fromMs()), Math.max(left.toMs(), right.toMs())));
+  /** Returns the distinct ranges that are not empty. */
+  List<TimeRange> listRanges() {
+    return Stream.concat(Stream.of(defaultRange), rangesByAdvertiser.values().stream()).filter(range -> !isEmpty(range)).distinct().toList();
+  }
+
+  BilledPeriod mapRanges(UnaryOperator<TimeRange> mapper) {
+    SortedMap<Long, TimeRange> ranges = new TreeMap<>(rangesByAdvertiser);
+    ranges.replaceAll((_, range) -> mapper.apply(range));
+    return new BilledPeriod(advertiser, mapper.apply(defaultRange), ranges);
+  }
+
+  BilledPeriod selectAdvertiser(long advertiserId) {
+return new BilledPeriod(advertiserId, getRange(advertiserId), new TreeMap<>()); }
+
+BilledPeriod excludeTimesBefore(long timeMs) {
+    return mapRanges(range -> new TimeRange(Math.max(range.fromMs(), timeMs), range.toMs()));
+  }
+
+  /** Returns whether any advertiser's ranges in this period and in other share an instant. */
+  boolean overlaps(BilledPeriod other) {
+    return hasCommonInstant(defaultRange, other.defaultRange)
+        || Stream.concat(rangesByAdvertiser.keySet().stream(), other.rangesByAdvertiser.keySet().stream())
+            .anyMatch(id -> hasCommonInstant(getRange(id), other.getRange(id)));
+  }
+
+  private static boolean hasCommonInstant(TimeRange left, TimeRange right) {
+    return Math.max(left.fromMs(), right.fromMs()) < Math.min(left.toMs(), right.toMs());
+  }
+
+  private static boolean isEmpty(TimeRange range) {
+    return range.toMs() <= range.fromMs();
   }
 }

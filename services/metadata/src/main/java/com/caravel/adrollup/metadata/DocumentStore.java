@@ -133,7 +133,10 @@ public final class DocumentStore implements AutoCloseable {
     return documents.listIds("");
   }
 
-  /** Returns the content of a listed revision, or null if this node no longer has it. */
+  /** Returns this node's revisions of kind, in name order, without blocking. */
+List<DocumentId> listLocalDocuments(String kind) { return documents.listIds(kind + '.'); }
+
+/** Returns the content of a listed revision, or null if this node no longer has it. */
   public byte @Nullable [] readLocalContent(DocumentId id) throws IOException {
     return documents.readContent(id);
   }

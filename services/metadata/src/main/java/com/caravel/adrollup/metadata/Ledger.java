@@ -51,7 +51,14 @@ public final class Ledger {
     return readEntries(documents.listCompletely(DOCUMENT_KIND));
   }
 
-  /** Works like {@link #listEntries}, and also makes the last entry final. */
+  /** Returns the entries that this node has, up to the first gap. It asks no other node. */
+public List<String> listLocalEntries() throws IOException {
+List<DocumentId> ids = documents.listLocalDocuments(DOCUMENT_KIND);
+int count = 0;
+while (count < ids.size() && Integer.parseInt(ids.get(count).name()) == count + 1) { count++; }
+return readEntries(ids.subList(0, count)); }
+
+/** Works like {@link #listEntries}, and also makes the last entry final. */
   public Snapshot takeSnapshot() throws IOException, InterruptedException {
     while (true) {
       Topology topology = environment.topology();

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.cli.backup;
 
+import com.caravel.adrollup.cli.topology.ChangeExecutor;
 import com.caravel.adrollup.cli.topology.ChangeOptions;
 import com.caravel.adrollup.control.change.RaiseRetentionFloors;
 import com.caravel.adrollup.control.change.UpdateSettings;
@@ -20,8 +21,7 @@ public final class RetentionCommand {
   static final String YES_DESCRIPTION = "Confirms the deletion, which cannot be undone.";
 
   @Command(name = "expire", description = "Raises the retention floors.")
-  void expireEvents(
-      @Mixin ChangeOptions options,
+  void expireEvents(@Mixin ChangeOptions options, @Mixin UnbilledGuard guard,
       @Option(
               names = "--raw-before",
               paramLabel = "DATE",
@@ -39,23 +39,23 @@ public final class RetentionCommand {
     }
     RaiseRetentionFloors change = new RaiseRetentionFloors(rawFloor, rollupFloor);
     checkConfirmed(confirmed);
-    options.createExecutor().executeChange(change);
+    ChangeExecutor executor = options.createExecutor();
+if (rollupFloor != null) { guard.checkExpiry(executor, rawFloor, rollupFloor); }
+executor.executeChange(change);
   }
 
   @Command(
       name = "purge",
       description = "Deletes every event of an advertiser, and rejects its future events.")
-  void purgeAdvertiser(
-      @Mixin ChangeOptions options,
+  void purgeAdvertiser(@Mixin ChangeOptions options, @Mixin UnbilledGuard guard,
       @Parameters(paramLabel = "ADVERTISER", description = "The advertiser's id.") String id,
       @Option(names = "--yes", description = YES_DESCRIPTION) boolean confirmed)
       throws IOException, InterruptedException {
     long advertiser = AdvertiserEntry.parseId("ADVERTISER", id);
     checkConfirmed(confirmed);
-    options
-        .createExecutor()
-        .executeChange(
-            new UpdateSettings(
+    ChangeExecutor executor = options.createExecutor();
+guard.checkPurge(executor, advertiser);
+executor.executeChange(new UpdateSettings(
                 settings ->
                     RetentionSettings.addId(
                         settings, RetentionSettings.PURGED_ADVERTISERS, advertiser)));

@@ -19,8 +19,8 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Calls the topology routes of a cluster's central nodes, with the operator's keys. */
-record ControlClient(ClusterDirectory directory) {
+/** Calls a cluster's central nodes, with the operator's keys. */
+public record ControlClient(ClusterDirectory directory) {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(5);
 
@@ -65,8 +65,11 @@ record ControlClient(ClusterDirectory directory) {
     }
   }
 
-  // The nodes change from version to version, so each request has its own client.
   private String sendRequest(ApiRequest request) throws IOException, InterruptedException {
+return sendRequest(request, REQUEST_TIMEOUT); }
+
+/** Returns the response body. The nodes change between versions, so each request has its own client. */
+public String sendRequest(ApiRequest request, Duration timeout) throws IOException, InterruptedException {
     Topology topology = directory.readTopology();
     List<NodeSpec> nodes =
         topology.getActiveShards().stream()
@@ -76,7 +79,7 @@ record ControlClient(ClusterDirectory directory) {
 
     try (ApiClient client =
         new ApiClient(
-            OperatorConnections.createConfig(directory, nodes), REQUEST_TIMEOUT, RETRY_TIMEOUT)) {
+            OperatorConnections.createConfig(directory, nodes), timeout, RETRY_TIMEOUT)) {
       return client.sendRequest(request).getText();
     }
   }

@@ -10,9 +10,9 @@ public enum Scope {
   INGEST,
   /** Sends events without the lateness limit, and corrections. */
   BACKFILL,
-  /** Reads the reports of the token's advertisers. */
+  /** Reads the reports and statement rows of the token's advertisers. */
   REPORT,
-  /** Reads the reports of all advertisers, and statements. */
+  /** Reads the reports of all advertisers, and creates statements. */
   BILLING,
   /** Reads metrics and node status. */
   MONITOR,

@@ -30,7 +30,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 
-/** Adds reconciliation and statements to central nodes. */
+/** Adds reconciliation to central nodes. */
 public final class BillingFeature implements Feature {
   private static final long RETRY_AFTER_MS = 2_000;
 
@@ -85,9 +85,7 @@ public final class BillingFeature implements Feature {
     StatementGate gate =
         new StatementGate(environment, reconciler, node.getComponent(QueryService.class));
     node.addComponent(StatementGate.class, gate);
-    StatementService statements =
-        new StatementService(environment, node.getComponent(QueryService.class), documents, gate);
-    new StatementRoutes(statements).addRoutes(node.getRouter());
+    
   }
 
   private static void startRun(Exchange exchange, Reconciler reconciler)

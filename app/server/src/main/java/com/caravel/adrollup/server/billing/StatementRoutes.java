@@ -1,132 +1,106 @@
 package com.caravel.adrollup.server.billing;
 
+import com.caravel.adrollup.transport.Clock;
+import com.caravel.adrollup.model.query.CompletenessRequirement;
+import java.time.Duration;
+import com.caravel.adrollup.server.http.Exchange;
+import java.io.IOException;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import com.caravel.adrollup.server.auth.Principal;
+import com.caravel.adrollup.server.query.QueryRoutes;
+import com.caravel.adrollup.model.query.RequestValue;
+import com.caravel.adrollup.server.http.Router;
+import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.billing.Statement;
 import com.caravel.adrollup.billing.StatementPeriod;
-import com.caravel.adrollup.billing.StatementRow;
+import com.caravel.adrollup.billing.StatementRequest;
 import com.caravel.adrollup.billing.StatementService;
-import com.caravel.adrollup.model.Json;
-import com.caravel.adrollup.model.query.RequestValue;
+import com.caravel.adrollup.billing.StatementStore;
+import com.caravel.adrollup.billing.UnbilledAmounts;
 import com.caravel.adrollup.model.time.Zone;
-import com.caravel.adrollup.query.output.ReportHeaders;
-import com.caravel.adrollup.server.auth.Scope;
-import com.caravel.adrollup.server.http.Exchange;
-import com.caravel.adrollup.server.http.Router;
-import com.caravel.adrollup.server.query.QueryRoutes;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.io.IOException;
-import java.io.OutputStreamWriter;
-import java.io.Writer;
-import java.math.BigInteger;
-import java.nio.charset.StandardCharsets;
-import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
 
-/** The routes under {@code /v1/statements}. */
-record StatementRoutes(StatementService statements) {
-  private static final String CSV = "text/csv";
+/** The routes under {@code /v1/statements}, and {@code /v1/unbilled}. */
+record StatementRoutes(StatementService statements, StatementStore store, UnbilledAmounts unbilled, Clock clock) {
+  /** Sites accept no event that is this far in the future. */
+  private static final long FUTURE_MARGIN_MS = Duration.ofDays(1).toMillis();
 
   void addRoutes(Router router) {
     router.addRoute("POST", "/v1/statements", Scope.BILLING, this::createStatement);
-    router.addRoute("GET", "/v1/statements", Scope.BILLING, this::listStatements);
-    router.addRoute(
-        "GET",
-        "/v1/statements/{id}",
-        Scope.BILLING,
-        exchange -> sendStatement(exchange, exchange.getPathParameter("id")));
+    router.addRoute("GET", "/v1/statements", Scope.REPORT, this::listStatements);
+    router.addRoute("GET", "/v1/statements/{id}", Scope.REPORT, this::sendStatement);
     router.addRoute("GET", "/v1/statements/{id}/adjustments", Scope.BILLING, this::sendAdjustments);
+    router.addRoute("GET", "/v1/unbilled", Scope.BILLING, this::sendUnbilled);
   }
 
   private void createStatement(Exchange exchange) throws IOException, InterruptedException {
-    StatementPeriod period = StatementPeriod.parse(QueryRoutes.readRequest(exchange));
-    exchange.addAuditDetail("period", period);
-    String id = statements.createStatement(period);
+    RequestValue body = QueryRoutes.readRequest(exchange);
+    StatementRequest request = new StatementRequest(body);
+    exchange.addAuditDetail("period", body.node());
+    String id = statements.createStatement(request);
     exchange.addAuditDetail("statement", id);
-    sendStatement(exchange, id);
+    StatementOutput.sendStatement(exchange, id, store.getStatement(id));
   }
 
   private void listStatements(Exchange exchange) throws IOException, InterruptedException {
-    exchange.checkQueryParameters();
-    exchange.sendJson(
-        200,
-        Map.of(
-            "statements",
-            statements.listStatements().stream()
-                .map(entry -> describePeriod(entry.getKey(), entry.getValue()))
-                .toList()));
+    exchange.checkQueryParameters("advertiser", "from", "to", "replaced");
+    Long advertiser = readAdvertiser(exchange);
+    long fromMs = readTimeMs(exchange, "from").orElse(Long.MIN_VALUE);
+    long toMs = readTimeMs(exchange, "to").orElse(Long.MAX_VALUE);
+    RequestValue replacedParameter = QueryRoutes.readParameter(exchange, "replaced");
+    Boolean replaced = replacedParameter.isPresent() ? replacedParameter.asChoice(Map.of("true", true, "false", false)) : null;
+    exchange.sendJson(200, Map.of("statements", store.readIndex().listSummaries().stream()
+        .filter(summary -> isVisible(exchange.getPrincipal(), summary.period(), advertiser))
+        .filter(summary -> summary.period().to().epochMs() > fromMs && summary.period().from().epochMs() < toMs)
+        .filter(summary -> replaced == null || replaced == (summary.replacedBy() != null))
+        .map(StatementOutput::describeSummary).toList()));
   }
 
-  private void sendStatement(Exchange exchange, String id)
-      throws IOException, InterruptedException {
-    Statement statement = statements.getStatement(id);
-    exchange.setHeader("Content-Location", "/v1/statements/" + id);
-    if (prefersCsv(exchange)) {
-      ReportHeaders.createDataLossHeaders(statement.dataLoss()).forEach(exchange::setHeader);
-      sendCsv(exchange, statement.rows(), statement.adjustments());
-      return;
+  private void sendStatement(Exchange exchange) throws IOException, InterruptedException {
+    exchange.checkQueryParameters("advertiser");
+    Long advertiser = readAdvertiser(exchange);
+    Principal principal = exchange.getPrincipal();
+    String id = exchange.getPathParameter("id");
+    Statement statement = store.getStatement(id);
+    if (!isVisible(principal, statement.period(), advertiser)) {
+      throw StatementStore.createNotFoundError(id);
     }
-    ObjectNode body =
-        describePeriod(id, statement.period())
-            .putPOJO("rows", statement.rows())
-            .putPOJO("adjustments", statement.adjustments());
-    exchange.sendJson(
-        200,
-        statement.dataLoss().isEmpty() ? body : body.putPOJO("data_loss", statement.dataLoss()));
+    StatementOutput.sendStatement(exchange, id, statement.selectAdvertisers(other -> advertiser == null ? principal.canReadAdvertiser(other) : advertiser == other));
   }
 
   private void sendAdjustments(Exchange exchange) throws IOException, InterruptedException {
     exchange.checkQueryParameters("min_watermark");
-    RequestValue minWatermark = QueryRoutes.readParameter(exchange, "min_watermark");
-    StatementService.Adjustments adjustments =
-        statements.computeAdjustments(
-            exchange.getPathParameter("id"),
-            minWatermark.isPresent() ? minWatermark.asTimeMs(Zone.UTC) : null);
-    if (prefersCsv(exchange)) {
-      ReportHeaders.createCompletenessHeaders(adjustments.completeness())
-          .forEach(exchange::setHeader);
-      sendCsv(exchange, List.of(), adjustments.rows());
-    } else {
-      exchange.sendJson(200, adjustments);
+    StatementOutput.sendAdjustments(exchange, unbilled.computeAdjustments(exchange.getPathParameter("id"), readRequirement(exchange)));
+  }
+
+  private void sendUnbilled(Exchange exchange) throws IOException, InterruptedException {
+    exchange.checkQueryParameters("advertiser", "before");
+    long nowMs = clock.getWallTimeMs();
+    exchange.sendJson(200, unbilled.assessDeletion(readAdvertiser(exchange), readTimeMs(exchange, "before").orElse(nowMs + FUTURE_MARGIN_MS), new CompletenessRequirement(false, false, nowMs)));
+  }
+
+  private static CompletenessRequirement readRequirement(Exchange exchange) {
+    return CompletenessRequirement.NONE.withMinWatermark(QueryRoutes.readParameter(exchange, "min_watermark"), time -> time.asTimeMs(Zone.UTC));
+  }
+
+  /** A statement of all advertisers is visible to each of them, but only with its own rows. */
+  private static boolean isVisible(Principal principal, StatementPeriod period, @Nullable Long advertiser) {
+    return advertiser != null ? period.coversAdvertiser(advertiser) : period.advertiser() == null || principal.canReadAdvertiser(period.advertiser());
+  }
+
+  /** Returns the parameter advertiser, or throws unless the token covers it. */
+  private static @Nullable Long readAdvertiser(Exchange exchange) {
+    RequestValue parameter = QueryRoutes.readParameter(exchange, "advertiser");
+    if (!parameter.isPresent()) {
+      return null;
     }
+    long advertiser = parameter.asInteger(0);
+    exchange.getPrincipal().checkAdvertiser(advertiser);
+    return advertiser;
   }
 
-  private static ObjectNode describePeriod(String id, StatementPeriod period) {
-    return Json.MAPPER
-        .createObjectNode()
-        .put("id", id)
-        .setAll(Json.MAPPER.<ObjectNode>valueToTree(period));
-  }
-
-  private static boolean prefersCsv(Exchange exchange) {
-    return exchange.selectMediaType("application/json", CSV).equals(CSV);
-  }
-
-  /** Every field is an integer or a fixed word, so none needs quoting. */
-  private static void sendCsv(
-      Exchange exchange, List<StatementRow> rows, List<StatementRow> adjustments)
-      throws IOException, InterruptedException {
-    exchange.sendStream(
-        200,
-        CSV + "; charset=utf-8",
-        output -> {
-          Writer writer = new OutputStreamWriter(output, StandardCharsets.UTF_8);
-          writer.write(
-              "kind,advertiser,campaign,impressions,clicks,conversions,cost_micros,revenue_micros\r\n");
-          writeCsvRows(writer, "period", rows);
-          writeCsvRows(writer, "adjustment", adjustments);
-          writer.flush();
-        });
-  }
-
-  private static void writeCsvRows(Writer writer, String kind, List<StatementRow> rows)
-      throws IOException {
-    for (StatementRow row : rows) {
-      writer.write(
-          row.getSums().stream()
-              .map(BigInteger::toString)
-              .collect(
-                  Collectors.joining(
-                      ",", kind + ',' + row.advertiser() + ',' + row.campaign() + ',', "\r\n")));
-    }
+  private static Optional<Long> readTimeMs(Exchange exchange, String name) {
+    return Optional.of(QueryRoutes.readParameter(exchange, name)).filter(RequestValue::isPresent).map(value -> value.asTimeMs(Zone.UTC));
   }
 }

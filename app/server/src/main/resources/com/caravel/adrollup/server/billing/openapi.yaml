@@ -130,14 +130,19 @@ paths:
       security: [{token: [billing]}]
       requestBody:
         required: true
-        content: {application/json: {schema: {$ref: "#/components/schemas/StatementPeriod"}}}
+        content: {application/json: {schema: {$ref: "#/components/schemas/StatementRequest"}}}
       responses:
         "200": {$ref: "#/components/responses/Statement"}
         default: {$ref: "#/components/responses/Problem"}
     get:
       operationId: listStatements
-      summary: Lists the id and period of every statement.
-      security: [{token: [billing]}]
+      summary: Lists the statements that cover the token's advertisers.
+      security: [{token: [report]}]
+      parameters:
+        - {name: advertiser, in: query, schema: {type: string}}
+        - {name: from, in: query, description: Only periods that end after this time., schema: {type: string}}
+        - {name: to, in: query, description: Only periods that start before this time., schema: {type: string}}
+        - {name: replaced, in: query, schema: {type: boolean}}
       responses:
         "200":
           description: The statements.
@@ -152,9 +157,11 @@ paths:
   /v1/statements/{id}:
     get:
       operationId: getStatement
-      summary: Returns a statement, which never changes.
-      security: [{token: [billing]}]
-      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      summary: Returns a statement, which never changes, with the rows of the token's advertisers.
+      security: [{token: [report]}]
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - {name: advertiser, in: query, description: Only this advertiser's rows., schema: {type: string}}
       responses:
         "200": {$ref: "#/components/responses/Statement"}
         default: {$ref: "#/components/responses/Problem"}
@@ -179,6 +186,26 @@ paths:
                   rows: {$ref: "#/components/schemas/StatementRows"}
                   completeness: {$ref: "#/components/schemas/Completeness"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/unbilled:
+    get:
+      operationId: getUnbilledAmounts
+      summary: Returns the adjustments of all chains, and the sums after their last statements.
+      security: [{token: [billing]}]
+      parameters:
+        - {name: advertiser, in: query, schema: {type: string}}
+        - {name: before, in: query, description: Only periods that start before this time., schema: {type: string}}
+      responses:
+        "200":
+          description: The amounts that a purge or expiry would keep from being billed.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rows, affected_until]
+                properties:
+                  rows: {$ref: "#/components/schemas/StatementRows"}
+                  affected_until: {type: [string, "null"], format: date-time, description: The latest end of those periods that have a statement.}
+        default: {$ref: "#/components/responses/Problem"}
 components:
   responses:
     Statement:
@@ -193,6 +220,14 @@ components:
               rows: {$ref: "#/components/schemas/StatementRows"}
               adjustments: {$ref: "#/components/schemas/StatementRows"}
               data_loss: {type: array, items: {type: object}}
+              bounds:
+                type: array
+                items: {type: object, required: [advertiser, from, to, time_zone, currency]}
+              conflicts: {type: array, items: {type: object, required: [advertiser, count]}}
+              cut_off_sites: {type: array, items: {type: string}}
+              unaudited: {type: array, items: {type: object, required: [group, ranges, reason]}}
+              purged_advertisers: {type: array, items: {type: integer}}
+              expired_before: {type: string, format: date-time}
   schemas:
     OpenVoid:
       type: object
@@ -210,15 +245,27 @@ components:
         time_zone: {type: string}
         advertiser: {type: [integer, string, "null"]}
         previous: {type: [string, "null"]}
+        replaces: {type: [string, "null"]}
+    StatementRequest:
+      $ref: "#/components/schemas/StatementPeriod"
+      properties:
+        accept_repeats: {type: boolean}
+        accept_unaudited: {type: boolean}
     StatementSummary:
       $ref: "#/components/schemas/StatementPeriod"
       required: [id]
-      properties: {id: {type: string}}
+      properties:
+        id: {type: string}
+        created_at: {type: [string, "null"], format: date-time, description: Only in the list.}
+        replaced_by: {type: [string, "null"], description: Only in the list.}
     StatementRows:
       type: array
       items:
         type: object
         required: [advertiser, campaign, impressions, clicks, conversions, cost_micros, revenue_micros]
+        properties:
+          currency: {type: [string, "null"]}
+          period_from: {type: string, format: date-time, description: The start of the adjusted period.}
         additionalProperties: {type: integer}
     ReconciliationRun:
       type: object

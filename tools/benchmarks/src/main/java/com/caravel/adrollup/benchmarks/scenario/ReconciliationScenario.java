@@ -49,9 +49,9 @@ final class ReconciliationScenario implements Scenario {
             ScenarioLoad.TIMEOUT,
             ScenarioLoad.TIMEOUT)) {
       StringJoiner lines = new StringJoiner("\n  ");
-      lines.add("first statement, with its reconciliation: " + timeStatement(central, 3));
-      for (int ageDays = 3; ageDays < 6; ageDays++) {
-        lines.add("statement: " + timeStatement(central, ageDays));
+      lines.add("first statement, with its reconciliation: " + timeStatement(central));
+      for (int repetition = 0; repetition < 3; repetition++) {
+        lines.add("recomputed statement: " + timeStatement(central));
       }
       List<TimeWindow> withRun = new ArrayList<>();
       List<TimeWindow> withoutRun = new ArrayList<>();
@@ -127,7 +127,7 @@ final class ReconciliationScenario implements Scenario {
             1e6 * (endSeconds - startSeconds - idleSeconds) / eventCount);
   }
 
-  private static String timeStatement(ApiClient central, int ageDays)
+  private static String timeStatement(ApiClient central)
       throws IOException, InterruptedException {
     LocalDate today = LocalDate.now(ZoneOffset.UTC);
     long startNanos = System.nanoTime();
@@ -140,7 +140,7 @@ final class ReconciliationScenario implements Scenario {
                         Json.MAPPER
                             .createObjectNode()
                             .put("from", today.minusDays(35).toString())
-                            .put("to", today.minusDays(ageDays).toString())))
+                            .put("to", today.minusDays(3).toString())))
             .parseJson()
             .path("rows");
     return "%.0f ms for %,d rows of %,d advertisers"

@@ -1,0 +1,36 @@
+package com.caravel.adrollup.server.billing;
+
+import com.caravel.adrollup.reconcile.OpenVoids;
+import com.caravel.adrollup.reconcile.repeats.RepeatFinder;
+import com.caravel.adrollup.metadata.catalog.AdvertiserCatalog;
+import com.caravel.adrollup.metadata.DocumentStore;
+import com.caravel.adrollup.server.node.Feature;
+import com.caravel.adrollup.metadata.Ledger;
+import com.caravel.adrollup.server.node.NodeContext;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.query.QueryService;
+import com.caravel.adrollup.export.raw.RawEventService;
+import com.caravel.adrollup.reconcile.StatementGate;
+import com.caravel.adrollup.billing.StatementService;
+import com.caravel.adrollup.billing.StatementStore;
+import com.caravel.adrollup.billing.UnbilledAmounts;
+
+/** Adds statements to central nodes. */
+public final class StatementFeature implements Feature {
+  @Override
+  public void install(NodeContext node) {
+    if (node.getRole() != NodeRole.CENTRAL) {
+      return;
+    }
+    NodeEnvironment environment = node.getEnvironment();
+    DocumentStore documents = node.getComponent(DocumentStore.class);
+    AdvertiserCatalog catalog = node.getComponent(AdvertiserCatalog.class);
+    Ledger ledger = new Ledger(environment, documents);
+    environment.loop().haltOnFailure(ledger.start());
+    StatementStore store = new StatementStore(documents, ledger, environment.clock());
+    StatementService statements = new StatementService(environment, store, catalog, node.getComponent(StatementGate.class), node.getComponent(OpenVoids.class), node.getComponent(RepeatFinder.class), node.getComponent(RawEventService.class)::countConflicts);
+    UnbilledAmounts unbilled = new UnbilledAmounts(environment, node.getComponent(QueryService.class), store, catalog);
+    new StatementRoutes(statements, store, unbilled, environment.clock()).addRoutes(node.getRouter());
+  }
+}

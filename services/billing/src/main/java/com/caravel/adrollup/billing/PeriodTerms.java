@@ -1,0 +1,33 @@
+package com.caravel.adrollup.billing;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import com.caravel.adrollup.model.query.TimeRange;
+import java.util.TreeMap;
+
+/** A statement's period together with the bounds of individual advertisers. */
+record PeriodTerms(StatementPeriod period, SortedMap<Long, AdvertiserBounds> boundsByAdvertiser) {
+  static PeriodTerms of(StatementPeriod period, List<AdvertiserBounds> bounds) {
+    SortedMap<Long, AdvertiserBounds> boundsByAdvertiser = new TreeMap<>();
+    bounds.forEach(entry -> boundsByAdvertiser.put(entry.advertiser(), entry));
+    return new PeriodTerms(period, boundsByAdvertiser);
+  }
+
+  AdvertiserBounds getBounds(long advertiser) {
+    return boundsByAdvertiser.getOrDefault(advertiser, new AdvertiserBounds(advertiser, period.from(), period.to(), period.timeZone(), null));
+  }
+
+  /** Returns the currencies of the advertisers that have one. */
+Map<Long, String> getCurrencies() {
+Map<Long, String> currencies = new HashMap<>();
+boundsByAdvertiser.forEach((advertiser, bounds) -> { if (bounds.currency() != null) { currencies.put(advertiser, bounds.currency()); } });
+return currencies; }
+
+BilledPeriod toBilledPeriod() {
+    SortedMap<Long, TimeRange> ranges = new TreeMap<>();
+    boundsByAdvertiser.forEach((id, bounds) -> ranges.put(id, new TimeRange(bounds.from().epochMs(), bounds.to().epochMs())));
+    return new BilledPeriod(period.advertiser(), new TimeRange(period.from().epochMs(), period.to().epochMs()), ranges);
+  }
+}

@@ -1,0 +1,137 @@
+package com.caravel.adrollup.billing;
+
+import com.caravel.adrollup.transport.Clock;
+import java.util.concurrent.ConcurrentHashMap;
+import com.caravel.adrollup.metadata.DocumentId;
+import com.caravel.adrollup.metadata.DocumentStore;
+import com.caravel.adrollup.model.error.ErrorCategory;
+import java.io.IOException;
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.metadata.Ledger;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.query.result.Timestamp;
+import com.caravel.adrollup.model.error.UnsupportedFormatException;
+
+/**
+ * Stores statements. Thread-safe; methods block.
+ *
+ * <p>A statement exists once the {@link Ledger} has an entry for it. Its content is stored first,
+ * so a failed request can leave a document that nothing refers to. Statements of format version 1
+ * have their own document kind and no ledger entries.
+ */
+public final class StatementStore {
+  private static final String VERSION_1_KIND = "statement";
+  private static final String CONTENT_KIND = "statement-content";
+  private static final int ENTRY_FORMAT_VERSION = 1;
+
+  private record LedgerEntry(int formatVersion, String id, Timestamp createdAt, StatementPeriod period) {}
+
+  private final DocumentStore documents;
+  private final Ledger ledger;
+  private final Clock clock;
+  private final Map<String, StatementPeriod> version1PeriodsById = new ConcurrentHashMap<>();
+  private final Map<String, LedgerEntry> entriesByText = new ConcurrentHashMap<>();
+
+  public StatementStore(DocumentStore documents, Ledger ledger, Clock clock) {
+    this.documents = documents;
+    this.ledger = ledger;
+    this.clock = clock;
+  }
+
+  /** Returns an index of every statement that has been returned to a client. */
+  public StatementIndex readIndex() throws IOException, InterruptedException {
+    return createIndex(ledger.listEntries());
+  }
+
+  /** Returns a statement. One that this node has copied needs no other node. */
+  public Statement getStatement(String id) throws IOException, InterruptedException {
+    if (!id.matches("[0-9a-f]{64}")) {
+      throw createNotFoundError(id);
+    }
+    for (String text : ledger.listLocalEntries()) {
+      if (parseEntry(text).id().equals(id)) {
+        return readContent(CONTENT_KIND, id);
+      }
+    }
+    byte[] version1Content = documents.readLocalContent(new DocumentId(VERSION_1_KIND, id, 0, id));
+    return version1Content != null ? Statement.decode(id, version1Content) : readStatement(readIndex().getSummary(id));
+  }
+
+  public static ServiceException createNotFoundError(String id) {
+    return new ServiceException(ErrorCategory.NOT_FOUND, "statement_not_found", "No statement has id=%s".formatted(id));
+  }
+
+  Statement readStatement(StatementSummary summary) throws IOException, InterruptedException {
+    return readContent(summary.createdAt() == null ? VERSION_1_KIND : CONTENT_KIND, summary.id());
+  }
+
+  /**
+   * Adds statement as the successor of chain, unless an equal statement exists, and returns the id.
+   *
+   * @throws ServiceException CONFLICT if a different statement overlaps it
+   */
+  String addStatement(Statement statement, StatementChain chain) throws IOException, InterruptedException {
+    byte[] content = Json.toBytes(statement);
+    String id = DocumentId.computeDigest(content);
+    while (true) {
+      Ledger.Snapshot snapshot = ledger.takeSnapshot();
+      StatementIndex index = createIndex(snapshot.entries());
+      for (StatementSummary existing : index.listWithPeriod(statement.period())) {
+        if (statement.billsSameAmounts(readStatement(existing))) {
+          return existing.id();
+        }
+      }
+      index.checkSuccessor(statement.getTerms(), chain);
+      documents.putDocument(CONTENT_KIND, id, 0, content);
+      LedgerEntry entry = new LedgerEntry(ENTRY_FORMAT_VERSION, id, new Timestamp(clock.getWallTimeMs()), statement.period());
+      if (ledger.appendEntry(snapshot, Json.MAPPER.writeValueAsString(entry))) {
+        return id;
+      }
+    }
+  }
+
+  private StatementIndex createIndex(List<String> ledgerTexts) throws IOException, InterruptedException {
+    Map<String, StatementSummary> summariesById = new LinkedHashMap<>();
+    for (DocumentId document : documents.listCompletely(VERSION_1_KIND)) {
+      String id = document.name();
+      StatementPeriod period = version1PeriodsById.get(id);
+      if (period == null) {
+        period = readContent(VERSION_1_KIND, id).period();
+        version1PeriodsById.put(id, period);
+      }
+      summariesById.put(id, new StatementSummary(id, period, null, null));
+    }
+    for (String text : ledgerTexts) {
+      LedgerEntry entry = parseEntry(text);
+      summariesById.put(entry.id(), new StatementSummary(entry.id(), entry.period(), entry.createdAt(), null));
+      if (entry.period().replaces() != null) {
+        summariesById.computeIfPresent(entry.period().replaces(), (id, replaced) -> new StatementSummary(id, replaced.period(), replaced.createdAt(), entry.id()));
+      }
+    }
+    return new StatementIndex(this, summariesById);
+  }
+
+  private LedgerEntry parseEntry(String text) throws IOException {
+    LedgerEntry entry = entriesByText.get(text);
+    if (entry == null) {
+      int formatVersion = Json.MAPPER.readTree(text).path("format_version").asInt();
+      if (formatVersion > ENTRY_FORMAT_VERSION) {
+        throw new UnsupportedFormatException("A ledger entry", formatVersion, ENTRY_FORMAT_VERSION);
+      }
+      entry = Json.MAPPER.readValue(text, LedgerEntry.class);
+      entriesByText.put(text, entry);
+    }
+    return entry;
+  }
+
+  private Statement readContent(String kind, String id) throws IOException, InterruptedException {
+    byte[] content = documents.getDocument(kind, id);
+    if (content == null) {
+      throw ServiceException.unavailable("documents_unavailable", "No reachable node has the statement with id=" + id, 1_000);
+    }
+    return Statement.decode(id, content);
+  }
+}
