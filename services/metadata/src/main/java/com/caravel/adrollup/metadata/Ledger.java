@@ -41,9 +41,9 @@ public final class Ledger {
     agreement = new LedgerAgreement(environment);
   }
 
-  /** Starts this node's acceptor. */
+  /** Starts this node's acceptor, and completes once it has exchanged votes with the reachable peers. */
   public CompletableFuture<Void> start() {
-    return Futures.composeOn(environment.loop(), agreement::start);
+    return Futures.composeOn(environment.loop(), () -> agreement.start().thenCompose(_ -> agreement.exchangeStates()));
   }
 
   /** Returns the entries, oldest first. They include every append that has succeeded. */

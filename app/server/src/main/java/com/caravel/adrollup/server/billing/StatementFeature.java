@@ -1,5 +1,7 @@
 package com.caravel.adrollup.server.billing;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
 import com.caravel.adrollup.reconcile.OpenVoids;
 import com.caravel.adrollup.reconcile.repeats.RepeatFinder;
 import com.caravel.adrollup.metadata.catalog.AdvertiserCatalog;
@@ -27,7 +29,9 @@ public final class StatementFeature implements Feature {
     DocumentStore documents = node.getComponent(DocumentStore.class);
     AdvertiserCatalog catalog = node.getComponent(AdvertiserCatalog.class);
     Ledger ledger = new Ledger(environment, documents);
-    environment.loop().haltOnFailure(ledger.start());
+    CompletableFuture<Void> started = ledger.start();
+environment.loop().haltOnFailure(started);
+node.addReadinessCheck(() -> started.isDone() ? Optional.empty() : Optional.of("The votes on statements are not yet copied from the other replicas"));
     StatementStore store = new StatementStore(documents, ledger, environment.clock());
     StatementService statements = new StatementService(environment, store, catalog, node.getComponent(StatementGate.class), node.getComponent(OpenVoids.class), node.getComponent(RepeatFinder.class), node.getComponent(RawEventService.class)::countConflicts);
     UnbilledAmounts unbilled = new UnbilledAmounts(environment, node.getComponent(QueryService.class), store, catalog);

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.transport.paxos;
 
+import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.transport.Empty;
@@ -37,7 +38,8 @@ public final class PaxosAcceptor {
   private final LongPredicate isVersionOpen;
   private final Consumer<JsonNode> proposalValidator;
   private final long incarnation;
-  private final Set<String> awaitedPeers;
+  private final List<String> peers;
+private final Set<String> awaitedPeers;
   private AcceptorState state = AcceptorState.EMPTY;
   private CompletableFuture<?> lastWrite = CompletableFuture.allOf();
 
@@ -59,12 +61,8 @@ public final class PaxosAcceptor {
     this.proposalValidator = proposalValidator;
     this.environment = environment;
     incarnation = environment.random().nextLong();
-    awaitedPeers =
-        new TreeSet<>(
-            environment
-                .topology()
-                .getShardOfNode(environment.nodeName())
-                .getPeers(environment.nodeName()));
+    peers = environment.topology().getShardOfNode(environment.nodeName()).getPeers(environment.nodeName());
+awaitedPeers = new TreeSet<>(peers);
   }
 
   public CompletableFuture<Void> start() {
@@ -82,12 +80,23 @@ public final class PaxosAcceptor {
               environment
                   .rpc()
                   .register(protocol.getVoteEndpoint(), (_, request) -> castVote(request.body()));
-              List.copyOf(awaitedPeers).forEach(this::mergePeerState);
+              environment.rpc().register(protocol.getMergeEndpoint(), (_, request) -> mergePeerState(request.body()).thenApply(_ -> Empty.MESSAGE));
+List.copyOf(awaitedPeers).forEach(this::mergeWithRetries);
             },
             environment.loop());
   }
 
-  private AcceptorState readState() throws IOException {
+  /**
+ * Completes once this started acceptor and each reachable peer have merged each other's state, so
+ * that either can vote if the other stops.
+ */
+public CompletableFuture<Void> exchangeStates() {
+return Futures.collectAll(peers.stream().map(peerName -> mergePeerState(peerName)
+  .thenCompose(_ -> environment.rpc().call(peerName, Lane.CONTROL, protocol.getMergeEndpoint(), Message.of(environment.nodeName()), PaxosProtocol.REQUEST_TIMEOUT_MS))
+  .handle((_, _) -> true)).toList()).thenAccept(_ -> {});
+}
+
+private AcceptorState readState() throws IOException {
     try {
       return Objects.requireNonNullElse(
           protocol.getStateFile().read(environment.disk()), AcceptorState.EMPTY);
@@ -97,30 +106,17 @@ public final class PaxosAcceptor {
     }
   }
 
-  private void mergePeerState(String peerName) {
-    var _ =
-        environment
-            .rpc()
-            .call(
-                peerName,
-                Lane.CONTROL,
-                protocol.getStateEndpoint(),
-                Empty.MESSAGE,
-                PaxosProtocol.REQUEST_TIMEOUT_MS)
-            .whenComplete(
-                (response, failure) -> {
-                  if (failure == null) {
-                    state = state.mergeWith(response.body());
-                    awaitedPeers.remove(peerName);
-                  } else {
-                    environment
-                        .loop()
-                        .schedule(retryDelayMs.getAsLong(), () -> mergePeerState(peerName));
-                  }
-                });
-  }
+  private void mergeWithRetries(String peerName) {
+var _ = mergePeerState(peerName).whenComplete((_, failure) -> { if (failure != null) { environment.loop().schedule(retryDelayMs.getAsLong(), () -> mergeWithRetries(peerName)); } });
+}
 
-  private CompletableFuture<Message<Vote>> castVote(VoteRequest request) {
+private CompletableFuture<Void> mergePeerState(String peerName) {
+if (!awaitedPeers.contains(peerName)) { return CompletableFuture.allOf(); }
+return environment.rpc().call(peerName, Lane.CONTROL, protocol.getStateEndpoint(), Empty.MESSAGE, PaxosProtocol.REQUEST_TIMEOUT_MS)
+ .thenAccept(response -> { if (awaitedPeers.remove(peerName)) { state = state.mergeWith(response.body()); } });
+}
+
+private CompletableFuture<Message<Vote>> castVote(VoteRequest request) {
     if (!awaitedPeers.isEmpty()) {
       throw ServiceException.unavailable(
           "acceptor_catching_up",

@@ -30,7 +30,10 @@ public record PaxosProtocol(String name) {
         name + ".get_acceptor_state", Empty.class, AcceptorState.class, Access.CENTRAL);
   }
 
-  StateFile<AcceptorState> getStateFile() {
+  /** Asks an acceptor to merge the caller's state now. */
+Endpoint<String, Empty> getMergeEndpoint() { return new Endpoint<>(name + ".merge_acceptor_state", String.class, Empty.class, Access.CENTRAL); }
+
+StateFile<AcceptorState> getStateFile() {
     return new StateFile<>(name + "-votes", 1, AcceptorState.class);
   }
 
