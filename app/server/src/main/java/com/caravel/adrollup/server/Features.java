@@ -1,6 +1,5 @@
 package com.caravel.adrollup.server;
 
-import com.caravel.adrollup.server.billing.StatementFeature;
 import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.settings.LineageSettings;
 import com.caravel.adrollup.model.settings.RetentionSettings;
@@ -9,6 +8,7 @@ import com.caravel.adrollup.server.auth.AuthSettings;
 import com.caravel.adrollup.server.backup.ArchiveFeature;
 import com.caravel.adrollup.server.backup.BackupFeature;
 import com.caravel.adrollup.server.billing.BillingFeature;
+import com.caravel.adrollup.server.billing.StatementFeature;
 import com.caravel.adrollup.server.dashboard.DashboardFeature;
 import com.caravel.adrollup.server.events.EventsFeature;
 import com.caravel.adrollup.server.export.ExportFeature;
@@ -44,7 +44,7 @@ public final class Features {
           new BackupFeature(),
           new ArchiveFeature(),
           new ExportFeature(),
- new StatementFeature());
+          new StatementFeature());
 
   private Features() {}
 

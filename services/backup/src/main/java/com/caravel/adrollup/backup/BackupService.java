@@ -1,8 +1,8 @@
 package com.caravel.adrollup.backup;
 
-import com.caravel.adrollup.metadata.Ledger;
 import com.caravel.adrollup.log.LogProtocol;
 import com.caravel.adrollup.metadata.DocumentStore;
+import com.caravel.adrollup.metadata.Ledger;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
@@ -296,7 +296,8 @@ public final class BackupService implements AutoCloseable {
     Set<String> paths =
         manifest.files().stream().map(BackupManifest.StoredFile::path).collect(Collectors.toSet());
     return documents.listAllDocuments().stream()
-        .filter(id -> id.version() == 0 || id.kind().equals(Ledger.DOCUMENT_KIND)).anyMatch(id -> !paths.contains(DocumentStore.getPath(id)));
+        .filter(id -> id.version() == 0 || id.kind().equals(Ledger.DOCUMENT_KIND))
+        .anyMatch(id -> !paths.contains(DocumentStore.getPath(id)));
   }
 
   private void writeBackup(BackupRepository repository, BackupId.Author author)

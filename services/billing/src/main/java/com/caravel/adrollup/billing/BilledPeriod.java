@@ -1,12 +1,12 @@
 package com.caravel.adrollup.billing;
 
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.SortedMap;
-import java.util.stream.Stream;
 import com.caravel.adrollup.model.query.TimeRange;
+import java.util.List;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The event times that one period of a chain bills, for each advertiser. A range may be empty.
@@ -14,7 +14,10 @@ import java.util.function.UnaryOperator;
  * @param advertiser the only billed advertiser, or null for all advertisers
  * @param defaultRange the range of every billed advertiser that rangesByAdvertiser lacks
  */
-record BilledPeriod(@Nullable Long advertiser, TimeRange defaultRange, SortedMap<Long, TimeRange> rangesByAdvertiser) {
+record BilledPeriod(
+    @Nullable Long advertiser,
+    TimeRange defaultRange,
+    SortedMap<Long, TimeRange> rangesByAdvertiser) {
   TimeRange getRange(long advertiserId) {
     return rangesByAdvertiser.getOrDefault(advertiserId, defaultRange);
   }
@@ -25,7 +28,10 @@ record BilledPeriod(@Nullable Long advertiser, TimeRange defaultRange, SortedMap
 
   /** Returns the distinct ranges that are not empty. */
   List<TimeRange> listRanges() {
-    return Stream.concat(Stream.of(defaultRange), rangesByAdvertiser.values().stream()).filter(range -> !isEmpty(range)).distinct().toList();
+    return Stream.concat(Stream.of(defaultRange), rangesByAdvertiser.values().stream())
+        .filter(range -> !isEmpty(range))
+        .distinct()
+        .toList();
   }
 
   BilledPeriod mapRanges(UnaryOperator<TimeRange> mapper) {
@@ -35,16 +41,18 @@ record BilledPeriod(@Nullable Long advertiser, TimeRange defaultRange, SortedMap
   }
 
   BilledPeriod selectAdvertiser(long advertiserId) {
-return new BilledPeriod(advertiserId, getRange(advertiserId), new TreeMap<>()); }
+    return new BilledPeriod(advertiserId, getRange(advertiserId), new TreeMap<>());
+  }
 
-BilledPeriod excludeTimesBefore(long timeMs) {
+  BilledPeriod excludeTimesBefore(long timeMs) {
     return mapRanges(range -> new TimeRange(Math.max(range.fromMs(), timeMs), range.toMs()));
   }
 
   /** Returns whether any advertiser's ranges in this period and in other share an instant. */
   boolean overlaps(BilledPeriod other) {
     return hasCommonInstant(defaultRange, other.defaultRange)
-        || Stream.concat(rangesByAdvertiser.keySet().stream(), other.rangesByAdvertiser.keySet().stream())
+        || Stream.concat(
+                rangesByAdvertiser.keySet().stream(), other.rangesByAdvertiser.keySet().stream())
             .anyMatch(id -> hasCommonInstant(getRange(id), other.getRange(id)));
   }
 

@@ -2,8 +2,8 @@ package com.caravel.adrollup.billing;
 
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Accumulates rows by advertiser and campaign, without their currency and period. */
 final class CampaignSums {

@@ -1,23 +1,23 @@
 package com.caravel.adrollup.billing;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
-import com.caravel.adrollup.query.result.Completeness;
-import com.caravel.adrollup.model.query.CompletenessRequirement;
 import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.query.CompletenessRequirement;
 import com.caravel.adrollup.model.query.DimensionKey;
-import java.time.Duration;
 import com.caravel.adrollup.model.query.Filter;
-import java.util.List;
-import java.util.Map;
-import com.caravel.adrollup.query.result.Report;
 import com.caravel.adrollup.model.query.ReportOptions;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.ReportQueryBuilder;
-import java.util.SortedMap;
 import com.caravel.adrollup.model.query.TimeRange;
+import com.caravel.adrollup.query.result.Completeness;
+import com.caravel.adrollup.query.result.Report;
 import com.caravel.adrollup.query.result.Timestamp;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** Reads periods with one query for each distinct range. Not thread-safe; methods block. */
@@ -41,24 +41,37 @@ final class PeriodQueries implements TotalsSource {
   public List<StatementRow> queryTotals(BilledPeriod period) throws InterruptedException {
     List<StatementRow> rows = new ArrayList<>();
     for (TimeRange range : period.listRanges()) {
-      Report report = executor.executeQuery(selectEvents(period, range)
-          .groupBy(List.of(new DimensionKey(Dimension.ADVERTISER), new DimensionKey(Dimension.CAMPAIGN))).build());
+      Report report =
+          executor.executeQuery(
+              selectEvents(period, range)
+                  .groupBy(
+                      List.of(
+                          new DimensionKey(Dimension.ADVERTISER),
+                          new DimensionKey(Dimension.CAMPAIGN)))
+                  .build());
       answerCompleteness.add(report.completeness());
-      report.rows().stream().map(StatementRow::of).filter(row -> period.getRange(row.advertiser()).equals(range)).forEach(rows::add);
+      report.rows().stream()
+          .map(StatementRow::of)
+          .filter(row -> period.getRange(row.advertiser()).equals(range))
+          .forEach(rows::add);
     }
     rows.sort(StatementRow.KEY_ORDER);
     return rows;
   }
 
   /** Returns the conflicts of period in advertiser order. counter counts them by advertiser. */
-  List<StatementNotes.ConflictCount> countConflicts(BilledPeriod period, QueryExecutor<Map<Long, Long>> counter) throws InterruptedException {
+  List<StatementNotes.ConflictCount> countConflicts(
+      BilledPeriod period, QueryExecutor<Map<Long, Long>> counter) throws InterruptedException {
     SortedMap<Long, StatementNotes.ConflictCount> counts = new TreeMap<>();
     for (TimeRange range : period.listRanges()) {
-      counter.executeQuery(selectEvents(period, range).build()).forEach((advertiser, count) -> {
-        if (period.getRange(advertiser).equals(range)) {
-          counts.put(advertiser, new StatementNotes.ConflictCount(advertiser, count));
-        }
-      });
+      counter
+          .executeQuery(selectEvents(period, range).build())
+          .forEach(
+              (advertiser, count) -> {
+                if (period.getRange(advertiser).equals(range)) {
+                  counts.put(advertiser, new StatementNotes.ConflictCount(advertiser, count));
+                }
+              });
     }
     return List.copyOf(counts.values());
   }
@@ -74,16 +87,26 @@ final class PeriodQueries implements TotalsSource {
       long fromMs = Math.floorDiv(retainedTimeMs, dayMs) * dayMs;
       queryTotals(new BilledPeriod(0L, new TimeRange(fromMs, fromMs + dayMs), new TreeMap<>()));
     }
-    return Collections.min(answerCompleteness,
-        Comparator.comparing(Completeness::status).reversed().thenComparing(Completeness::watermark, Comparator.nullsFirst(Comparator.comparingLong(Timestamp::epochMs))));
+    return Collections.min(
+        answerCompleteness,
+        Comparator.comparing(Completeness::status)
+            .reversed()
+            .thenComparing(
+                Completeness::watermark,
+                Comparator.nullsFirst(Comparator.comparingLong(Timestamp::epochMs))));
   }
 
   /** The filter only saves work: callers drop the advertisers that have another range. */
   private ReportQueryBuilder selectEvents(BilledPeriod period, TimeRange range) {
-    ReportQueryBuilder builder = ReportQuery.builder(range.fromMs(), range.toMs()).advertiser(period.advertiser())
-        .options(new ReportOptions(requirement, false, null, false));
+    ReportQueryBuilder builder =
+        ReportQuery.builder(range.fromMs(), range.toMs())
+            .advertiser(period.advertiser())
+            .options(new ReportOptions(requirement, false, null, false));
     boolean isDefault = range.equals(period.defaultRange());
-    List<Long> advertisers = period.rangesByAdvertiser().keySet().stream().filter(id -> period.getRange(id).equals(range) != isDefault).toList();
+    List<Long> advertisers =
+        period.rangesByAdvertiser().keySet().stream()
+            .filter(id -> period.getRange(id).equals(range) != isDefault)
+            .toList();
     if (advertisers.isEmpty() || advertisers.size() > MAX_FILTER_VALUE_COUNT) {
       return builder;
     }

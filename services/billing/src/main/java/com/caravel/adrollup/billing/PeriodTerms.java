@@ -1,10 +1,10 @@
 package com.caravel.adrollup.billing;
 
+import com.caravel.adrollup.model.query.TimeRange;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
-import com.caravel.adrollup.model.query.TimeRange;
 import java.util.TreeMap;
 
 /** A statement's period together with the bounds of individual advertisers. */
@@ -16,18 +16,29 @@ record PeriodTerms(StatementPeriod period, SortedMap<Long, AdvertiserBounds> bou
   }
 
   AdvertiserBounds getBounds(long advertiser) {
-    return boundsByAdvertiser.getOrDefault(advertiser, new AdvertiserBounds(advertiser, period.from(), period.to(), period.timeZone(), null));
+    return boundsByAdvertiser.getOrDefault(
+        advertiser,
+        new AdvertiserBounds(advertiser, period.from(), period.to(), period.timeZone(), null));
   }
 
   /** Returns the currencies of the advertisers that have one. */
-Map<Long, String> getCurrencies() {
-Map<Long, String> currencies = new HashMap<>();
-boundsByAdvertiser.forEach((advertiser, bounds) -> { if (bounds.currency() != null) { currencies.put(advertiser, bounds.currency()); } });
-return currencies; }
+  Map<Long, String> getCurrencies() {
+    Map<Long, String> currencies = new HashMap<>();
+    boundsByAdvertiser.forEach(
+        (advertiser, bounds) -> {
+          if (bounds.currency() != null) {
+            currencies.put(advertiser, bounds.currency());
+          }
+        });
+    return currencies;
+  }
 
-BilledPeriod toBilledPeriod() {
+  BilledPeriod toBilledPeriod() {
     SortedMap<Long, TimeRange> ranges = new TreeMap<>();
-    boundsByAdvertiser.forEach((id, bounds) -> ranges.put(id, new TimeRange(bounds.from().epochMs(), bounds.to().epochMs())));
-    return new BilledPeriod(period.advertiser(), new TimeRange(period.from().epochMs(), period.to().epochMs()), ranges);
+    boundsByAdvertiser.forEach(
+        (id, bounds) ->
+            ranges.put(id, new TimeRange(bounds.from().epochMs(), bounds.to().epochMs())));
+    return new BilledPeriod(
+        period.advertiser(), new TimeRange(period.from().epochMs(), period.to().epochMs()), ranges);
   }
 }

@@ -1,27 +1,35 @@
 package com.caravel.adrollup.billing;
 
-import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
-import java.nio.ByteBuffer;
-import com.caravel.adrollup.query.result.Completeness;
-import java.io.IOException;
 import com.caravel.adrollup.model.Json;
-import java.util.List;
-import java.util.function.LongPredicate;
-import java.util.Objects;
-import java.util.function.Predicate;
 import com.caravel.adrollup.model.error.UnsupportedFormatException;
+import com.caravel.adrollup.query.result.Completeness;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 
 /**
  * The frozen totals of a period. Its stored form is its JSON, and its id is the SHA-256 of that.
  * Format version 1 has only the first five components.
  *
- * @param adjustments the changes to each earlier period of its chain that no earlier statement bills
+ * @param adjustments the changes to each earlier period of its chain that no earlier statement
+ *     bills
  * @param bounds in advertiser order
  * @param attributedAdjustments in the successor of a version 1 statement, the adjustments of the
  *     chain's version 1 statements, divided among their periods. They are already billed.
  */
-public record Statement(int formatVersion, StatementPeriod period, List<StatementRow> rows, List<StatementRow> adjustments,
-    List<Completeness.LostRanges> dataLoss, List<AdvertiserBounds> bounds, List<StatementRow> attributedAdjustments, StatementNotes notes) {
+public record Statement(
+    int formatVersion,
+    StatementPeriod period,
+    List<StatementRow> rows,
+    List<StatementRow> adjustments,
+    List<Completeness.LostRanges> dataLoss,
+    List<AdvertiserBounds> bounds,
+    List<StatementRow> attributedAdjustments,
+    StatementNotes notes) {
   static final int FORMAT_VERSION = 2;
 
   @JsonIgnoreProperties(ignoreUnknown = true)
@@ -44,19 +52,28 @@ public record Statement(int formatVersion, StatementPeriod period, List<Statemen
   /** Returns the part of this statement that concerns the advertisers that isSelected accepts. */
   public Statement selectAdvertisers(LongPredicate isSelected) {
     Predicate<StatementRow> isRowSelected = row -> isSelected.test(row.advertiser());
-    return new Statement(formatVersion, period, rows.stream().filter(isRowSelected).toList(), adjustments.stream().filter(isRowSelected).toList(), dataLoss,
+    return new Statement(
+        formatVersion,
+        period,
+        rows.stream().filter(isRowSelected).toList(),
+        adjustments.stream().filter(isRowSelected).toList(),
+        dataLoss,
         bounds.stream().filter(entry -> isSelected.test(entry.advertiser())).toList(),
-        attributedAdjustments.stream().filter(isRowSelected).toList(), notes.selectAdvertisers(isSelected));
+        attributedAdjustments.stream().filter(isRowSelected).toList(),
+        notes.selectAdvertisers(isSelected));
   }
 
   PeriodTerms getTerms() {
     return PeriodTerms.of(period, bounds);
   }
 
-  /** Returns whether this statement bills what stored does, as far as the format of stored tells. */
+  /**
+   * Returns whether this statement bills what stored does, as far as the format of stored tells.
+   */
   boolean billsSameAmounts(Statement stored) {
     return stored.formatVersion == 1
-        ? sumByCampaign(rows).equals(stored.rows) && sumByCampaign(adjustments).equals(stored.adjustments)
+        ? sumByCampaign(rows).equals(stored.rows)
+            && sumByCampaign(adjustments).equals(stored.adjustments)
         : rows.equals(stored.rows) && adjustments.equals(stored.adjustments);
   }
 

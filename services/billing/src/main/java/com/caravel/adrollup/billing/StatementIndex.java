@@ -1,18 +1,18 @@
 package com.caravel.adrollup.billing;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import java.time.Duration;
 import com.caravel.adrollup.model.error.ErrorCategory;
+import com.caravel.adrollup.model.error.ServiceException;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import com.caravel.adrollup.model.error.ServiceException;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The statements that existed at one time, and the rules for adding one. Methods may block. */
 public final class StatementIndex {
@@ -29,7 +29,9 @@ public final class StatementIndex {
 
   /** Returns all statements, by the period's start and then in order of creation. */
   public List<StatementSummary> listSummaries() {
-    return summariesById.values().stream().sorted(Comparator.comparingLong(summary -> summary.period().from().epochMs())).toList();
+    return summariesById.values().stream()
+        .sorted(Comparator.comparingLong(summary -> summary.period().from().epochMs()))
+        .toList();
   }
 
   StatementSummary getSummary(String id) {
@@ -50,7 +52,8 @@ public final class StatementIndex {
   }
 
   /** Returns the chain that request continues. A replacement keeps the replaced one's previous. */
-  StatementChain readPrecedingChain(StatementRequest request) throws IOException, InterruptedException {
+  StatementChain readPrecedingChain(StatementRequest request)
+      throws IOException, InterruptedException {
     String previous = request.getPrevious();
     String replaces = request.getReplaces();
     if (replaces == null) {
@@ -58,33 +61,48 @@ public final class StatementIndex {
     }
     StatementPeriod replaced = getSummary(replaces).period();
     if (!Objects.equals(replaced.advertiser(), request.getAdvertiser())
-        || (previous != null && replaced.previous() != null && !previous.equals(replaced.previous()))) {
-      throw ServiceException.invalidRequest("invalid_replaces",
+        || (previous != null
+            && replaced.previous() != null
+            && !previous.equals(replaced.previous()))) {
+      throw ServiceException.invalidRequest(
+          "invalid_replaces",
           "The replaced statement has advertiser=%s and previous=%s, but the request has advertiser=%s and previous=%s"
-              .formatted(replaced.advertiser(), replaced.previous(), request.getAdvertiser(), previous));
+              .formatted(
+                  replaced.advertiser(), replaced.previous(), request.getAdvertiser(), previous));
     }
     return readChain(previous == null ? replaced.previous() : previous);
   }
 
   /** Returns the statements that are not replaced and that a request for period may repeat. */
   List<StatementSummary> listWithPeriod(StatementPeriod period) {
-    return streamCurrent().filter(summary -> {
-      StatementPeriod other = summary.period();
-      return Objects.equals(other.advertiser(), period.advertiser()) && other.from().equals(period.from()) && other.to().equals(period.to())
-          && Objects.equals(other.previous(), period.previous())
-          && (period.replaces() == null || period.replaces().equals(other.replaces()));
-    }).toList();
+    return streamCurrent()
+        .filter(
+            summary -> {
+              StatementPeriod other = summary.period();
+              return Objects.equals(other.advertiser(), period.advertiser())
+                  && other.from().equals(period.from())
+                  && other.to().equals(period.to())
+                  && Objects.equals(other.previous(), period.previous())
+                  && (period.replaces() == null || period.replaces().equals(other.replaces()));
+            })
+        .toList();
   }
 
   /** Returns the last statement of each chain, latest end first. */
   List<StatementSummary> listChainEnds() {
-    Set<String> continuedIds = streamCurrent().flatMap(summary -> Stream.ofNullable(summary.period().previous())).collect(Collectors.toSet());
-    return streamCurrent().filter(summary -> !continuedIds.contains(summary.id()))
-        .sorted(Comparator.comparingLong(summary -> -summary.period().to().epochMs())).toList();
+    Set<String> continuedIds =
+        streamCurrent()
+            .flatMap(summary -> Stream.ofNullable(summary.period().previous()))
+            .collect(Collectors.toSet());
+    return streamCurrent()
+        .filter(summary -> !continuedIds.contains(summary.id()))
+        .sorted(Comparator.comparingLong(summary -> -summary.period().to().epochMs()))
+        .toList();
   }
 
   /** Throws unless a statement with terms can follow chain without billing an amount twice. */
-  void checkSuccessor(PeriodTerms terms, StatementChain chain) throws IOException, InterruptedException {
+  void checkSuccessor(PeriodTerms terms, StatementChain chain)
+      throws IOException, InterruptedException {
     StatementPeriod period = terms.period();
     BilledPeriod billed = terms.toBilledPeriod();
     List<BilledPeriod> ownPeriods = new ArrayList<>(chain.listPeriods());
@@ -93,24 +111,32 @@ public final class StatementIndex {
     if (period.replaces() != null) {
       ownPeriods.add(readPeriod(getSummary(period.replaces())));
       if (!ownPeriods.getLast().overlaps(billed)) {
-        throw ServiceException.invalidRequest("invalid_replaces", "The period does not overlap that of replaces=" + period.replaces());
+        throw ServiceException.invalidRequest(
+            "invalid_replaces",
+            "The period does not overlap that of replaces=" + period.replaces());
       }
     }
     for (StatementSummary summary : streamCurrent().toList()) {
       StatementPeriod other = summary.period();
-      if (!Objects.equals(other.advertiser(), period.advertiser()) || summary.id().equals(period.replaces())) {
+      if (!Objects.equals(other.advertiser(), period.advertiser())
+          || summary.id().equals(period.replaces())) {
         continue;
       }
       if (other.previous() != null && other.previous().equals(period.replaces())) {
-        throw createConflict("replaces=%s is not the last statement of its chain: id=%s follows it".formatted(period.replaces(), summary.id()));
+        throw createConflict(
+            "replaces=%s is not the last statement of its chain: id=%s follows it"
+                .formatted(period.replaces(), summary.id()));
       }
-      if (other.from().epochMs() - period.to().epochMs() > MAX_BOUND_DISTANCE_MS || period.from().epochMs() - other.to().epochMs() > MAX_BOUND_DISTANCE_MS) {
+      if (other.from().epochMs() - period.to().epochMs() > MAX_BOUND_DISTANCE_MS
+          || period.from().epochMs() - other.to().epochMs() > MAX_BOUND_DISTANCE_MS) {
         continue;
       }
       BilledPeriod otherBilled = readPeriod(summary);
       // Format version 1 allowed overlaps. One that overlaps this chain is an unused alternative.
-      boolean isAlternative = summary.createdAt() == null && ownPeriods.stream().anyMatch(otherBilled::overlaps);
-      boolean hasSamePrevious = other.previous() != null && other.previous().equals(period.previous());
+      boolean isAlternative =
+          summary.createdAt() == null && ownPeriods.stream().anyMatch(otherBilled::overlaps);
+      boolean hasSamePrevious =
+          other.previous() != null && other.previous().equals(period.previous());
       if (!isAlternative && (hasSamePrevious || otherBilled.overlaps(billed))) {
         throw createConflict(
             "The statement with id=%s already bills from=%s to=%s. Continue its chain with previous, or name the chain's last statement in replaces."
@@ -119,7 +145,8 @@ public final class StatementIndex {
     }
   }
 
-  private BilledPeriod readPeriod(StatementSummary summary) throws IOException, InterruptedException {
+  private BilledPeriod readPeriod(StatementSummary summary)
+      throws IOException, InterruptedException {
     return store.readStatement(summary).getTerms().toBilledPeriod();
   }
 

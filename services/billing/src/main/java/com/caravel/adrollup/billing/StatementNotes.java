@@ -1,23 +1,31 @@
 package com.caravel.adrollup.billing;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
-import java.util.List;
-import java.util.function.LongPredicate;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import com.caravel.adrollup.query.result.Timestamp;
 import com.caravel.adrollup.reconcile.UnauditedRange;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The circumstances that qualify a statement's amounts. The JSON form is that of the API.
  *
- * @param conflicts for each advertiser, the differing copies of the period's events that do not count
- * @param purgedAdvertisers the advertisers that are no longer billed, because their events are deleted
+ * @param conflicts for each advertiser, the differing copies of the period's events that do not
+ *     count
+ * @param purgedAdvertisers the advertisers that are no longer billed, because their events are
+ *     deleted
  * @param expiredBefore the rollup floor, if part of the chain can no longer be recounted
  */
 @JsonInclude(JsonInclude.Include.NON_EMPTY)
-public record StatementNotes(List<ConflictCount> conflicts, List<String> cutOffSites, List<UnauditedRange> unaudited, List<Long> purgedAdvertisers, @Nullable Timestamp expiredBefore) {
-  static final StatementNotes NONE = new StatementNotes(List.of(), List.of(), List.of(), List.of(), null);
+public record StatementNotes(
+    List<ConflictCount> conflicts,
+    List<String> cutOffSites,
+    List<UnauditedRange> unaudited,
+    List<Long> purgedAdvertisers,
+    @Nullable Timestamp expiredBefore) {
+  static final StatementNotes NONE =
+      new StatementNotes(List.of(), List.of(), List.of(), List.of(), null);
 
   /** The number of conflicts of one advertiser. */
   public record ConflictCount(long advertiser, long count) {}
@@ -30,7 +38,11 @@ public record StatementNotes(List<ConflictCount> conflicts, List<String> cutOffS
   }
 
   StatementNotes selectAdvertisers(LongPredicate isSelected) {
-    return new StatementNotes(conflicts.stream().filter(entry -> isSelected.test(entry.advertiser())).toList(), cutOffSites, unaudited,
-        purgedAdvertisers.stream().filter(isSelected::test).toList(), expiredBefore);
+    return new StatementNotes(
+        conflicts.stream().filter(entry -> isSelected.test(entry.advertiser())).toList(),
+        cutOffSites,
+        unaudited,
+        purgedAdvertisers.stream().filter(isSelected::test).toList(),
+        expiredBefore);
   }
 }

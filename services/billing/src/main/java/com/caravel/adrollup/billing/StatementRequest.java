@@ -1,29 +1,30 @@
 package com.caravel.adrollup.billing;
 
 import com.caravel.adrollup.metadata.catalog.AdvertiserEntry;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.time.Instant;
-import java.util.List;
-import java.time.LocalTime;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.Objects;
+import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.ReportQueryParser;
 import com.caravel.adrollup.model.query.RequestValue;
-import com.caravel.adrollup.model.error.ServiceException;
-import java.util.SortedSet;
-import java.util.stream.Stream;
 import com.caravel.adrollup.model.query.TimeRange;
-import com.caravel.adrollup.query.result.Timestamp;
-import java.util.TreeSet;
 import com.caravel.adrollup.model.time.Zone;
+import com.caravel.adrollup.query.result.Timestamp;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Instant;
+import java.time.LocalTime;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A valid request for a statement. Its dates become instants only together with the catalog. */
 public final class StatementRequest {
-  private static final List<String> OWN_FIELDS = List.of("previous", "replaces", "accept_repeats", "accept_unaudited");
+  private static final List<String> OWN_FIELDS =
+      List.of("previous", "replaces", "accept_repeats", "accept_unaudited");
 
   private final RequestValue body;
   private final ReportQuery selection;
@@ -33,7 +34,9 @@ public final class StatementRequest {
   private final boolean acceptUnaudited;
 
   public StatementRequest(RequestValue body) {
-    body.checkFields(Stream.concat(Stream.of("from", "to", "time_zone", "advertiser"), OWN_FIELDS.stream()).toList());
+    body.checkFields(
+        Stream.concat(Stream.of("from", "to", "time_zone", "advertiser"), OWN_FIELDS.stream())
+            .toList());
     this.body = body;
     selection = ReportQueryParser.parseSelection(body, OWN_FIELDS);
     previous = readText(body, "previous");
@@ -62,7 +65,9 @@ public final class StatementRequest {
     return acceptUnaudited;
   }
 
-  /** Computes each advertiser's bounds. They start at the stored end of chain, unless it is empty. */
+  /**
+   * Computes each advertiser's bounds. They start at the stored end of chain, unless it is empty.
+   */
   PeriodTerms resolveTerms(List<AdvertiserEntry> catalog, StatementChain chain) {
     Long advertiser = getAdvertiser();
     Map<Long, AdvertiserEntry> entries = new HashMap<>();
@@ -89,34 +94,49 @@ public final class StatementRequest {
       long fromMs = earlier == null ? range.fromMs() : earlier.getBounds(id).to().epochMs();
       // After a change of zone, a short period can end before the stored end of its predecessor.
       long toMs = Math.max(fromMs, range.toMs());
-      bounds.add(new AdvertiserBounds(id, new Timestamp(fromMs), new Timestamp(toMs), zone, entry == null ? null : entry.currency()));
+      bounds.add(
+          new AdvertiserBounds(
+              id,
+              new Timestamp(fromMs),
+              new Timestamp(toMs),
+              zone,
+              entry == null ? null : entry.currency()));
     }
     Timestamp from = earlier == null ? new Timestamp(defaultRange.fromMs()) : earlier.period().to();
     Timestamp to = new Timestamp(Math.max(from.epochMs(), defaultRange.toMs()));
-    return PeriodTerms.of(new StatementPeriod(from, to, defaultZone, advertiser, chain.lastId(), replaces), bounds);
+    return PeriodTerms.of(
+        new StatementPeriod(from, to, defaultZone, advertiser, chain.lastId(), replaces), bounds);
   }
 
   private String selectZone(@Nullable AdvertiserEntry entry) {
     String catalogZone = entry == null ? null : entry.timeZone();
-    return Objects.requireNonNullElse(readText(body, "time_zone"), Objects.requireNonNullElse(catalogZone, Zone.UTC.id()));
+    return Objects.requireNonNullElse(
+        readText(body, "time_zone"), Objects.requireNonNullElse(catalogZone, Zone.UTC.id()));
   }
 
   private TimeRange resolveRange(String zone) {
     ObjectNode zonedBody = body.node().<ObjectNode>deepCopy().put("time_zone", zone);
-    ReportQuery zoned = ReportQueryParser.parseSelection(new RequestValue(body.path(), zonedBody), OWN_FIELDS);
+    ReportQuery zoned =
+        ReportQueryParser.parseSelection(new RequestValue(body.path(), zonedBody), OWN_FIELDS);
     return new TimeRange(zoned.fromMs(), zoned.toMs());
   }
 
   /** Throws unless from denotes the end of earlier, in the present zone or in that of earlier. */
   private void checkFollows(StatementPeriod earlier, TimeRange range) {
     if (!Objects.equals(getAdvertiser(), earlier.advertiser())) {
-      throw ServiceException.invalidRequest("invalid_previous",
-          "advertiser=%s differs from advertiser=%s of the previous statement".formatted(getAdvertiser(), earlier.advertiser()));
+      throw ServiceException.invalidRequest(
+          "invalid_previous",
+          "advertiser=%s differs from advertiser=%s of the previous statement"
+              .formatted(getAdvertiser(), earlier.advertiser()));
     }
     long endMs = earlier.to().epochMs();
-    if (range.fromMs() != endMs && resolveRange(earlier.timeZone()).fromMs() != endMs && !startsOnEndDate(earlier)) {
-      throw ServiceException.invalidRequest("invalid_previous",
-          "from=%s differs from to=%s of the previous statement, which has time_zone=%s".formatted(new Timestamp(range.fromMs()), earlier.to(), earlier.timeZone()));
+    if (range.fromMs() != endMs
+        && resolveRange(earlier.timeZone()).fromMs() != endMs
+        && !startsOnEndDate(earlier)) {
+      throw ServiceException.invalidRequest(
+          "invalid_previous",
+          "from=%s differs from to=%s of the previous statement, which has time_zone=%s"
+              .formatted(new Timestamp(range.fromMs()), earlier.to(), earlier.timeZone()));
     }
   }
 
@@ -126,7 +146,10 @@ public final class StatementRequest {
     String from = body.getField("from").node().asText();
     return Zone.listVersions(earlier.timeZone()).values().stream()
         .map(rules -> end.atOffset(rules.getOffset(end)))
-        .anyMatch(time -> time.toLocalTime().equals(LocalTime.MIDNIGHT) && time.toLocalDate().toString().equals(from));
+        .anyMatch(
+            time ->
+                time.toLocalTime().equals(LocalTime.MIDNIGHT)
+                    && time.toLocalDate().toString().equals(from));
   }
 
   private static @Nullable String readText(RequestValue body, String name) {

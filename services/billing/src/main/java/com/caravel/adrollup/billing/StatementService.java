@@ -1,26 +1,26 @@
 package com.caravel.adrollup.billing;
 
-import java.util.stream.Collectors;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.function.LongFunction;
-import java.util.Objects;
-import com.caravel.adrollup.reconcile.OpenVoids;
-import com.caravel.adrollup.reconcile.repeats.RepeatFinder;
-import java.util.Set;
-import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.metadata.catalog.AdvertiserCatalog;
 import com.caravel.adrollup.metadata.catalog.AdvertiserEntry;
-import java.util.concurrent.CompletableFuture;
 import com.caravel.adrollup.model.query.CompletenessRequirement;
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.model.query.TimeRange;
+import com.caravel.adrollup.reconcile.OpenVoids;
+import com.caravel.adrollup.reconcile.ReconciledView;
+import com.caravel.adrollup.reconcile.StatementGate;
+import com.caravel.adrollup.reconcile.repeats.RepeatFinder;
 import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import com.caravel.adrollup.transport.NodeEnvironment;
-import com.caravel.adrollup.reconcile.ReconciledView;
-import com.caravel.adrollup.model.query.ReportQuery;
-import com.caravel.adrollup.reconcile.StatementGate;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 
 /** Creates statements. Thread-safe; methods block. */
 public final class StatementService {
@@ -34,14 +34,23 @@ public final class StatementService {
   private final AdvertiserCatalog catalog;
   private final StatementGate gate;
   private final OpenVoids openVoids;
-private final RepeatFinder repeats;
-private final ConflictCounter conflicts;
+  private final RepeatFinder repeats;
+  private final ConflictCounter conflicts;
 
-  public StatementService(NodeEnvironment environment, StatementStore store, AdvertiserCatalog catalog, StatementGate gate, OpenVoids openVoids, RepeatFinder repeats, ConflictCounter conflicts) {
+  public StatementService(
+      NodeEnvironment environment,
+      StatementStore store,
+      AdvertiserCatalog catalog,
+      StatementGate gate,
+      OpenVoids openVoids,
+      RepeatFinder repeats,
+      ConflictCounter conflicts) {
     this.environment = environment;
     this.store = store;
     this.catalog = catalog;
-    this.gate = gate; this.openVoids = openVoids; this.repeats = repeats;
+    this.gate = gate;
+    this.openVoids = openVoids;
+    this.repeats = repeats;
     this.conflicts = conflicts;
   }
 
@@ -62,43 +71,86 @@ private final ConflictCounter conflicts;
       index.checkSuccessor(terms, chain);
     }
     String replacedId = request.getReplaces();
-    StatementDraft draft = new StatementDraft(terms, chain, replacedId == null ? null : store.readStatement(index.getSummary(replacedId)), environment.settings());
+    StatementDraft draft =
+        new StatementDraft(
+            terms,
+            chain,
+            replacedId == null ? null : store.readStatement(index.getSummary(replacedId)),
+            environment.settings());
 
     TimeRange range = draft.getEnclosingRange();
-ReconciledView view = gate.openView(List.of(range));
-List<BilledPeriod> periods = draft.listPeriods();
-openVoids.checkApplied(view, range, advertiser -> listRanges(periods, advertiser));
+    ReconciledView view = gate.openView(List.of(range));
+    List<BilledPeriod> periods = draft.listPeriods();
+    openVoids.checkApplied(view, range, advertiser -> listRanges(periods, advertiser));
     if (!request.acceptsUnaudited()) {
       view.checkAudited(chain.listUnauditedRanges());
     }
     PeriodQueries queries = new PeriodQueries(view::executeQuery, CompletenessRequirement.NONE);
     StatementDraft.Amounts amounts = draft.computeAmounts(queries, environment::settings);
-    if (!request.acceptsRepeats()) { repeats.checkNoRepeats(view, range, selectRepeatRanges(periods, amounts.adjustments(), entries)); }
-StatementNotes notes = new StatementNotes(
-        queries.countConflicts(draft.getNewPeriod(), query -> Futures.await(conflicts.countConflicts(query))),
-        view.getCutOffSites(), view.getUnauditedRanges(), amounts.purgedAdvertisers(), draft.findExpiredBefore());
-    Statement statement = new Statement(Statement.FORMAT_VERSION, terms.period(), amounts.rows(), amounts.adjustments(),
-        queries.fetchCompleteness(terms.period().to().epochMs()).dataLoss(),
-        List.copyOf(terms.boundsByAdvertiser().values()), amounts.attributedAdjustments(), notes);
-    return store.addStatement(statement, chain); }
+    if (!request.acceptsRepeats()) {
+      repeats.checkNoRepeats(
+          view, range, selectRepeatRanges(periods, amounts.adjustments(), entries));
+    }
+    StatementNotes notes =
+        new StatementNotes(
+            queries.countConflicts(
+                draft.getNewPeriod(), query -> Futures.await(conflicts.countConflicts(query))),
+            view.getCutOffSites(),
+            view.getUnauditedRanges(),
+            amounts.purgedAdvertisers(),
+            draft.findExpiredBefore());
+    Statement statement =
+        new Statement(
+            Statement.FORMAT_VERSION,
+            terms.period(),
+            amounts.rows(),
+            amounts.adjustments(),
+            queries.fetchCompleteness(terms.period().to().epochMs()).dataLoss(),
+            List.copyOf(terms.boundsByAdvertiser().values()),
+            amounts.attributedAdjustments(),
+            notes);
+    return store.addStatement(statement, chain);
+  }
 
-/**
- * Selects each advertiser's new period, and its earlier ones that have gained events. Repeats in
- * the other periods were accepted when those were billed.
- */
-private static LongFunction<List<TimeRange>> selectRepeatRanges(List<BilledPeriod> periods, List<StatementRow> adjustments, List<AdvertiserEntry> entries) {
-Set<Long> acceptingAdvertisers = entries.stream().filter(AdvertiserEntry::acceptRepeats).map(entry -> Long.valueOf(entry.id())).collect(Collectors.toSet());
-Map<Long, Set<Long>> grownStartsByAdvertiser = new HashMap<>();
-for (StatementRow row : adjustments) {
- if (row.impressions().max(row.clicks()).max(row.conversions()).signum() > 0) {
-  grownStartsByAdvertiser.computeIfAbsent(row.advertiser(), _ -> new HashSet<>()).add(Objects.requireNonNull(row.periodFrom()).epochMs());
- }
-}
-return advertiser -> acceptingAdvertisers.contains(advertiser) ? List.of() : listRanges(periods, advertiser).stream()
-  .filter(range -> range.equals(periods.getLast().getRange(advertiser)) || grownStartsByAdvertiser.getOrDefault(advertiser, Set.of()).contains(range.fromMs())).toList();
-}
+  /**
+   * Selects each advertiser's new period, and its earlier ones that have gained events. Repeats in
+   * the other periods were accepted when those were billed.
+   */
+  private static LongFunction<List<TimeRange>> selectRepeatRanges(
+      List<BilledPeriod> periods, List<StatementRow> adjustments, List<AdvertiserEntry> entries) {
+    Set<Long> acceptingAdvertisers =
+        entries.stream()
+            .filter(AdvertiserEntry::acceptRepeats)
+            .map(entry -> Long.valueOf(entry.id()))
+            .collect(Collectors.toSet());
+    Map<Long, Set<Long>> grownStartsByAdvertiser = new HashMap<>();
+    for (StatementRow row : adjustments) {
+      if (row.impressions().max(row.clicks()).max(row.conversions()).signum() > 0) {
+        grownStartsByAdvertiser
+            .computeIfAbsent(row.advertiser(), _ -> new HashSet<>())
+            .add(Objects.requireNonNull(row.periodFrom()).epochMs());
+      }
+    }
+    return advertiser ->
+        acceptingAdvertisers.contains(advertiser)
+            ? List.of()
+            : listRanges(periods, advertiser).stream()
+                .filter(
+                    range ->
+                        range.equals(periods.getLast().getRange(advertiser))
+                            || grownStartsByAdvertiser
+                                .getOrDefault(advertiser, Set.of())
+                                .contains(range.fromMs()))
+                .toList();
+  }
 
-private static List<TimeRange> listRanges(List<BilledPeriod> periods, long advertiser) {
-return periods.stream().filter(period -> (period.advertiser() == null || period.advertiser() == advertiser) && !period.isEmptyFor(advertiser)).map(period -> period.getRange(advertiser)).toList();
-}
+  private static List<TimeRange> listRanges(List<BilledPeriod> periods, long advertiser) {
+    return periods.stream()
+        .filter(
+            period ->
+                (period.advertiser() == null || period.advertiser() == advertiser)
+                    && !period.isEmptyFor(advertiser))
+        .map(period -> period.getRange(advertiser))
+        .toList();
+  }
 }

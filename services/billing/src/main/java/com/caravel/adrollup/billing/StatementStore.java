@@ -1,19 +1,19 @@
 package com.caravel.adrollup.billing;
 
-import com.caravel.adrollup.transport.Clock;
-import java.util.concurrent.ConcurrentHashMap;
 import com.caravel.adrollup.metadata.DocumentId;
 import com.caravel.adrollup.metadata.DocumentStore;
-import com.caravel.adrollup.model.error.ErrorCategory;
-import java.io.IOException;
-import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.metadata.Ledger;
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.error.ErrorCategory;
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.error.UnsupportedFormatException;
+import com.caravel.adrollup.query.result.Timestamp;
+import com.caravel.adrollup.transport.Clock;
+import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import com.caravel.adrollup.model.error.ServiceException;
-import com.caravel.adrollup.query.result.Timestamp;
-import com.caravel.adrollup.model.error.UnsupportedFormatException;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Stores statements. Thread-safe; methods block.
@@ -27,7 +27,8 @@ public final class StatementStore {
   private static final String CONTENT_KIND = "statement-content";
   private static final int ENTRY_FORMAT_VERSION = 1;
 
-  private record LedgerEntry(int formatVersion, String id, Timestamp createdAt, StatementPeriod period) {}
+  private record LedgerEntry(
+      int formatVersion, String id, Timestamp createdAt, StatementPeriod period) {}
 
   private final DocumentStore documents;
   private final Ledger ledger;
@@ -57,11 +58,14 @@ public final class StatementStore {
       }
     }
     byte[] version1Content = documents.readLocalContent(new DocumentId(VERSION_1_KIND, id, 0, id));
-    return version1Content != null ? Statement.decode(id, version1Content) : readStatement(readIndex().getSummary(id));
+    return version1Content != null
+        ? Statement.decode(id, version1Content)
+        : readStatement(readIndex().getSummary(id));
   }
 
   public static ServiceException createNotFoundError(String id) {
-    return new ServiceException(ErrorCategory.NOT_FOUND, "statement_not_found", "No statement has id=%s".formatted(id));
+    return new ServiceException(
+        ErrorCategory.NOT_FOUND, "statement_not_found", "No statement has id=%s".formatted(id));
   }
 
   Statement readStatement(StatementSummary summary) throws IOException, InterruptedException {
@@ -73,7 +77,8 @@ public final class StatementStore {
    *
    * @throws ServiceException CONFLICT if a different statement overlaps it
    */
-  String addStatement(Statement statement, StatementChain chain) throws IOException, InterruptedException {
+  String addStatement(Statement statement, StatementChain chain)
+      throws IOException, InterruptedException {
     byte[] content = Json.toBytes(statement);
     String id = DocumentId.computeDigest(content);
     while (true) {
@@ -86,14 +91,17 @@ public final class StatementStore {
       }
       index.checkSuccessor(statement.getTerms(), chain);
       documents.putDocument(CONTENT_KIND, id, 0, content);
-      LedgerEntry entry = new LedgerEntry(ENTRY_FORMAT_VERSION, id, new Timestamp(clock.getWallTimeMs()), statement.period());
+      LedgerEntry entry =
+          new LedgerEntry(
+              ENTRY_FORMAT_VERSION, id, new Timestamp(clock.getWallTimeMs()), statement.period());
       if (ledger.appendEntry(snapshot, Json.MAPPER.writeValueAsString(entry))) {
         return id;
       }
     }
   }
 
-  private StatementIndex createIndex(List<String> ledgerTexts) throws IOException, InterruptedException {
+  private StatementIndex createIndex(List<String> ledgerTexts)
+      throws IOException, InterruptedException {
     Map<String, StatementSummary> summariesById = new LinkedHashMap<>();
     for (DocumentId document : documents.listCompletely(VERSION_1_KIND)) {
       String id = document.name();
@@ -106,9 +114,13 @@ public final class StatementStore {
     }
     for (String text : ledgerTexts) {
       LedgerEntry entry = parseEntry(text);
-      summariesById.put(entry.id(), new StatementSummary(entry.id(), entry.period(), entry.createdAt(), null));
+      summariesById.put(
+          entry.id(), new StatementSummary(entry.id(), entry.period(), entry.createdAt(), null));
       if (entry.period().replaces() != null) {
-        summariesById.computeIfPresent(entry.period().replaces(), (id, replaced) -> new StatementSummary(id, replaced.period(), replaced.createdAt(), entry.id()));
+        summariesById.computeIfPresent(
+            entry.period().replaces(),
+            (id, replaced) ->
+                new StatementSummary(id, replaced.period(), replaced.createdAt(), entry.id()));
       }
     }
     return new StatementIndex(this, summariesById);
@@ -130,7 +142,8 @@ public final class StatementStore {
   private Statement readContent(String kind, String id) throws IOException, InterruptedException {
     byte[] content = documents.getDocument(kind, id);
     if (content == null) {
-      throw ServiceException.unavailable("documents_unavailable", "No reachable node has the statement with id=" + id, 1_000);
+      throw ServiceException.unavailable(
+          "documents_unavailable", "No reachable node has the statement with id=" + id, 1_000);
     }
     return Statement.decode(id, content);
   }

@@ -1,7 +1,7 @@
 package com.caravel.adrollup.billing;
 
-import org.jspecify.annotations.Nullable;
 import com.caravel.adrollup.query.result.Timestamp;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A statement's entry in the list.
@@ -9,4 +9,8 @@ import com.caravel.adrollup.query.result.Timestamp;
  * @param createdAt null for format version 1, which did not record it
  * @param replacedBy the id of the statement that cancels this one
  */
-public record StatementSummary(String id, StatementPeriod period, @Nullable Timestamp createdAt, @Nullable String replacedBy) {}
+public record StatementSummary(
+    String id,
+    StatementPeriod period,
+    @Nullable Timestamp createdAt,
+    @Nullable String replacedBy) {}

@@ -2,28 +2,32 @@ package com.caravel.adrollup.billing;
 
 import com.caravel.adrollup.metadata.catalog.AdvertiserCatalog;
 import com.caravel.adrollup.metadata.catalog.AdvertiserEntry;
-import java.util.ArrayList;
-import com.caravel.adrollup.query.result.Completeness;
 import com.caravel.adrollup.model.query.CompletenessRequirement;
+import com.caravel.adrollup.model.query.TimeRange;
+import com.caravel.adrollup.model.settings.RetentionSettings;
+import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.query.QueryService;
+import com.caravel.adrollup.query.result.Completeness;
+import com.caravel.adrollup.query.result.Timestamp;
 import com.caravel.adrollup.transport.Futures;
-import java.util.HashMap;
+import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import com.caravel.adrollup.transport.NodeEnvironment;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Optional;
-import com.caravel.adrollup.query.QueryService;
-import com.caravel.adrollup.model.settings.RetentionSettings;
 import java.util.Set;
-import com.caravel.adrollup.model.settings.Settings;
-import com.caravel.adrollup.model.query.TimeRange;
-import com.caravel.adrollup.query.result.Timestamp;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the stored amounts that no statement bills yet. Thread-safe; methods block. */
-public record UnbilledAmounts(NodeEnvironment environment, QueryService queries, StatementStore store, AdvertiserCatalog catalog) {
+public record UnbilledAmounts(
+    NodeEnvironment environment,
+    QueryService queries,
+    StatementStore store,
+    AdvertiserCatalog catalog) {
   /** What has changed since a statement, in its period and the earlier ones of its chain. */
   public record Adjustments(List<StatementRow> rows, Completeness completeness) {}
 
@@ -36,12 +40,18 @@ public record UnbilledAmounts(NodeEnvironment environment, QueryService queries,
   public record Exposure(List<StatementRow> rows, @Nullable Timestamp affectedUntil) {}
 
   /** Returns the present totals of the chain that ends with id, minus everything that it bills. */
-  public Adjustments computeAdjustments(String id, CompletenessRequirement requirement) throws IOException, InterruptedException {
+  public Adjustments computeAdjustments(String id, CompletenessRequirement requirement)
+      throws IOException, InterruptedException {
     StatementChain chain = store.readIndex().readChain(id);
     PeriodQueries totals = createQueries(requirement);
     Map<Long, String> currencies = readCurrencies();
-    List<StatementRow> rows = ChainBalance.compute(chain, environment.settings(), totals).listAdjustments(currencies, getPurgedAdvertisers());
-    long retainedTimeMs = Math.max(chain.statements().getLast().period().to().epochMs(), environment.settings().get(RetentionSettings.ROLLUP_FLOOR));
+    List<StatementRow> rows =
+        ChainBalance.compute(chain, environment.settings(), totals)
+            .listAdjustments(currencies, getPurgedAdvertisers());
+    long retainedTimeMs =
+        Math.max(
+            chain.statements().getLast().period().to().epochMs(),
+            environment.settings().get(RetentionSettings.ROLLUP_FLOOR));
     return new Adjustments(rows, totals.fetchCompleteness(retainedTimeMs));
   }
 
@@ -51,12 +61,15 @@ public record UnbilledAmounts(NodeEnvironment environment, QueryService queries,
    *
    * @param advertiser null for all advertisers
    */
-  public Exposure assessDeletion(@Nullable Long advertiser, long beforeMs, CompletenessRequirement requirement) throws IOException, InterruptedException {
+  public Exposure assessDeletion(
+      @Nullable Long advertiser, long beforeMs, CompletenessRequirement requirement)
+      throws IOException, InterruptedException {
     StatementIndex index = store.readIndex();
     Settings settings = environment.settings();
     Map<Long, String> currencies = readCurrencies();
     PeriodQueries periodQueries = createQueries(requirement);
-    UnaryOperator<BilledPeriod> selectAffected = period -> advertiser == null ? period : period.selectAdvertiser(advertiser);
+    UnaryOperator<BilledPeriod> selectAffected =
+        period -> advertiser == null ? period : period.selectAdvertiser(advertiser);
     TotalsSource totals = period -> periodQueries.queryTotals(selectAffected.apply(period));
 
     List<StatementRow> rows = new ArrayList<>();
@@ -68,25 +81,46 @@ public record UnbilledAmounts(NodeEnvironment environment, QueryService queries,
       }
       StatementChain chain = index.readChain(last.id());
       BilledPeriod lastPeriod = chain.listPeriods().getLast();
-      List<BilledPeriod> laterPeriods = periodsByAdvertiser.computeIfAbsent(Optional.ofNullable(last.period().advertiser()), _ -> new ArrayList<>());
+      List<BilledPeriod> laterPeriods =
+          periodsByAdvertiser.computeIfAbsent(
+              Optional.ofNullable(last.period().advertiser()), _ -> new ArrayList<>());
       if (laterPeriods.isEmpty()) {
-        BilledPeriod remainder = lastPeriod.mapRanges(range -> new TimeRange(range.toMs(), beforeMs)).excludeTimesBefore(settings.get(RetentionSettings.ROLLUP_FLOOR));
+        BilledPeriod remainder =
+            lastPeriod
+                .mapRanges(range -> new TimeRange(range.toMs(), beforeMs))
+                .excludeTimesBefore(settings.get(RetentionSettings.ROLLUP_FLOOR));
         for (StatementRow row : totals.queryTotals(remainder)) {
-          rows.add(row.withLabels(currencies.get(row.advertiser()), new Timestamp(remainder.getRange(row.advertiser()).fromMs())));
+          rows.add(
+              row.withLabels(
+                  currencies.get(row.advertiser()),
+                  new Timestamp(remainder.getRange(row.advertiser()).fromMs())));
         }
       } else if (laterPeriods.stream().anyMatch(lastPeriod::overlaps)) {
         // An unused alternative, which format version 1 allowed.
         continue;
       }
       laterPeriods.addAll(chain.listPeriods());
-      rows.addAll(ChainBalance.compute(chain, settings, totals).listAdjustments(currencies, Set.of()));
-      chain.listRetainedPeriods(settings).forEach(period -> affectedRanges.addAll(selectAffected.apply(period).listRanges()));
+      rows.addAll(
+          ChainBalance.compute(chain, settings, totals).listAdjustments(currencies, Set.of()));
+      chain
+          .listRetainedPeriods(settings)
+          .forEach(period -> affectedRanges.addAll(selectAffected.apply(period).listRanges()));
     }
     Set<Long> purged = getPurgedAdvertisers();
     return new Exposure(
-        rows.stream().filter(row -> (advertiser == null || advertiser == row.advertiser()) && !purged.contains(row.advertiser())
-            && Objects.requireNonNull(row.periodFrom()).epochMs() < beforeMs).toList(),
-        affectedRanges.stream().filter(range -> range.fromMs() < beforeMs).map(TimeRange::toMs).max(Long::compare).map(Timestamp::new).orElse(null));
+        rows.stream()
+            .filter(
+                row ->
+                    (advertiser == null || advertiser == row.advertiser())
+                        && !purged.contains(row.advertiser())
+                        && Objects.requireNonNull(row.periodFrom()).epochMs() < beforeMs)
+            .toList(),
+        affectedRanges.stream()
+            .filter(range -> range.fromMs() < beforeMs)
+            .map(TimeRange::toMs)
+            .max(Long::compare)
+            .map(Timestamp::new)
+            .orElse(null));
   }
 
   private PeriodQueries createQueries(CompletenessRequirement requirement) {

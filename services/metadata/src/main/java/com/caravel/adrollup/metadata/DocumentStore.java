@@ -134,9 +134,11 @@ public final class DocumentStore implements AutoCloseable {
   }
 
   /** Returns this node's revisions of kind, in name order, without blocking. */
-List<DocumentId> listLocalDocuments(String kind) { return documents.listIds(kind + '.'); }
+  List<DocumentId> listLocalDocuments(String kind) {
+    return documents.listIds(kind + '.');
+  }
 
-/** Returns the content of a listed revision, or null if this node no longer has it. */
+  /** Returns the content of a listed revision, or null if this node no longer has it. */
   public byte @Nullable [] readLocalContent(DocumentId id) throws IOException {
     return documents.readContent(id);
   }

@@ -41,9 +41,13 @@ public final class Ledger {
     agreement = new LedgerAgreement(environment);
   }
 
-  /** Starts this node's acceptor, and completes once it has exchanged votes with the reachable peers. */
+  /**
+   * Starts this node's acceptor, and completes once it has exchanged votes with the reachable
+   * peers.
+   */
   public CompletableFuture<Void> start() {
-    return Futures.composeOn(environment.loop(), () -> agreement.start().thenCompose(_ -> agreement.exchangeStates()));
+    return Futures.composeOn(
+        environment.loop(), () -> agreement.start().thenCompose(_ -> agreement.exchangeStates()));
   }
 
   /** Returns the entries, oldest first. They include every append that has succeeded. */
@@ -52,13 +56,16 @@ public final class Ledger {
   }
 
   /** Returns the entries that this node has, up to the first gap. It asks no other node. */
-public List<String> listLocalEntries() throws IOException {
-List<DocumentId> ids = documents.listLocalDocuments(DOCUMENT_KIND);
-int count = 0;
-while (count < ids.size() && Integer.parseInt(ids.get(count).name()) == count + 1) { count++; }
-return readEntries(ids.subList(0, count)); }
+  public List<String> listLocalEntries() throws IOException {
+    List<DocumentId> ids = documents.listLocalDocuments(DOCUMENT_KIND);
+    int count = 0;
+    while (count < ids.size() && Integer.parseInt(ids.get(count).name()) == count + 1) {
+      count++;
+    }
+    return readEntries(ids.subList(0, count));
+  }
 
-/** Works like {@link #listEntries}, and also makes the last entry final. */
+  /** Works like {@link #listEntries}, and also makes the last entry final. */
   public Snapshot takeSnapshot() throws IOException, InterruptedException {
     while (true) {
       Topology topology = environment.topology();

@@ -18,20 +18,24 @@ final class LedgerAgreement {
 
   private final NodeEnvironment environment;
   private final PaxosProposer proposer;
-private final PaxosAcceptor acceptor;
+  private final PaxosAcceptor acceptor;
 
   LedgerAgreement(NodeEnvironment environment) {
     this.environment = environment;
     proposer = new PaxosProposer(environment, PROTOCOL);
-acceptor = new PaxosAcceptor(environment, PROTOCOL, () -> CATCH_UP_RETRY_DELAY_MS, _ -> true, _ -> {});
+    acceptor =
+        new PaxosAcceptor(environment, PROTOCOL, () -> CATCH_UP_RETRY_DELAY_MS, _ -> true, _ -> {});
   }
 
   /** Starts this node's acceptor. */
   CompletableFuture<Void> start() {
-    return acceptor.start(); }
+    return acceptor.start();
+  }
 
-/** See {@link PaxosAcceptor#exchangeStates}. */
-CompletableFuture<Void> exchangeStates() { return acceptor.exchangeStates(); }
+  /** See {@link PaxosAcceptor#exchangeStates}. */
+  CompletableFuture<Void> exchangeStates() {
+    return acceptor.exchangeStates();
+  }
 
   /**
    * Returns the entry chosen for sequence. It is empty once the vote on a later sequence number has

@@ -1,27 +1,27 @@
 package com.caravel.adrollup.testing;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.client.ApiClient;
 import com.caravel.adrollup.client.ApiException;
 import com.caravel.adrollup.client.ApiRequest;
-import java.util.ArrayList;
-import java.util.concurrent.Callable;
-import com.caravel.adrollup.cli.local.ClusterFile;
+import com.caravel.adrollup.model.Json;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.time.Instant;
-import com.caravel.adrollup.model.Json;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.Objects;
-import java.util.Optional;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.nio.file.Files;
-import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -109,60 +109,116 @@ class BillingIT {
           .containsExactlyInAnyOrder(
               "id: ID",
               "kind,advertiser,campaign,impressions,clicks,conversions,cost_micros,revenue_micros,currency,period_from",
-"adjustment,7,1,0,-1,0,-100,0,,2026-03-01T00:00:00.000Z", "adjustment,7,2,0,0,0,-50,0,,2026-03-01T00:00:00.000Z", "adjustment,7,3,0,-1,0,-400,0,,2026-03-01T00:00:00.000Z");
- } }
-
-@Test
-void concurrentCoordinatorsCreateOneSuccessor(@TempDir Path root) throws Exception {
- String events = Files.writeString(root.resolve("events.csv"), EVENTS).toString();
- try (CommandRunner commands = new CommandRunner(root.resolve("cluster"))) {
-  commands.runSuccessfully("local", "up", "--sites", "us-east", "--detach");
-  commands.runSuccessfully("load", events);
-  ClusterFile cluster = ClusterFile.read(root.resolve("cluster"));
-  List<String> coordinators = new ArrayList<>(List.of("central-1", "central-2", "central-3"));
-  JsonNode last = createCompetingStatements(cluster, coordinators, "2026-03-01T00:00:00Z", null);
-  assertThat(commands.runCommand("retention", "purge", "7", "--yes").output()).contains("no statement bills");
-  assertThat(commands.runCommand("retention", "expire", "--raw-before", "2026-03-02", "--rollups-before", "2026-03-02", "--yes").output()).contains("no statement bills");
-
-  List<JsonNode> statements = new ArrayList<>(List.of(last));
-  for (int round = 0; round < 16; round++) {
-    if (round == 11) {
-      commands.runSuccessfully("retention", "expire", "--raw-before", "2026-03-03", "--rollups-before", "2026-03-02", "--yes");
-    } else if (round == 13) {
-      ProcessHandle.of(Objects.requireNonNull(cluster.getNode(coordinators.removeFirst()).pid())).orElseThrow().destroyForcibly();
+              "adjustment,7,1,0,-1,0,-100,0,,2026-03-01T00:00:00.000Z",
+              "adjustment,7,2,0,0,0,-50,0,,2026-03-01T00:00:00.000Z",
+              "adjustment,7,3,0,-1,0,-400,0,,2026-03-01T00:00:00.000Z");
     }
-    last = createCompetingStatements(cluster, coordinators, last.get("to").asText(), last.get("id").asText());
-    statements.add(last);
   }
-  assertThat(statements.stream().flatMap(statement -> statement.findValuesAsText("cost_micros").stream())).containsExactly("100", "200", "400");
-  assertThat(commands.runSuccessfully("statement", "list", "--advertiser", "7", "--replaced", "false").lines().filter(line -> line.matches("\\p{XDigit}{64} .*")).map(line -> line.substring(0, 64)))
-      .containsExactlyElementsOf(statements.stream().map(statement -> statement.get("id").asText()).toList());
-  commands.runSuccessfully("retention", "purge", "7", "--yes");
- }
-}
 
-/** Sends two requests of 4 to 9 hours to each coordinator at once, and returns the only success. */
-private static JsonNode createCompetingStatements(ClusterFile cluster, List<String> coordinators, String from, @Nullable String previous) throws Exception {
- List<Callable<Optional<JsonNode>>> requests = new ArrayList<>();
- for (int index = 0; index < 2 * coordinators.size(); index++) {
-  String coordinator = coordinators.get(index / 2);
-  ObjectNode body = Json.MAPPER.createObjectNode().put("from", from).put("to", Instant.parse(from).plus(Duration.ofHours(4L + index)).toString()).put("previous", previous);
-  requests.add(() -> {
-    try (ApiClient client = new ApiClient(cluster.createConnection(node -> node.name().equals(coordinator), cluster.tokens().admin()), Duration.ofMinutes(1), Duration.ofMinutes(2))) {
-      return Optional.of(client.sendRequest(ApiRequest.of("POST", "/v1/statements").withJsonBody(body).asIdempotent()).parseJson());
-    } catch (ApiException e) {
-      assertThat(e.getCode()).as(e.getMessage()).isEqualTo("statement_conflict");
-      return Optional.empty();
+  @Test
+  void concurrentCoordinatorsCreateOneSuccessor(@TempDir Path root) throws Exception {
+    String events = Files.writeString(root.resolve("events.csv"), EVENTS).toString();
+    try (CommandRunner commands = new CommandRunner(root.resolve("cluster"))) {
+      commands.runSuccessfully("local", "up", "--sites", "us-east", "--detach");
+      commands.runSuccessfully("load", events);
+      ClusterFile cluster = ClusterFile.read(root.resolve("cluster"));
+      List<String> coordinators = new ArrayList<>(List.of("central-1", "central-2", "central-3"));
+      JsonNode last =
+          createCompetingStatements(cluster, coordinators, "2026-03-01T00:00:00Z", null);
+      assertThat(commands.runCommand("retention", "purge", "7", "--yes").output())
+          .contains("no statement bills");
+      assertThat(
+              commands
+                  .runCommand(
+                      "retention",
+                      "expire",
+                      "--raw-before",
+                      "2026-03-02",
+                      "--rollups-before",
+                      "2026-03-02",
+                      "--yes")
+                  .output())
+          .contains("no statement bills");
+
+      List<JsonNode> statements = new ArrayList<>(List.of(last));
+      for (int round = 0; round < 16; round++) {
+        if (round == 11) {
+          commands.runSuccessfully(
+              "retention",
+              "expire",
+              "--raw-before",
+              "2026-03-03",
+              "--rollups-before",
+              "2026-03-02",
+              "--yes");
+        } else if (round == 13) {
+          ProcessHandle.of(
+                  Objects.requireNonNull(cluster.getNode(coordinators.removeFirst()).pid()))
+              .orElseThrow()
+              .destroyForcibly();
+        }
+        last =
+            createCompetingStatements(
+                cluster, coordinators, last.get("to").asText(), last.get("id").asText());
+        statements.add(last);
+      }
+      assertThat(
+              statements.stream()
+                  .flatMap(statement -> statement.findValuesAsText("cost_micros").stream()))
+          .containsExactly("100", "200", "400");
+      assertThat(
+              commands
+                  .runSuccessfully("statement", "list", "--advertiser", "7", "--replaced", "false")
+                  .lines()
+                  .filter(line -> line.matches("\\p{XDigit}{64} .*"))
+                  .map(line -> line.substring(0, 64)))
+          .containsExactlyElementsOf(
+              statements.stream().map(statement -> statement.get("id").asText()).toList());
+      commands.runSuccessfully("retention", "purge", "7", "--yes");
     }
-  });
- }
- try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-  List<JsonNode> created = new ArrayList<>();
-  for (Future<Optional<JsonNode>> result : executor.invokeAll(requests)) {
-    result.get().ifPresent(created::add);
   }
-  assertThat(created).hasSize(1);
-  return created.getFirst();
+
+  /**
+   * Sends two requests of 4 to 9 hours to each coordinator at once, and returns the only success.
+   */
+  private static JsonNode createCompetingStatements(
+      ClusterFile cluster, List<String> coordinators, String from, @Nullable String previous)
+      throws Exception {
+    List<Callable<Optional<JsonNode>>> requests = new ArrayList<>();
+    for (int index = 0; index < 2 * coordinators.size(); index++) {
+      String coordinator = coordinators.get(index / 2);
+      ObjectNode body =
+          Json.MAPPER
+              .createObjectNode()
+              .put("from", from)
+              .put("to", Instant.parse(from).plus(Duration.ofHours(4L + index)).toString())
+              .put("previous", previous);
+      requests.add(
+          () -> {
+            try (ApiClient client =
+                new ApiClient(
+                    cluster.createConnection(
+                        node -> node.name().equals(coordinator), cluster.tokens().admin()),
+                    Duration.ofMinutes(1),
+                    Duration.ofMinutes(2))) {
+              return Optional.of(
+                  client
+                      .sendRequest(
+                          ApiRequest.of("POST", "/v1/statements").withJsonBody(body).asIdempotent())
+                      .parseJson());
+            } catch (ApiException e) {
+              assertThat(e.getCode()).as(e.getMessage()).isEqualTo("statement_conflict");
+              return Optional.empty();
+            }
+          });
+    }
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<JsonNode> created = new ArrayList<>();
+      for (Future<Optional<JsonNode>> result : executor.invokeAll(requests)) {
+        result.get().ifPresent(created::add);
+      }
+      assertThat(created).hasSize(1);
+      return created.getFirst();
     }
   }
 }

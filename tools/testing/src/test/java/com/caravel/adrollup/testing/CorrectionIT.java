@@ -147,12 +147,14 @@ class CorrectionIT {
                 columns, "order,%s,conversion,5,300", "c,2026-03-01T10:00:00Z,click,5,4000"));
     String period = " --advertiser 5 --from 2026-03-01 --to 2026-04-01";
 
+    assertThat(runCommand(1, "statement create" + period))
+        .contains("advertiser=5 events=2 cost_micros=4300");
     assertThat(runCommand(0, "correct void-repeats" + period)).contains("Events changed: 2");
     assertThat(createStatement(period)).contains(",0,1,1,21,0");
   }
 
   @Test
-  void voidLateVoidsAnEventThatArrivesAfterTheVoidOfAnOpenRange() throws Exception {
+  void noStatementBillsAnEventThatArrivesAfterTheVoidOfAnOpenRange() throws Exception {
     String columns = HEADER + ",publisher,cost_micros";
     runCommand(
         0,
@@ -168,6 +170,8 @@ class CorrectionIT {
     runCommand(0, "load " + writeFile(columns, "late,%s,click,6,fraud.example,300"));
     String period = " --advertiser 6 --from 2026-03-01 --to 2026-04-01";
 
+    assertThat(runCommand(1, "statement create" + period))
+        .contains("advertiser=6 has 1 events", "void-late");
     String output = runCommand(0, "correct void-late");
     assertThat(output).contains("-300", "Events changed: 1").doesNotContain("other.example");
     assertThat(createStatement(period)).contains(",0,1,0,20,0");

@@ -21,7 +21,9 @@ public final class RetentionCommand {
   static final String YES_DESCRIPTION = "Confirms the deletion, which cannot be undone.";
 
   @Command(name = "expire", description = "Raises the retention floors.")
-  void expireEvents(@Mixin ChangeOptions options, @Mixin UnbilledGuard guard,
+  void expireEvents(
+      @Mixin ChangeOptions options,
+      @Mixin UnbilledGuard guard,
       @Option(
               names = "--raw-before",
               paramLabel = "DATE",
@@ -40,25 +42,30 @@ public final class RetentionCommand {
     RaiseRetentionFloors change = new RaiseRetentionFloors(rawFloor, rollupFloor);
     checkConfirmed(confirmed);
     ChangeExecutor executor = options.createExecutor();
-if (rollupFloor != null) { guard.checkExpiry(executor, rawFloor, rollupFloor); }
-executor.executeChange(change);
+    if (rollupFloor != null) {
+      guard.checkExpiry(executor, rawFloor, rollupFloor);
+    }
+    executor.executeChange(change);
   }
 
   @Command(
       name = "purge",
       description = "Deletes every event of an advertiser, and rejects its future events.")
-  void purgeAdvertiser(@Mixin ChangeOptions options, @Mixin UnbilledGuard guard,
+  void purgeAdvertiser(
+      @Mixin ChangeOptions options,
+      @Mixin UnbilledGuard guard,
       @Parameters(paramLabel = "ADVERTISER", description = "The advertiser's id.") String id,
       @Option(names = "--yes", description = YES_DESCRIPTION) boolean confirmed)
       throws IOException, InterruptedException {
     long advertiser = AdvertiserEntry.parseId("ADVERTISER", id);
     checkConfirmed(confirmed);
     ChangeExecutor executor = options.createExecutor();
-guard.checkPurge(executor, advertiser);
-executor.executeChange(new UpdateSettings(
-                settings ->
-                    RetentionSettings.addId(
-                        settings, RetentionSettings.PURGED_ADVERTISERS, advertiser)));
+    guard.checkPurge(executor, advertiser);
+    executor.executeChange(
+        new UpdateSettings(
+            settings ->
+                RetentionSettings.addId(
+                    settings, RetentionSettings.PURGED_ADVERTISERS, advertiser)));
   }
 
   static void checkConfirmed(boolean confirmed) {

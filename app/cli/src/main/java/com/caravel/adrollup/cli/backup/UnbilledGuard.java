@@ -1,36 +1,41 @@
 package com.caravel.adrollup.cli.backup;
 
-import picocli.CommandLine.Option;
-import com.caravel.adrollup.client.ApiRequest;
+import com.caravel.adrollup.billing.StatementRow;
+import com.caravel.adrollup.billing.UnbilledAmounts;
 import com.caravel.adrollup.cli.topology.ChangeExecutor;
 import com.caravel.adrollup.cli.topology.ControlClient;
-import java.time.Duration;
-import java.io.IOException;
+import com.caravel.adrollup.client.ApiRequest;
 import com.caravel.adrollup.model.Json;
-import org.jspecify.annotations.Nullable;
 import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.settings.Settings;
-import com.caravel.adrollup.billing.StatementRow;
 import com.caravel.adrollup.query.result.Timestamp;
-import com.caravel.adrollup.billing.UnbilledAmounts;
+import java.io.IOException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
 
 /** Keeps a retention command from deleting amounts that a chain of statements has yet to bill. */
 final class UnbilledGuard {
   private static final String REMEDY = "or pass --discard-unbilled";
   private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(5);
 
-  @Option(names = "--discard-unbilled", description = "Also deletes amounts that the statements have not billed yet.")
+  @Option(
+      names = "--discard-unbilled",
+      description = "Also deletes amounts that the statements have not billed yet.")
   private boolean discardUnbilled;
 
-  void checkPurge(ChangeExecutor executor, long advertiser) throws IOException, InterruptedException {
+  void checkPurge(ChangeExecutor executor, long advertiser)
+      throws IOException, InterruptedException {
     if (!discardUnbilled) {
       checkBilled(executor, "advertiser=" + advertiser);
     }
   }
 
   /** Takes dates such as 2026-01-31. A null rawFloor stays as it is. */
-  void checkExpiry(ChangeExecutor executor, @Nullable String rawFloor, String rollupFloor) throws IOException, InterruptedException {
-    Timestamp affectedUntil = discardUnbilled ? null : checkBilled(executor, "before=" + rollupFloor).affectedUntil();
+  void checkExpiry(ChangeExecutor executor, @Nullable String rawFloor, String rollupFloor)
+      throws IOException, InterruptedException {
+    Timestamp affectedUntil =
+        discardUnbilled ? null : checkBilled(executor, "before=" + rollupFloor).affectedUntil();
     if (affectedUntil == null) {
       return;
     }
@@ -45,15 +50,25 @@ final class UnbilledGuard {
     }
   }
 
-  private static UnbilledAmounts.Exposure checkBilled(ChangeExecutor executor, String parameter) throws IOException, InterruptedException {
+  private static UnbilledAmounts.Exposure checkBilled(ChangeExecutor executor, String parameter)
+      throws IOException, InterruptedException {
     String path = "/v1/unbilled?" + parameter;
-    UnbilledAmounts.Exposure exposure = Json.MAPPER.readValue(
-        new ControlClient(executor.getDirectory()).sendRequest(ApiRequest.of("GET", path), REQUEST_TIMEOUT), UnbilledAmounts.Exposure.class);
+    UnbilledAmounts.Exposure exposure =
+        Json.MAPPER.readValue(
+            new ControlClient(executor.getDirectory())
+                .sendRequest(ApiRequest.of("GET", path), REQUEST_TIMEOUT),
+            UnbilledAmounts.Exposure.class);
     if (!exposure.rows().isEmpty()) {
       StatementRow first = exposure.rows().getFirst();
       throw new IllegalArgumentException(
           "This would delete amounts that no statement bills, such as cost_micros=%s of advertiser=%d from %s. GET %s lists all %d rows. Create the next statement first, %s"
-              .formatted(first.costMicros(), first.advertiser(), first.periodFrom(), path, exposure.rows().size(), REMEDY));
+              .formatted(
+                  first.costMicros(),
+                  first.advertiser(),
+                  first.periodFrom(),
+                  path,
+                  exposure.rows().size(),
+                  REMEDY));
     }
     return exposure;
   }

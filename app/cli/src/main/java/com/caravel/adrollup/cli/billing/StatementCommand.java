@@ -1,8 +1,5 @@
 package com.caravel.adrollup.cli.billing;
 
-import java.util.Map;
-import java.util.StringJoiner;
-import java.util.TreeMap;
 import com.caravel.adrollup.cli.ConnectionOptions;
 import com.caravel.adrollup.cli.query.ReportPrinter;
 import com.caravel.adrollup.cli.query.TextTable;
@@ -20,6 +17,9 @@ import java.io.PrintWriter;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -62,7 +62,9 @@ public final class StatementCommand {
           String to,
       @Option(
               names = "--time-zone",
-              paramLabel = "ZONE", description = "Default: each advertiser's zone in the catalog, or UTC.") @Nullable String timeZone,
+              paramLabel = "ZONE",
+              description = "Default: each advertiser's zone in the catalog, or UTC.")
+          @Nullable String timeZone,
       @Option(names = "--advertiser", paramLabel = "ID", description = "Default: all advertisers.")
           @Nullable Long advertiser,
       @Option(
@@ -70,9 +72,19 @@ public final class StatementCommand {
               paramLabel = "ID",
               description = "The statement whose adjustments this one carries.")
           @Nullable String previous,
-@Option(names = "--replaces", paramLabel = "ID", description = "The last statement of a chain, which this one cancels.") @Nullable String replaces,
-@Option(names = "--accept-repeats", description = "Bills events that look like copies with another time.") boolean acceptRepeats,
-@Option(names = "--accept-unaudited", description = "Bills events whose log batches can no longer be audited.") boolean acceptUnaudited)
+      @Option(
+              names = "--replaces",
+              paramLabel = "ID",
+              description = "The last statement of a chain, which this one cancels.")
+          @Nullable String replaces,
+      @Option(
+              names = "--accept-repeats",
+              description = "Bills events that look like copies with another time.")
+          boolean acceptRepeats,
+      @Option(
+              names = "--accept-unaudited",
+              description = "Bills events whose log batches can no longer be audited.")
+          boolean acceptUnaudited)
       throws IOException, InterruptedException {
     ObjectNode body =
         Json.MAPPER
@@ -81,7 +93,10 @@ public final class StatementCommand {
             .put("to", TimeArguments.formatRequestTime(command, to))
             .put("time_zone", timeZone)
             .put("advertiser", advertiser)
-            .put("previous", previous).put("replaces", replaces).put("accept_repeats", acceptRepeats).put("accept_unaudited", acceptUnaudited);
+            .put("previous", previous)
+            .put("replaces", replaces)
+            .put("accept_repeats", acceptRepeats)
+            .put("accept_unaudited", acceptUnaudited);
     while (true) {
       try {
         printResponse(
@@ -98,30 +113,63 @@ public final class StatementCommand {
   }
 
   @Command(name = "list", description = "Lists statements, as a table or JSON.")
-  void listStatements(@Mixin ConnectionOptions connection,
-@Option(names = "--advertiser", paramLabel = "ID", description = "Only those that cover this advertiser.") @Nullable Long advertiser,
-@Option(names = "--from", paramLabel = "TIME", description = "Only those that end after this time.") @Nullable String from,
-@Option(names = "--to", paramLabel = "TIME", description = "Only those that start before this time.") @Nullable String to,
-@Option(names = "--replaced", arity = "1", paramLabel = "true|false", description = "Only those that are, or are not, replaced.") @Nullable Boolean replaced)
+  void listStatements(
+      @Mixin ConnectionOptions connection,
+      @Option(
+              names = "--advertiser",
+              paramLabel = "ID",
+              description = "Only those that cover this advertiser.")
+          @Nullable Long advertiser,
+      @Option(
+              names = "--from",
+              paramLabel = "TIME",
+              description = "Only those that end after this time.")
+          @Nullable String from,
+      @Option(
+              names = "--to",
+              paramLabel = "TIME",
+              description = "Only those that start before this time.")
+          @Nullable String to,
+      @Option(
+              names = "--replaced",
+              arity = "1",
+              paramLabel = "true|false",
+              description = "Only those that are, or are not, replaced.")
+          @Nullable Boolean replaced)
       throws IOException, InterruptedException {
     if (format == Format.CSV) {
       throw new ParameterException(
           command.commandLine(), "--format=csv does not apply to the list");
     }
     Map<String, @Nullable Object> filters = new TreeMap<>();
-filters.put("advertiser", advertiser);
-filters.put("from", from == null ? null : TimeArguments.formatRequestTime(command, from));
-filters.put("to", to == null ? null : TimeArguments.formatRequestTime(command, to));
-filters.put("replaced", replaced);
-StringJoiner query = new StringJoiner("&", "?", "").setEmptyValue("");
-filters.forEach((name, value) -> { if (value != null) { query.add(name + '=' + URLEncoder.encode(value.toString(), StandardCharsets.UTF_8)); } });
-printResponse(connection, ApiRequest.of("GET", "/v1/statements" + query));
+    filters.put("advertiser", advertiser);
+    filters.put("from", from == null ? null : TimeArguments.formatRequestTime(command, from));
+    filters.put("to", to == null ? null : TimeArguments.formatRequestTime(command, to));
+    filters.put("replaced", replaced);
+    StringJoiner query = new StringJoiner("&", "?", "").setEmptyValue("");
+    filters.forEach(
+        (name, value) -> {
+          if (value != null) {
+            query.add(name + '=' + URLEncoder.encode(value.toString(), StandardCharsets.UTF_8));
+          }
+        });
+    printResponse(connection, ApiRequest.of("GET", "/v1/statements" + query));
   }
 
   @Command(name = "show", description = "Prints a statement.")
-  void printStatement(@Mixin ConnectionOptions connection, @Option(names = "--advertiser", paramLabel = "ID", description = "Prints only this advertiser's rows.") @Nullable Long advertiser, @Parameters(paramLabel = "ID") String id)
+  void printStatement(
+      @Mixin ConnectionOptions connection,
+      @Option(
+              names = "--advertiser",
+              paramLabel = "ID",
+              description = "Prints only this advertiser's rows.")
+          @Nullable Long advertiser,
+      @Parameters(paramLabel = "ID") String id)
       throws IOException, InterruptedException {
-    printResponse(connection, ApiRequest.of("GET", getPath(id) + (advertiser == null ? "" : "?advertiser=" + advertiser)));
+    printResponse(
+        connection,
+        ApiRequest.of(
+            "GET", getPath(id) + (advertiser == null ? "" : "?advertiser=" + advertiser)));
   }
 
   @Command(name = "adjustments", description = "Prints what has changed since a statement.")
@@ -161,7 +209,9 @@ printResponse(connection, ApiRequest.of("GET", "/v1/statements" + query));
   private static void printField(String name, JsonNode value, PrintWriter output) {
     if (name.equals("completeness")) {
       ReportPrinter.printCompleteness(value, output);
-    } else if (value.path(0).isValueNode()) { output.println(name + ": " + value); } else if (value.isArray()) {
+    } else if (value.path(0).isValueNode()) {
+      output.println(name + ": " + value);
+    } else if (value.isArray()) {
       output.printf("%n%s:%n", name);
       TextTable.printRows(value, output);
     } else if (!value.isNull()) {

@@ -66,10 +66,15 @@ public record ControlClient(ClusterDirectory directory) {
   }
 
   private String sendRequest(ApiRequest request) throws IOException, InterruptedException {
-return sendRequest(request, REQUEST_TIMEOUT); }
+    return sendRequest(request, REQUEST_TIMEOUT);
+  }
 
-/** Returns the response body. The nodes change between versions, so each request has its own client. */
-public String sendRequest(ApiRequest request, Duration timeout) throws IOException, InterruptedException {
+  /**
+   * Returns the response body. The nodes change between versions, so each request has its own
+   * client.
+   */
+  public String sendRequest(ApiRequest request, Duration timeout)
+      throws IOException, InterruptedException {
     Topology topology = directory.readTopology();
     List<NodeSpec> nodes =
         topology.getActiveShards().stream()
@@ -78,8 +83,7 @@ public String sendRequest(ApiRequest request, Duration timeout) throws IOExcepti
             .toList();
 
     try (ApiClient client =
-        new ApiClient(
-            OperatorConnections.createConfig(directory, nodes), timeout, RETRY_TIMEOUT)) {
+        new ApiClient(OperatorConnections.createConfig(directory, nodes), timeout, RETRY_TIMEOUT)) {
       return client.sendRequest(request).getText();
     }
   }

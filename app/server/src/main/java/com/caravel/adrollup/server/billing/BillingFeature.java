@@ -1,6 +1,5 @@
 package com.caravel.adrollup.server.billing;
 
-import com.caravel.adrollup.billing.StatementService;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.metadata.catalog.AdvertiserCatalog;
 import com.caravel.adrollup.model.error.ServiceException;
@@ -85,7 +84,6 @@ public final class BillingFeature implements Feature {
     StatementGate gate =
         new StatementGate(environment, reconciler, node.getComponent(QueryService.class));
     node.addComponent(StatementGate.class, gate);
-    
   }
 
   private static void startRun(Exchange exchange, Reconciler reconciler)

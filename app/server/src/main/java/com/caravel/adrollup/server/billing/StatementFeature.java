@@ -1,22 +1,22 @@
 package com.caravel.adrollup.server.billing;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.Optional;
-import com.caravel.adrollup.reconcile.OpenVoids;
-import com.caravel.adrollup.reconcile.repeats.RepeatFinder;
-import com.caravel.adrollup.metadata.catalog.AdvertiserCatalog;
-import com.caravel.adrollup.metadata.DocumentStore;
-import com.caravel.adrollup.server.node.Feature;
-import com.caravel.adrollup.metadata.Ledger;
-import com.caravel.adrollup.server.node.NodeContext;
-import com.caravel.adrollup.transport.NodeEnvironment;
-import com.caravel.adrollup.model.topology.NodeRole;
-import com.caravel.adrollup.query.QueryService;
-import com.caravel.adrollup.export.raw.RawEventService;
-import com.caravel.adrollup.reconcile.StatementGate;
 import com.caravel.adrollup.billing.StatementService;
 import com.caravel.adrollup.billing.StatementStore;
 import com.caravel.adrollup.billing.UnbilledAmounts;
+import com.caravel.adrollup.export.raw.RawEventService;
+import com.caravel.adrollup.metadata.DocumentStore;
+import com.caravel.adrollup.metadata.Ledger;
+import com.caravel.adrollup.metadata.catalog.AdvertiserCatalog;
+import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.query.QueryService;
+import com.caravel.adrollup.reconcile.OpenVoids;
+import com.caravel.adrollup.reconcile.StatementGate;
+import com.caravel.adrollup.reconcile.repeats.RepeatFinder;
+import com.caravel.adrollup.server.node.Feature;
+import com.caravel.adrollup.server.node.NodeContext;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** Adds statements to central nodes. */
 public final class StatementFeature implements Feature {
@@ -30,11 +30,26 @@ public final class StatementFeature implements Feature {
     AdvertiserCatalog catalog = node.getComponent(AdvertiserCatalog.class);
     Ledger ledger = new Ledger(environment, documents);
     CompletableFuture<Void> started = ledger.start();
-environment.loop().haltOnFailure(started);
-node.addReadinessCheck(() -> started.isDone() ? Optional.empty() : Optional.of("The votes on statements are not yet copied from the other replicas"));
+    environment.loop().haltOnFailure(started);
+    node.addReadinessCheck(
+        () ->
+            started.isDone()
+                ? Optional.empty()
+                : Optional.of(
+                    "The votes on statements are not yet copied from the other replicas"));
     StatementStore store = new StatementStore(documents, ledger, environment.clock());
-    StatementService statements = new StatementService(environment, store, catalog, node.getComponent(StatementGate.class), node.getComponent(OpenVoids.class), node.getComponent(RepeatFinder.class), node.getComponent(RawEventService.class)::countConflicts);
-    UnbilledAmounts unbilled = new UnbilledAmounts(environment, node.getComponent(QueryService.class), store, catalog);
-    new StatementRoutes(statements, store, unbilled, environment.clock()).addRoutes(node.getRouter());
+    StatementService statements =
+        new StatementService(
+            environment,
+            store,
+            catalog,
+            node.getComponent(StatementGate.class),
+            node.getComponent(OpenVoids.class),
+            node.getComponent(RepeatFinder.class),
+            node.getComponent(RawEventService.class)::countConflicts);
+    UnbilledAmounts unbilled =
+        new UnbilledAmounts(environment, node.getComponent(QueryService.class), store, catalog);
+    new StatementRoutes(statements, store, unbilled, environment.clock())
+        .addRoutes(node.getRouter());
   }
 }

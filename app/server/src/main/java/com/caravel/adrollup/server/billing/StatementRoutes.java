@@ -1,28 +1,29 @@
 package com.caravel.adrollup.server.billing;
 
-import com.caravel.adrollup.transport.Clock;
-import com.caravel.adrollup.model.query.CompletenessRequirement;
-import java.time.Duration;
-import com.caravel.adrollup.server.http.Exchange;
-import java.io.IOException;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import com.caravel.adrollup.server.auth.Principal;
-import com.caravel.adrollup.server.query.QueryRoutes;
-import com.caravel.adrollup.model.query.RequestValue;
-import com.caravel.adrollup.server.http.Router;
-import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.billing.Statement;
 import com.caravel.adrollup.billing.StatementPeriod;
 import com.caravel.adrollup.billing.StatementRequest;
 import com.caravel.adrollup.billing.StatementService;
 import com.caravel.adrollup.billing.StatementStore;
 import com.caravel.adrollup.billing.UnbilledAmounts;
+import com.caravel.adrollup.model.query.CompletenessRequirement;
+import com.caravel.adrollup.model.query.RequestValue;
 import com.caravel.adrollup.model.time.Zone;
+import com.caravel.adrollup.server.auth.Principal;
+import com.caravel.adrollup.server.auth.Scope;
+import com.caravel.adrollup.server.http.Exchange;
+import com.caravel.adrollup.server.http.Router;
+import com.caravel.adrollup.server.query.QueryRoutes;
+import com.caravel.adrollup.transport.Clock;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The routes under {@code /v1/statements}, and {@code /v1/unbilled}. */
-record StatementRoutes(StatementService statements, StatementStore store, UnbilledAmounts unbilled, Clock clock) {
+record StatementRoutes(
+    StatementService statements, StatementStore store, UnbilledAmounts unbilled, Clock clock) {
   /** Sites accept no event that is this far in the future. */
   private static final long FUTURE_MARGIN_MS = Duration.ofDays(1).toMillis();
 
@@ -49,12 +50,23 @@ record StatementRoutes(StatementService statements, StatementStore store, Unbill
     long fromMs = readTimeMs(exchange, "from").orElse(Long.MIN_VALUE);
     long toMs = readTimeMs(exchange, "to").orElse(Long.MAX_VALUE);
     RequestValue replacedParameter = QueryRoutes.readParameter(exchange, "replaced");
-    Boolean replaced = replacedParameter.isPresent() ? replacedParameter.asChoice(Map.of("true", true, "false", false)) : null;
-    exchange.sendJson(200, Map.of("statements", store.readIndex().listSummaries().stream()
-        .filter(summary -> isVisible(exchange.getPrincipal(), summary.period(), advertiser))
-        .filter(summary -> summary.period().to().epochMs() > fromMs && summary.period().from().epochMs() < toMs)
-        .filter(summary -> replaced == null || replaced == (summary.replacedBy() != null))
-        .map(StatementOutput::describeSummary).toList()));
+    Boolean replaced =
+        replacedParameter.isPresent()
+            ? replacedParameter.asChoice(Map.of("true", true, "false", false))
+            : null;
+    exchange.sendJson(
+        200,
+        Map.of(
+            "statements",
+            store.readIndex().listSummaries().stream()
+                .filter(summary -> isVisible(exchange.getPrincipal(), summary.period(), advertiser))
+                .filter(
+                    summary ->
+                        summary.period().to().epochMs() > fromMs
+                            && summary.period().from().epochMs() < toMs)
+                .filter(summary -> replaced == null || replaced == (summary.replacedBy() != null))
+                .map(StatementOutput::describeSummary)
+                .toList()));
   }
 
   private void sendStatement(Exchange exchange) throws IOException, InterruptedException {
@@ -66,27 +78,43 @@ record StatementRoutes(StatementService statements, StatementStore store, Unbill
     if (!isVisible(principal, statement.period(), advertiser)) {
       throw StatementStore.createNotFoundError(id);
     }
-    StatementOutput.sendStatement(exchange, id, statement.selectAdvertisers(other -> advertiser == null ? principal.canReadAdvertiser(other) : advertiser == other));
+    StatementOutput.sendStatement(
+        exchange,
+        id,
+        statement.selectAdvertisers(
+            other ->
+                advertiser == null ? principal.canReadAdvertiser(other) : advertiser == other));
   }
 
   private void sendAdjustments(Exchange exchange) throws IOException, InterruptedException {
     exchange.checkQueryParameters("min_watermark");
-    StatementOutput.sendAdjustments(exchange, unbilled.computeAdjustments(exchange.getPathParameter("id"), readRequirement(exchange)));
+    StatementOutput.sendAdjustments(
+        exchange,
+        unbilled.computeAdjustments(exchange.getPathParameter("id"), readRequirement(exchange)));
   }
 
   private void sendUnbilled(Exchange exchange) throws IOException, InterruptedException {
     exchange.checkQueryParameters("advertiser", "before");
     long nowMs = clock.getWallTimeMs();
-    exchange.sendJson(200, unbilled.assessDeletion(readAdvertiser(exchange), readTimeMs(exchange, "before").orElse(nowMs + FUTURE_MARGIN_MS), new CompletenessRequirement(false, false, nowMs)));
+    exchange.sendJson(
+        200,
+        unbilled.assessDeletion(
+            readAdvertiser(exchange),
+            readTimeMs(exchange, "before").orElse(nowMs + FUTURE_MARGIN_MS),
+            new CompletenessRequirement(false, false, nowMs)));
   }
 
   private static CompletenessRequirement readRequirement(Exchange exchange) {
-    return CompletenessRequirement.NONE.withMinWatermark(QueryRoutes.readParameter(exchange, "min_watermark"), time -> time.asTimeMs(Zone.UTC));
+    return CompletenessRequirement.NONE.withMinWatermark(
+        QueryRoutes.readParameter(exchange, "min_watermark"), time -> time.asTimeMs(Zone.UTC));
   }
 
   /** A statement of all advertisers is visible to each of them, but only with its own rows. */
-  private static boolean isVisible(Principal principal, StatementPeriod period, @Nullable Long advertiser) {
-    return advertiser != null ? period.coversAdvertiser(advertiser) : period.advertiser() == null || principal.canReadAdvertiser(period.advertiser());
+  private static boolean isVisible(
+      Principal principal, StatementPeriod period, @Nullable Long advertiser) {
+    return advertiser != null
+        ? period.coversAdvertiser(advertiser)
+        : period.advertiser() == null || principal.canReadAdvertiser(period.advertiser());
   }
 
   /** Returns the parameter advertiser, or throws unless the token covers it. */
@@ -101,6 +129,8 @@ record StatementRoutes(StatementService statements, StatementStore store, Unbill
   }
 
   private static Optional<Long> readTimeMs(Exchange exchange, String name) {
-    return Optional.of(QueryRoutes.readParameter(exchange, name)).filter(RequestValue::isPresent).map(value -> value.asTimeMs(Zone.UTC));
+    return Optional.of(QueryRoutes.readParameter(exchange, name))
+        .filter(RequestValue::isPresent)
+        .map(value -> value.asTimeMs(Zone.UTC));
   }
 }

@@ -1,13 +1,11 @@
 package com.caravel.adrollup.server.billing;
 
-import java.util.concurrent.atomic.AtomicReference;
-import com.caravel.adrollup.model.event.EventType;
-import com.caravel.adrollup.model.Json;
-import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.mirror.MirrorSettings;
+import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.replica.Replica;
@@ -25,6 +23,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -101,77 +101,136 @@ class StatementTest {
   }
 
   @Test
-void billsInCatalogZonesAndAllowsOneSuccessor(@TempDir Path root) throws Exception {
- try (BillingCluster cluster = new BillingCluster(root)) {
-  cluster.fetchJson("central-1", "/v1/catalog", Map.of("advertisers", List.of(
-     Map.of("id", "7", "currency", "JPY", "time_zone", "Asia/Tokyo"), Map.of("id", "8", "currency", "USD", "time_zone", "America/New_York"))));
-  long lateMarchMs = Instant.parse("2026-03-31T20:00:00Z").toEpochMilli();
-  cluster.sendEvents(LongStream.of(7, 8, 9).mapToObj(advertiser -> Event.builder("click", lateMarchMs, EventType.CLICK, advertiser).setCostMicros(100 * advertiser).build()).toList());
-  cluster.sendEvents(List.of(Event.builder("click", lateMarchMs, EventType.CLICK, 8).setCostMicros(801).build()));
-  JsonNode march = cluster.fetchJson("central-2", PATH, MARCH);
-  String marchId = march.get("id").asText();
-  assertThat(march.get("rows").findValuesAsText("cost_micros")).containsExactly("800", "900");
-  assertThat(march.get("rows").findValuesAsText("currency")).containsExactly("USD", "null");
-  assertThat(march.get("conflicts")).hasToString("[{\"advertiser\":8,\"count\":1}]");
+  void billsInCatalogZonesAndAllowsOneSuccessor(@TempDir Path root) throws Exception {
+    try (BillingCluster cluster = new BillingCluster(root)) {
+      cluster.fetchJson(
+          "central-1",
+          "/v1/catalog",
+          Map.of(
+              "advertisers",
+              List.of(
+                  Map.of("id", "7", "currency", "JPY", "time_zone", "Asia/Tokyo"),
+                  Map.of("id", "8", "currency", "USD", "time_zone", "America/New_York"))));
+      long lateMarchMs = Instant.parse("2026-03-31T20:00:00Z").toEpochMilli();
+      cluster.sendEvents(
+          LongStream.of(7, 8, 9)
+              .mapToObj(
+                  advertiser ->
+                      Event.builder("click", lateMarchMs, EventType.CLICK, advertiser)
+                          .setCostMicros(100 * advertiser)
+                          .build())
+              .toList());
+      cluster.sendEvents(
+          List.of(
+              Event.builder("click", lateMarchMs, EventType.CLICK, 8).setCostMicros(801).build()));
+      JsonNode march = cluster.fetchJson("central-2", PATH, MARCH);
+      String marchId = march.get("id").asText();
+      assertThat(march.get("rows").findValuesAsText("cost_micros")).containsExactly("800", "900");
+      assertThat(march.get("rows").findValuesAsText("currency")).containsExactly("USD", "null");
+      assertThat(march.get("conflicts")).hasToString("[{\"advertiser\":8,\"count\":1}]");
 
-  Map<String, String> aprilRequest = Map.of("from", "2026-04-01", "to", "2026-05-01", "previous", marchId);
-  JsonNode april = cluster.fetchJson("central-3", PATH, aprilRequest);
-  String aprilId = april.get("id").asText();
-  assertThat(april.get("rows").findValuesAsText("cost_micros")).containsExactly("700");
-  assertThat(april.get("rows").findValuesAsText("currency")).containsExactly("JPY");
+      Map<String, String> aprilRequest =
+          Map.of("from", "2026-04-01", "to", "2026-05-01", "previous", marchId);
+      JsonNode april = cluster.fetchJson("central-3", PATH, aprilRequest);
+      String aprilId = april.get("id").asText();
+      assertThat(april.get("rows").findValuesAsText("cost_micros")).containsExactly("700");
+      assertThat(april.get("rows").findValuesAsText("currency")).containsExactly("JPY");
 
-  // The last ledger entry is voted on again under a new topology version.
-  installSetting(cluster, RetentionSettings.PURGED_ADVERTISERS.key(), "10");
-  cluster.sendEvents(List.of(BillingCluster.createEvent(0, BillingCluster.MARCH_MS, 5)));
-  Map<String, String> replacementRequest = Map.of("from", "2026-04-01", "to", "2026-05-01", "replaces", aprilId);
-  for (Map<String, String> request : List.of(aprilRequest, Map.of("from", "2026-04-01", "to", "2026-05-01"),
-      Map.of("from", "2026-04-01", "to", "2026-04-15", "previous", marchId), Map.of("from", "2026-03-01", "to", "2026-04-01", "replaces", marchId))) {
-    assertConflict(cluster, request, "statement_conflict");
+      // The last ledger entry is voted on again under a new topology version.
+      installSetting(cluster, RetentionSettings.PURGED_ADVERTISERS.key(), "10");
+      cluster.sendEvents(List.of(BillingCluster.createEvent(0, BillingCluster.MARCH_MS, 5)));
+      Map<String, String> replacementRequest =
+          Map.of("from", "2026-04-01", "to", "2026-05-01", "replaces", aprilId);
+      for (Map<String, String> request :
+          List.of(
+              aprilRequest,
+              Map.of("from", "2026-04-01", "to", "2026-05-01"),
+              Map.of("from", "2026-04-01", "to", "2026-04-15", "previous", marchId),
+              Map.of("from", "2026-03-01", "to", "2026-04-01", "replaces", marchId))) {
+        assertConflict(cluster, request, "statement_conflict");
+      }
+      JsonNode replacement = cluster.fetchJson("central-1", PATH, replacementRequest);
+      String replacementId = replacement.get("id").asText();
+      assertThat(replacement.get("previous").asText()).isEqualTo(marchId);
+      assertThat(replacement.get("adjustments").findValuesAsText("period_from"))
+          .containsExactly("2026-02-28T15:00:00.000Z");
+      assertThat(cluster.fetchJson("central-2", PATH, replacementRequest)).isEqualTo(replacement);
+      assertConflict(
+          cluster,
+          Map.of("from", "2026-05-01", "to", "2026-06-01", "previous", aprilId),
+          "statement_conflict");
+      JsonNode replaced =
+          cluster.fetchJson("central-3", PATH + "?replaced=true", null).get("statements");
+      assertThat(replaced.findValuesAsText("replaced_by")).containsExactly(replacementId);
+      assertThat(Instant.parse(replaced.at("/0/created_at").asText())).isBefore(Instant.now());
+      assertThat(
+              cluster
+                  .fetchJson("central-3", PATH + "?to=2026-04-01&advertiser=8", null)
+                  .findValuesAsText("id"))
+          .containsExactly(marchId);
+
+      String otherId =
+          cluster
+              .fetchJson(
+                  "central-1",
+                  PATH,
+                  Map.of("from", "2026-03-01", "to", "2026-04-01", "advertiser", 8))
+              .get("id")
+              .asText();
+      assertThat(fetchAsAdvertiser(cluster, PATH).findValuesAsText("id"))
+          .containsExactly(marchId, aprilId, replacementId);
+      for (String id : List.of(marchId, replacementId)) {
+        JsonNode own = fetchAsAdvertiser(cluster, PATH + "/" + id);
+        assertThat(own.findValuesAsText("advertiser")).containsOnly("null", "7");
+        assertThat(own.has("purged_advertisers")).isFalse();
+      }
+      assertThat(fetchAsAdvertiser(cluster, PATH + "/" + otherId).get("code").asText())
+          .isEqualTo("statement_not_found");
+      assertThat(
+              fetchAsAdvertiser(cluster, PATH + "/" + marchId + "?advertiser=8")
+                  .get("code")
+                  .asText())
+          .isEqualTo("advertiser_forbidden");
+
+      // Copies in a period that is already billed would become an adjustment.
+      cluster.sendEvents(
+          LongStream.of(1, 2)
+              .mapToObj(
+                  offsetMs ->
+                      Event.builder("order", lateMarchMs + offsetMs, EventType.CONVERSION, 9)
+                          .build())
+              .toList());
+      Map<String, String> mayRequest =
+          Map.of("from", "2026-05-01", "to", "2026-06-01", "previous", replacementId);
+      assertConflict(cluster, mayRequest, "repeated_events");
+      cluster.fetchJson(
+          "central-1",
+          "/v1/catalog",
+          Map.of("advertisers", List.of(Map.of("id", "9", "accept_repeats", true))));
+      assertThat(cluster.fetchJson("central-2", PATH, mayRequest).findValuesAsText("conversions"))
+          .containsExactly("2");
+    }
   }
-  JsonNode replacement = cluster.fetchJson("central-1", PATH, replacementRequest);
-  String replacementId = replacement.get("id").asText();
-  assertThat(replacement.get("previous").asText()).isEqualTo(marchId);
-  assertThat(replacement.get("adjustments").findValuesAsText("period_from")).containsExactly("2026-02-28T15:00:00.000Z");
-  assertThat(cluster.fetchJson("central-2", PATH, replacementRequest)).isEqualTo(replacement);
-  assertConflict(cluster, Map.of("from", "2026-05-01", "to", "2026-06-01", "previous", aprilId), "statement_conflict");
-  JsonNode replaced = cluster.fetchJson("central-3", PATH + "?replaced=true", null).get("statements");
-  assertThat(replaced.findValuesAsText("replaced_by")).containsExactly(replacementId);
-  assertThat(Instant.parse(replaced.at("/0/created_at").asText())).isBefore(Instant.now());
-  assertThat(cluster.fetchJson("central-3", PATH + "?to=2026-04-01&advertiser=8", null).findValuesAsText("id")).containsExactly(marchId);
 
-  String otherId = cluster.fetchJson("central-1", PATH, Map.of("from", "2026-03-01", "to", "2026-04-01", "advertiser", 8)).get("id").asText();
-  assertThat(fetchAsAdvertiser(cluster, PATH).findValuesAsText("id")).containsExactly(marchId, aprilId, replacementId);
-  for (String id : List.of(marchId, replacementId)) {
-    JsonNode own = fetchAsAdvertiser(cluster, PATH + "/" + id);
-    assertThat(own.findValuesAsText("advertiser")).containsOnly("null", "7");
-    assertThat(own.has("purged_advertisers")).isFalse();
+  private static JsonNode fetchAsAdvertiser(BillingCluster cluster, String path) throws Exception {
+    return Json.MAPPER.readTree(cluster.sendRequest("central-2", Scope.REPORT, path, null).body());
   }
-  assertThat(fetchAsAdvertiser(cluster, PATH + "/" + otherId).get("code").asText()).isEqualTo("statement_not_found");
-  assertThat(fetchAsAdvertiser(cluster, PATH + "/" + marchId + "?advertiser=8").get("code").asText()).isEqualTo("advertiser_forbidden");
 
-// Copies in a period that is already billed would become an adjustment.
-cluster.sendEvents(LongStream.of(1, 2).mapToObj(offsetMs -> Event.builder("order", lateMarchMs + offsetMs, EventType.CONVERSION, 9).build()).toList());
-Map<String, String> mayRequest = Map.of("from", "2026-05-01", "to", "2026-06-01", "previous", replacementId);
-assertConflict(cluster, mayRequest, "repeated_events");
-cluster.fetchJson("central-1", "/v1/catalog", Map.of("advertisers", List.of(Map.of("id", "9", "accept_repeats", true))));
-assertThat(cluster.fetchJson("central-2", PATH, mayRequest).findValuesAsText("conversions")).containsExactly("2");
- }
-}
+  private static void assertConflict(
+      BillingCluster cluster, Map<String, String> request, String expectedCode) throws Exception {
+    AtomicReference<String> outcome = new AtomicReference<>("");
+    TestCluster.waitUntil(
+        () -> {
+          outcome.set(
+              TestCluster.getOutcome(
+                  cluster.sendRequest("central-2", Scope.BILLING, PATH, request)));
+          return !outcome.get().startsWith("503");
+        });
+    assertThat(outcome.get()).as("%s", request).isEqualTo("409 " + expectedCode);
+  }
 
-private static JsonNode fetchAsAdvertiser(BillingCluster cluster, String path) throws Exception {
-  return Json.MAPPER.readTree(cluster.sendRequest("central-2", Scope.REPORT, path, null).body());
-}
-
-private static void assertConflict(BillingCluster cluster, Map<String, String> request, String expectedCode) throws Exception {
-  AtomicReference<String> outcome = new AtomicReference<>("");
-  TestCluster.waitUntil(() -> {
-    outcome.set(TestCluster.getOutcome(cluster.sendRequest("central-2", Scope.BILLING, PATH, request)));
-    return !outcome.get().startsWith("503");
-  });
-  assertThat(outcome.get()).as("%s", request).isEqualTo("409 " + expectedCode);
-}
-
-@Test void refusesToDenyAStatementWhileOneCopyIsLostAndTheOtherIsUnreachable(@TempDir Path root)
+  @Test
+  void refusesToDenyAStatementWhileOneCopyIsLostAndTheOtherIsUnreachable(@TempDir Path root)
       throws Exception {
     try (BillingCluster cluster = new BillingCluster(root)) {
       cluster.nodes.stopNode("central-3");

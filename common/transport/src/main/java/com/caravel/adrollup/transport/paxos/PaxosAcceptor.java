@@ -1,9 +1,9 @@
 package com.caravel.adrollup.transport.paxos;
 
-import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.transport.Empty;
+import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Lane;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
@@ -39,7 +39,7 @@ public final class PaxosAcceptor {
   private final Consumer<JsonNode> proposalValidator;
   private final long incarnation;
   private final List<String> peers;
-private final Set<String> awaitedPeers;
+  private final Set<String> awaitedPeers;
   private AcceptorState state = AcceptorState.EMPTY;
   private CompletableFuture<?> lastWrite = CompletableFuture.allOf();
 
@@ -61,8 +61,12 @@ private final Set<String> awaitedPeers;
     this.proposalValidator = proposalValidator;
     this.environment = environment;
     incarnation = environment.random().nextLong();
-    peers = environment.topology().getShardOfNode(environment.nodeName()).getPeers(environment.nodeName());
-awaitedPeers = new TreeSet<>(peers);
+    peers =
+        environment
+            .topology()
+            .getShardOfNode(environment.nodeName())
+            .getPeers(environment.nodeName());
+    awaitedPeers = new TreeSet<>(peers);
   }
 
   public CompletableFuture<Void> start() {
@@ -80,23 +84,42 @@ awaitedPeers = new TreeSet<>(peers);
               environment
                   .rpc()
                   .register(protocol.getVoteEndpoint(), (_, request) -> castVote(request.body()));
-              environment.rpc().register(protocol.getMergeEndpoint(), (_, request) -> mergePeerState(request.body()).thenApply(_ -> Empty.MESSAGE));
-List.copyOf(awaitedPeers).forEach(this::mergeWithRetries);
+              environment
+                  .rpc()
+                  .register(
+                      protocol.getMergeEndpoint(),
+                      (_, request) -> mergePeerState(request.body()).thenApply(_ -> Empty.MESSAGE));
+              List.copyOf(awaitedPeers).forEach(this::mergeWithRetries);
             },
             environment.loop());
   }
 
   /**
- * Completes once this started acceptor and each reachable peer have merged each other's state, so
- * that either can vote if the other stops.
- */
-public CompletableFuture<Void> exchangeStates() {
-return Futures.collectAll(peers.stream().map(peerName -> mergePeerState(peerName)
-  .thenCompose(_ -> environment.rpc().call(peerName, Lane.CONTROL, protocol.getMergeEndpoint(), Message.of(environment.nodeName()), PaxosProtocol.REQUEST_TIMEOUT_MS))
-  .handle((_, _) -> true)).toList()).thenAccept(_ -> {});
-}
+   * Completes once this started acceptor and each reachable peer have merged each other's state, so
+   * that either can vote if the other stops.
+   */
+  public CompletableFuture<Void> exchangeStates() {
+    return Futures.collectAll(
+            peers.stream()
+                .map(
+                    peerName ->
+                        mergePeerState(peerName)
+                            .thenCompose(
+                                _ ->
+                                    environment
+                                        .rpc()
+                                        .call(
+                                            peerName,
+                                            Lane.CONTROL,
+                                            protocol.getMergeEndpoint(),
+                                            Message.of(environment.nodeName()),
+                                            PaxosProtocol.REQUEST_TIMEOUT_MS))
+                            .handle((_, _) -> true))
+                .toList())
+        .thenAccept(_ -> {});
+  }
 
-private AcceptorState readState() throws IOException {
+  private AcceptorState readState() throws IOException {
     try {
       return Objects.requireNonNullElse(
           protocol.getStateFile().read(environment.disk()), AcceptorState.EMPTY);
@@ -107,16 +130,39 @@ private AcceptorState readState() throws IOException {
   }
 
   private void mergeWithRetries(String peerName) {
-var _ = mergePeerState(peerName).whenComplete((_, failure) -> { if (failure != null) { environment.loop().schedule(retryDelayMs.getAsLong(), () -> mergeWithRetries(peerName)); } });
-}
+    var _ =
+        mergePeerState(peerName)
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure != null) {
+                    environment
+                        .loop()
+                        .schedule(retryDelayMs.getAsLong(), () -> mergeWithRetries(peerName));
+                  }
+                });
+  }
 
-private CompletableFuture<Void> mergePeerState(String peerName) {
-if (!awaitedPeers.contains(peerName)) { return CompletableFuture.allOf(); }
-return environment.rpc().call(peerName, Lane.CONTROL, protocol.getStateEndpoint(), Empty.MESSAGE, PaxosProtocol.REQUEST_TIMEOUT_MS)
- .thenAccept(response -> { if (awaitedPeers.remove(peerName)) { state = state.mergeWith(response.body()); } });
-}
+  private CompletableFuture<Void> mergePeerState(String peerName) {
+    if (!awaitedPeers.contains(peerName)) {
+      return CompletableFuture.allOf();
+    }
+    return environment
+        .rpc()
+        .call(
+            peerName,
+            Lane.CONTROL,
+            protocol.getStateEndpoint(),
+            Empty.MESSAGE,
+            PaxosProtocol.REQUEST_TIMEOUT_MS)
+        .thenAccept(
+            response -> {
+              if (awaitedPeers.remove(peerName)) {
+                state = state.mergeWith(response.body());
+              }
+            });
+  }
 
-private CompletableFuture<Message<Vote>> castVote(VoteRequest request) {
+  private CompletableFuture<Message<Vote>> castVote(VoteRequest request) {
     if (!awaitedPeers.isEmpty()) {
       throw ServiceException.unavailable(
           "acceptor_catching_up",

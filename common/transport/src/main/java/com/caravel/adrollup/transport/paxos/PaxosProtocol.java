@@ -31,9 +31,12 @@ public record PaxosProtocol(String name) {
   }
 
   /** Asks an acceptor to merge the caller's state now. */
-Endpoint<String, Empty> getMergeEndpoint() { return new Endpoint<>(name + ".merge_acceptor_state", String.class, Empty.class, Access.CENTRAL); }
+  Endpoint<String, Empty> getMergeEndpoint() {
+    return new Endpoint<>(
+        name + ".merge_acceptor_state", String.class, Empty.class, Access.CENTRAL);
+  }
 
-StateFile<AcceptorState> getStateFile() {
+  StateFile<AcceptorState> getStateFile() {
     return new StateFile<>(name + "-votes", 1, AcceptorState.class);
   }
 

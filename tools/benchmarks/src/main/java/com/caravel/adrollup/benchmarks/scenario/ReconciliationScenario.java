@@ -127,8 +127,7 @@ final class ReconciliationScenario implements Scenario {
             1e6 * (endSeconds - startSeconds - idleSeconds) / eventCount);
   }
 
-  private static String timeStatement(ApiClient central)
-      throws IOException, InterruptedException {
+  private static String timeStatement(ApiClient central) throws IOException, InterruptedException {
     LocalDate today = LocalDate.now(ZoneOffset.UTC);
     long startNanos = System.nanoTime();
     JsonNode rows =
