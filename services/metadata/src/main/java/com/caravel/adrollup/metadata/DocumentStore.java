@@ -38,6 +38,8 @@ public final class DocumentStore implements AutoCloseable {
   private static final long RETRY_AFTER_MS = 1_000;
   // The wait for further responses once enough nodes have answered.
   private static final long STRAGGLER_TIMEOUT_MS = 500;
+  // Longer, because a write includes an fsync, and local reads miss it until it has arrived.
+  private static final long WRITE_STRAGGLER_TIMEOUT_MS = 2_000;
   private static final long SYNCHRONIZATION_INTERVAL_MS = 10_000;
 
   private record PeerResponse<R>(String nodeName, R body) {}
@@ -74,6 +76,21 @@ public final class DocumentStore implements AutoCloseable {
    */
   public void putDocument(String kind, String name, long version, byte[] content)
       throws IOException, InterruptedException {
+    writeRevision(kind, name, version, content, 0);
+  }
+
+  /**
+   * Works like {@link #putDocument}, and also awaits every responsive peer, so that its {@link
+   * #listLocally} includes the revision.
+   */
+  public void broadcastDocument(String kind, String name, long version, byte[] content)
+      throws IOException, InterruptedException {
+    writeRevision(kind, name, version, content, WRITE_STRAGGLER_TIMEOUT_MS);
+  }
+
+  private void writeRevision(
+      String kind, String name, long version, byte[] content, long stragglerTimeoutMs)
+      throws IOException, InterruptedException {
     if (content.length > Message.MAX_PAYLOAD_BYTES) {
       throw new ServiceException(
           ErrorCategory.TOO_LARGE,
@@ -95,7 +112,7 @@ public final class DocumentStore implements AutoCloseable {
     callPeers(
         DocumentProtocol.listPeers(environment),
         isJoining() ? 2 : 1,
-        0,
+        stragglerTimeoutMs,
         DocumentProtocol.PUT,
         request);
   }
@@ -125,6 +142,19 @@ public final class DocumentStore implements AutoCloseable {
               .formatted(silentPeers.getFirst()));
     }
     return documents.listIds(kind + '.');
+  }
+
+  /**
+   * Returns this node's revisions of kind, or only that of name unless it is null. Once the node
+   * has caught up, this needs no peer.
+   */
+  public List<DocumentId> listLocally(String kind, @Nullable String name)
+      throws IOException, InterruptedException {
+    String keyPrefix = name == null ? kind + '.' : DocumentId.createKey(kind, name);
+    if (!caughtUp) {
+      synchronizeWithCluster(keyPrefix);
+    }
+    return documents.listIds(keyPrefix);
   }
 
   /** Works like {@link #listDocuments}, for every kind. */

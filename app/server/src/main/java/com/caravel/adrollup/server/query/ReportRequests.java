@@ -94,11 +94,11 @@ public final class ReportRequests {
             .anyMatch(dimension -> dimension.isNumeric() && dimension != Dimension.ADVERTISER);
     List<AdvertiserEntry> entries = new ArrayList<>();
     if (query.advertiser() != null) {
-      entries.add(catalog.getEntry(query.advertiser()));
+      entries.add(catalog.getLocalEntry(query.advertiser()));
     } else {
       for (AdvertiserEntry entry :
-          catalog.listEntries(id -> advertisers.isEmpty() || advertisers.contains(id))) {
-        entries.add(needsAdNames ? catalog.getEntry(Long.parseLong(entry.id())) : entry);
+          catalog.listLocalEntries(id -> advertisers.isEmpty() || advertisers.contains(id))) {
+        entries.add(needsAdNames ? catalog.getLocalEntry(Long.parseLong(entry.id())) : entry);
       }
     }
     return dimension ->
@@ -120,7 +120,7 @@ public final class ReportRequests {
 
   private Map<Long, String> readCurrencies(Principal principal) {
     try {
-      return catalog.listEntries(principal::canReadAdvertiser).stream()
+      return catalog.listLocalEntries(principal::canReadAdvertiser).stream()
           .filter(entry -> entry.currency() != null)
           .collect(
               Collectors.toMap(entry -> Long.parseLong(entry.id()), AdvertiserEntry::currency));

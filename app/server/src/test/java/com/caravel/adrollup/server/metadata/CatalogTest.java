@@ -11,6 +11,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -77,6 +78,39 @@ class CatalogTest {
       TestCluster.waitUntil(
           () -> cluster.getContext("central-3").collectNotReadyReasons().isEmpty());
     }
+  }
+
+  @Test
+  void answersReportsFromTheLocalCatalogWhileAllPeersAreDown(@TempDir Path root) throws Exception {
+    try (TestCluster cluster = new TestCluster(root, "http")) {
+      cluster.startAllNodes();
+      String upload =
+          UPLOAD.formatted("First").replace("\"name\": \"Other\"", "\"currency\": \"USD\"");
+      assertThat(uploadCatalog(cluster, upload).statusCode()).isEqualTo(200);
+      List.of("central-1", "central-2").forEach(cluster::stopNode);
+
+      assertThat(querySpend(cluster, "country")).isEqualTo("400 mixed_currencies");
+      assertThat(querySpend(cluster, "advertiser")).isEqualTo("200");
+    }
+  }
+
+  private static String querySpend(TestCluster cluster, String groupKey) throws Exception {
+    String token =
+        cluster
+            .getDirectory()
+            .createTokenIssuer()
+            .createToken("agency", List.of(Scope.REPORT), List.of(7L, 8L), Duration.ofHours(1));
+    String body =
+        """
+        {"advertiser": [7, 8], "from": "today", "to": "today+1d", "group_by": ["%s"],
+         "metrics": ["cost_micros"], "names": true}
+        """
+            .formatted(groupKey);
+    return TestCluster.getOutcome(
+        cluster.sendRequest(
+            cluster
+                .createRequest("central-3", "/v1/query", token)
+                .POST(HttpRequest.BodyPublishers.ofString(body))));
   }
 
   private static HttpResponse<String> uploadCatalog(TestCluster cluster, String body)

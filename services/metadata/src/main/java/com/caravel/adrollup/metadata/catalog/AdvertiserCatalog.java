@@ -45,7 +45,7 @@ public final class AdvertiserCatalog {
             .mapToLong(id -> id.version() + 1)
             .reduce(clock.getWallTimeMs(), Math::max);
     for (AdvertiserEntry entry : entries) {
-      documents.putDocument(DOCUMENT_KIND, entry.id(), version, Json.toBytes(entry));
+      documents.broadcastDocument(DOCUMENT_KIND, entry.id(), version, Json.toBytes(entry));
     }
   }
 
@@ -72,6 +72,30 @@ public final class AdvertiserCatalog {
     return readSummaries(documents.listCompletely(DOCUMENT_KIND), _ -> true);
   }
 
+  /**
+   * Works like {@link #getEntry} without waiting for peers, so it can miss an upload during which
+   * this node was unreachable.
+   */
+  public AdvertiserEntry getLocalEntry(long advertiser) throws IOException, InterruptedException {
+    List<DocumentId> revisions = documents.listLocally(DOCUMENT_KIND, Long.toString(advertiser));
+    return revisions.isEmpty()
+        ? AdvertiserEntry.createUnnamed(advertiser)
+        : readEntry(revisions.getFirst());
+  }
+
+  /** Works like {@link #listEntries}, with the consistency of {@link #getLocalEntry}. */
+  public List<AdvertiserEntry> listLocalEntries(Predicate<Long> isVisible)
+      throws IOException, InterruptedException {
+    return readSummaries(documents.listLocally(DOCUMENT_KIND, null), isVisible);
+  }
+
+  private AdvertiserEntry readEntry(DocumentId revision) throws IOException, InterruptedException {
+    byte[] content = documents.readLocalContent(revision);
+    return content == null
+        ? getEntry(Long.parseLong(revision.name()))
+        : Json.fromBytes(ByteBuffer.wrap(content), AdvertiserEntry.class);
+  }
+
   private List<AdvertiserEntry> readSummaries(List<DocumentId> revisions, Predicate<Long> isVisible)
       throws IOException, InterruptedException {
     List<AdvertiserEntry> entries = new ArrayList<>();
@@ -80,12 +104,7 @@ public final class AdvertiserCatalog {
       if (isVisible.test(advertiser)) {
         Summary summary = summariesById.get(revision.name());
         if (summary == null || !summary.revision().equals(revision)) {
-          byte[] content = documents.readLocalContent(revision);
-          AdvertiserEntry entry =
-              content == null
-                  ? getEntry(advertiser)
-                  : Json.fromBytes(ByteBuffer.wrap(content), AdvertiserEntry.class);
-          summary = new Summary(revision, entry.withoutAdNames());
+          summary = new Summary(revision, readEntry(revision).withoutAdNames());
           summariesById.put(revision.name(), summary);
         }
         entries.add(summary.entry());
