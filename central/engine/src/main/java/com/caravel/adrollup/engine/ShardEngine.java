@@ -1,15 +1,16 @@
 package com.caravel.adrollup.engine;
 
-import com.caravel.adrollup.engine.aggregate.Aggregation;
 import com.caravel.adrollup.engine.aggregate.Resources;
 import com.caravel.adrollup.engine.aggregate.Tuning;
 import com.caravel.adrollup.engine.gather.ReportGatherer;
 import com.caravel.adrollup.engine.gather.ShardFetcher;
+import com.caravel.adrollup.engine.prune.Execution;
 import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.ResultFinisher;
 import com.caravel.adrollup.engine.schedule.Cancellation;
 import com.caravel.adrollup.engine.schedule.Job;
+import com.caravel.adrollup.engine.schedule.MemoryQuota;
 import com.caravel.adrollup.engine.schedule.MorselScheduler;
 import com.caravel.adrollup.engine.schedule.Priority;
 import com.caravel.adrollup.model.query.ReportQuery;
@@ -98,19 +99,17 @@ public final class ShardEngine {
             : createJob(plan.query, cancellation, priority);
     int parallelism = loop.getParallelism(WorkerPool.QUERY);
     ReportQuery query = adaptQuery(plan.query, selection);
+    MemoryQuota.Account memory = resources.openAccount();
+    Execution execution = new Execution(plan.planner, job, resources, parallelism, memory);
     Function<ReportQuery, CompletableFuture<PartialResult>> aggregator =
-        part ->
-            plan.scanSet.getRowCount() == 0
-                ? CompletableFuture.completedFuture(PartialResult.createEmpty(part))
-                : plan.prefetcher.runAggregation(
-                    new Aggregation(part, selection, plan.scanSet, job, resources, parallelism));
+        part -> execution.computeGroups(part, selection, plan.scanSet, plan.prefetcher);
     CompletableFuture<PartialResult> groups =
         query.groupBy().isEmpty()
             ? aggregator
                 .apply(keepSumsWithoutHaving(query).build())
                 .thenApply(total -> finishTotal(query, total))
             : aggregator.apply(query);
-    return completeOnLoop(groups.thenApply(result -> result.withStats(plan.getStats())));
+    return completeOnLoop(groups.whenComplete((_, _) -> memory.close()));
   }
 
   /**

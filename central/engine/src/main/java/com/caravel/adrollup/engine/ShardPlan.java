@@ -1,6 +1,7 @@
 package com.caravel.adrollup.engine;
 
 import com.caravel.adrollup.engine.aggregate.GroupPrefetcher;
+import com.caravel.adrollup.engine.prune.RowPlanner;
 import com.caravel.adrollup.engine.result.ScanStats;
 import com.caravel.adrollup.engine.scan.ScanSet;
 import com.caravel.adrollup.model.event.Dimension;
@@ -14,10 +15,12 @@ public final class ShardPlan implements AutoCloseable {
 
   final ReportQuery query;
   final ScanSet scanSet;
+  final RowPlanner planner;
   final boolean mayReadArchive;
   final GroupPrefetcher prefetcher = new GroupPrefetcher();
 
-  ShardPlan(ReportQuery query, ScanSet scanSet, boolean mayReadArchive) {
+  ShardPlan(ReportQuery query, ScanSet scanSet, RowPlanner planner, boolean mayReadArchive) {
+    this.planner = planner;
     this.mayReadArchive = mayReadArchive;
     this.query = query;
     this.scanSet = scanSet;

@@ -1,17 +1,22 @@
 package com.caravel.adrollup.engine;
 
 import com.caravel.adrollup.engine.aggregate.Resources;
+import com.caravel.adrollup.engine.prune.RowPlanner;
 import com.caravel.adrollup.engine.scan.BucketCache;
+import com.caravel.adrollup.engine.scan.ConditionFactory;
 import com.caravel.adrollup.engine.scan.ScanSet;
 import com.caravel.adrollup.engine.scan.TimeIndex;
 import com.caravel.adrollup.engine.schedule.Job;
 import com.caravel.adrollup.engine.schedule.MemoryQuota;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.query.Filter;
+import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.QueryLimits;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.ShiftedRange;
 import com.caravel.adrollup.model.query.TimeRange;
+import com.caravel.adrollup.store.Measure;
+import com.caravel.adrollup.store.RowCondition;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.ScanRequest;
 import com.caravel.adrollup.store.ScanSource;
@@ -22,7 +27,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntToLongFunction;
-import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Asks a snapshot for the scans of a query. Thread-safe. */
@@ -40,12 +45,55 @@ final class ShardPlanner {
     this.resources = resources;
   }
 
+  CompletableFuture<ShardPlan> planQuery(ReportQuery query, ScanSource snapshot, Job job) {
+    MemoryQuota.Account memory = resources.openAccount();
+    RowPlanner planner =
+        (part, condition, nonZeroSums, partJob, partMemory) ->
+            planRows(new Request(part, condition, nonZeroSums), snapshot, partJob, partMemory);
+    ConditionFactory conditions = new ConditionFactory(resources.getDictionaries(), memory);
+    return job.composeTask(
+            () ->
+                planner.planRows(
+                    query, conditions.compileFilter(query.filter()), Set.of(), job, memory))
+        .thenApply(
+            rows ->
+                new ShardPlan(
+                    query, rows, planner, snapshot.hasArchivedRows(query.fromMs(), query.toMs())))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                memory.close();
+              }
+            });
+  }
+
+  /** The arguments of {@link RowPlanner#planRows}. */
+  private record Request(ReportQuery query, RowCondition condition, Set<Metric> nonZeroSums) {
+    ScanRequest toScanRequest(@Nullable Long advertiser, TimeRange range, BucketCache buckets) {
+      return new ScanRequest(
+          advertiser,
+          range.fromMs(),
+          range.toMs(),
+          Set.copyOf(query.getGroupDimensions()),
+          query.getTimeGrains().isEmpty()
+              ? ScanRequest.SINGLE_BUCKET
+              : timeMs -> buckets.findBucket(timeMs).endMs(),
+          query.rawOnly()
+              ? ScanRequest.Detail.EVENTS
+              : query.readsEventType() ? ScanRequest.Detail.SUMS_BY_TYPE : ScanRequest.Detail.SUMS,
+          condition,
+          nonZeroSums.stream().map(sum -> Measure.valueOf(sum.name())).collect(Collectors.toSet()));
+    }
+  }
+
   /**
    * Plans a query in parallel, by splitting its range at UTC midnights, which no rollup cell
    * crosses. A query of all advertisers has thousands of scans a day. One of a single advertiser
    * has few, but waits for several page faults in each file that is not cached.
    */
-  CompletableFuture<ShardPlan> planQuery(ReportQuery query, ScanSource snapshot, Job job) {
+  private CompletableFuture<ScanSet> planRows(
+      Request request, ScanSource snapshot, Job job, MemoryQuota.Account memory) {
+    ReportQuery query = request.query();
     long firstDay = Math.floorDiv(query.fromMs(), DAY_MS);
     long dayCount = Math.ceilDiv(query.toMs(), DAY_MS) - firstDay;
     int daysPerTask = query.advertiser() == null ? 1 : ADVERTISER_DAYS_PER_TASK;
@@ -59,7 +107,6 @@ final class ShardPlanner {
                     : (firstDay + dayCount * task / taskCount) * DAY_MS;
     BucketCache firstBuckets = new BucketCache(query);
     List<List<Scan>> scansByTask = new ArrayList<>(Collections.nCopies(taskCount, List.of()));
-    MemoryQuota.Account memory = resources.openAccount();
     return job.runStage(
             taskCount,
             taskCount,
@@ -68,10 +115,11 @@ final class ShardPlanner {
               scansByTask.set(
                   task,
                   planScans(
-                      query,
+                      request,
                       new TimeRange(startMs.applyAsLong(task), startMs.applyAsLong(task + 1)),
                       buckets,
                       snapshot));
+
               memory.reserve(BYTES_PER_SCAN * scansByTask.get(task).size());
             })
         .thenCompose(
@@ -80,49 +128,27 @@ final class ShardPlanner {
                     () -> {
                       List<Scan> scans = new ArrayList<>();
                       scansByTask.forEach(scans::addAll);
-                      return new ShardPlan(
-                          query,
-                          new ScanSet(
-                              scans,
-                              new TimeIndex(firstBuckets, scans),
-                              resources.getDictionaries(),
-                              memory),
-                          snapshot.hasArchivedRows(query.fromMs(), query.toMs()));
-                    }))
-        .whenComplete(
-            (_, failure) -> {
-              if (failure != null) {
-                memory.close();
-              }
-            });
+                      return new ScanSet(
+                          scans,
+                          request.condition(),
+                          new TimeIndex(firstBuckets, scans),
+                          resources.getDictionaries(),
+                          memory);
+                    }));
   }
 
   private static List<Scan> planScans(
-      ReportQuery query, TimeRange taskRange, BucketCache buckets, ScanSource snapshot) {
+      Request request, TimeRange taskRange, BucketCache buckets, ScanSource snapshot) {
+    ReportQuery query = request.query();
     List<TimeRange> ranges =
         query.shift() == null
             ? List.of(taskRange)
             : new ShiftedRange(query).listMatchedRanges(taskRange);
-    Set<Dimension> dimensions = query.getRequiredDimensions();
-    LongUnaryOperator bucketEnd =
-        query.getTimeGrains().isEmpty()
-            ? ScanRequest.SINGLE_BUCKET
-            : timeMs -> buckets.findBucket(timeMs).endMs();
-    // A rollup row adds the amounts of all event types.
-    boolean rawOnly = query.rawOnly() || query.readsEventType();
+
     List<Scan> scans = new ArrayList<>();
     for (Long advertiser : listAdvertisers(query)) {
       for (TimeRange range : ranges) {
-        scans.addAll(
-            snapshot.planScans(
-                new ScanRequest(
-                    advertiser,
-                    range.fromMs(),
-                    range.toMs(),
-                    dimensions,
-                    bucketEnd,
-                    rawOnly,
-                    query.filter())));
+        scans.addAll(snapshot.planScans(request.toScanRequest(advertiser, range, buckets)));
       }
     }
     return scans;

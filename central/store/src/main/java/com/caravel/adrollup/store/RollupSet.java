@@ -10,6 +10,23 @@ import java.util.List;
  */
 public record RollupSet(
     String fileName, long advertiser, List<Scan> rawScans, List<Cells> rollups) {
-  /** One rollup, whose time cells are aligned to multiples of cellWidthMs. */
-  public record Cells(List<Dimension> dimensions, long cellWidthMs, Scan scan) {}
+  /**
+   * One rollup.
+   *
+   * @param typeCode the event type that it sums, or -1 for all
+   * @param cellStartsMs the starts of all time cells of its UTC day, which are whole quarter hours
+   */
+  public record Cells(
+      List<Dimension> dimensions, int typeCode, List<Long> cellStartsMs, List<Scan> scans) {
+    public long countRows() {
+      return scans.stream().mapToLong(Scan::getRowCount).sum();
+    }
+
+    /** Returns whether other can be computed from this rollup. */
+    public boolean coversRollup(Cells other) {
+      return typeCode == other.typeCode
+          && dimensions.containsAll(other.dimensions)
+          && cellStartsMs.containsAll(other.cellStartsMs);
+    }
+  }
 }

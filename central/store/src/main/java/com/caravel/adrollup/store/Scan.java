@@ -4,15 +4,19 @@ import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.EventType;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Raw or rollup rows of one advertiser, all inside the requested time range and none void. Rows are
  * numbered from 0. Immutable and thread-safe; valid while its snapshot is open.
  *
- * <p>Each read method decodes rows [startRow, startRow + rowCount) into target[0, rowCount), for
- * any rowCount. The calling thread passes its own {@link ReadBuffers}.
+ * <p>Each read method decodes rows [startRow, startRow + rowCount) into target[0, rowCount), which
+ * must lie within one {@linkplain #countBatchRows batch}. The calling thread passes its own {@link
+ * ReadBuffers}.
  */
 public interface Scan {
+  int MAX_BATCH_ROW_COUNT = 1024;
+
   /** Returns the dictionary of this scan's codes. Nearly always, all scans share one instance. */
   StoreDictionary getDictionary();
 
@@ -23,10 +27,10 @@ public interface Scan {
   /** Returns true if a row is a sum of events, and false if it is one event. */
   boolean isRollup();
 
-  /** Returns whether the rows are displaced events, whose counts and amounts must be subtracted. */
+  /** Returns whether the rows must be subtracted, such as events that a correction displaced. */
   boolean isRetraction();
 
-  /** Returns whether times ascend with the row number, which holds for all flushed rows. */
+  /** Returns whether times ascend with the row number, which holds for flushed raw rows. */
   boolean isTimeOrdered();
 
   /** Returns a lower bound of the rows' times, inside the requested range. */
@@ -35,9 +39,82 @@ public interface Scan {
   /** Returns an inclusive upper bound of the rows' times, inside the requested range. */
   long getMaxTimeMs();
 
-  /** Returns the position of row in its storage block. A read that starts at 0 is the fastest. */
-  default int getOffsetInBlock(int row) {
+  /** Returns about how many rows {@link #skipRows} leaves. */
+  default int estimateReadRowCount() {
+    return getRowCount();
+  }
+
+  /** Returns about how many bytes of files a query reads for this scan. */
+  default long estimateReadBytes() {
     return 0;
+  }
+
+  /**
+   * Returns whether these are rows of a cube, which all have one event type. Such a scan also has
+   * rows outside the request's time range and condition, and the caller must leave out those that
+   * {@link #skipRows} and {@link #matchRows} reject.
+   */
+  default boolean isClustered() {
+    return false;
+  }
+
+  /** Returns the first row in [startRow, endRow) that may match, or else at least endRow. */
+  default int skipRows(ReadBuffers buffers, int startRow, int endRow) {
+    return startRow;
+  }
+
+  /** Returns how many rows from startRow one read may have, if the scan has that many. */
+  default int countBatchRows(ReadBuffers buffers, int startRow) {
+    return MAX_BATCH_ROW_COUNT;
+  }
+
+  /**
+   * Returns false if all the rows match. Otherwise sets flags[i] to 1 if row startRow + i matches,
+   * and else to 0.
+   */
+  default boolean matchRows(ReadBuffers buffers, int startRow, int rowCount, int[] flags) {
+    return false;
+  }
+
+  /** Returns the {@link EventType#getCode} of a clustered scan's rows. */
+  default int getTypeCode() {
+    throw new IllegalStateException("The scan is not clustered");
+  }
+
+  /**
+   * Works like {@link #readTupleCodes}, except that it may read indexes into an array of tuple
+   * codes, which it then returns. This saves translating the rows that the caller rejects.
+   */
+  default int @Nullable [] readTupleIndexes(
+      ReadBuffers buffers, DimensionGroup group, int startRow, int rowCount, int[] target) {
+    readTupleCodes(buffers, group, startRow, rowCount, target);
+    return null;
+  }
+
+  /** Reads the numbers, below 96, of a clustered scan's time cells. */
+  default void readTimeCells(ReadBuffers buffers, int startRow, int rowCount, int[] target) {
+    throw new IllegalStateException("The scan is not clustered");
+  }
+
+  /** Returns the start times of a clustered scan's cells, by their numbers. */
+  default long[] getCellStartsMs() {
+    throw new IllegalStateException("The scan is not clustered");
+  }
+
+  /** Returns false only if no event of this scan has a negative cost or revenue. */
+  default boolean mayHaveNegativeAmounts(ReadBuffers buffers) {
+    long[] amounts = new long[Math.min(getRowCount(), MAX_BATCH_ROW_COUNT)];
+    long signBits = isRollup() ? -1 : 0;
+    for (int row = 0, count; row < getRowCount() && signBits >= 0; row += count) {
+      count = Math.min(getRowCount() - row, countBatchRows(buffers, row));
+      for (Measure measure : List.of(Measure.COST_MICROS, Measure.REVENUE_MICROS)) {
+        readMeasure(buffers, measure, row, count, amounts);
+        for (int index = 0; index < count; index++) {
+          signBits |= amounts[index];
+        }
+      }
+    }
+    return signBits < 0;
   }
 
   /**
@@ -75,7 +152,7 @@ public interface Scan {
   void readTupleCodes(
       ReadBuffers buffers, DimensionGroup group, int startRow, int rowCount, int[] target);
 
-  /** Reads each raw row's {@link EventType#getCode}. Not available for rollups. */
+  /** Reads each row's {@link EventType#getCode}. A rollup has them only if it is clustered. */
   void readTypeCodes(ReadBuffers buffers, int startRow, int rowCount, int[] target);
 
   /**

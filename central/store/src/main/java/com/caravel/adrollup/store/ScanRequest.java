@@ -1,7 +1,6 @@
 package com.caravel.adrollup.store;
 
 import com.caravel.adrollup.model.event.Dimension;
-import com.caravel.adrollup.model.query.Filter;
 import java.util.Set;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -12,11 +11,12 @@ import org.jspecify.annotations.Nullable;
  * @param advertiser null selects all advertisers
  * @param fromMs inclusive event time
  * @param toMs exclusive event time
- * @param dimensions every dimension that the query groups or filters by
+ * @param dimensions the dimensions that the query groups by
  * @param bucketEnd maps a time in [fromMs, toMs) to the exclusive end of its time bucket. No
  *     selected rollup cell crosses such an end
- * @param rawOnly whether rollups must not be used
- * @param filter what the caller will apply to the rows. Scans may omit rows that do not match it
+ * @param condition selects rows. The caller applies it to each scan that is not {@linkplain
+ *     Scan#isClustered clustered}
+ * @param nonZeroMeasures if not empty, scans may omit events in which all of these measures are 0
  */
 public record ScanRequest(
     @Nullable Long advertiser,
@@ -24,10 +24,21 @@ public record ScanRequest(
     long toMs,
     Set<Dimension> dimensions,
     LongUnaryOperator bucketEnd,
-    boolean rawOnly,
-    Filter filter) {
+    Detail detail,
+    RowCondition condition,
+    Set<Measure> nonZeroMeasures) {
   /** The bucketEnd of a query that does not group by time. */
   public static final LongUnaryOperator SINGLE_BUCKET = _ -> Long.MAX_VALUE;
+
+  /** Which events of a time cell, with equal values of the dimensions, one row may add up. */
+  public enum Detail {
+    /** All. */
+    SUMS,
+    /** Those of one event type. */
+    SUMS_BY_TYPE,
+    /** None: every row is one event. */
+    EVENTS
+  }
 
   public ScanRequest(
       @Nullable Long advertiser,
@@ -36,6 +47,14 @@ public record ScanRequest(
       Set<Dimension> dimensions,
       LongUnaryOperator bucketEnd,
       boolean rawOnly) {
-    this(advertiser, fromMs, toMs, dimensions, bucketEnd, rawOnly, Filter.matchAll());
+    this(
+        advertiser,
+        fromMs,
+        toMs,
+        dimensions,
+        bucketEnd,
+        rawOnly ? Detail.EVENTS : Detail.SUMS,
+        RowCondition.matchAll(),
+        Set.of());
   }
 }

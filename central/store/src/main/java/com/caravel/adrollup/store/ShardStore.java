@@ -89,6 +89,9 @@ public interface ShardStore {
   /** Thread-safe. */
   StoreStatus getStatus();
 
+  /** Sets the zones that later cubes align their hours and days with. Thread-safe. */
+  void setAdvertiserZones(AdvertiserZones zones);
+
   /** Returns whether a fold of batches may wait for the archive. */
   boolean needsArchive(List<EventBatch> batches);
 

@@ -63,7 +63,7 @@ class CompactionTest {
 
     fixture.getSimulation().runFor(1000);
     assertThat(fixture.getStore().getStatus().pendingDayCount()).isZero();
-    assertThat(fixture.listPaths(".rollup")).hasSize(3);
+    assertThat(fixture.listPaths(".cube")).hasSize(3);
   }
 
   @Test
@@ -77,7 +77,7 @@ class CompactionTest {
       fixture.getSimulation().runFor(1000);
       assertThat(fixture.listPaths(".segment")).hasSize(offset + 1).containsAll(earlierPaths);
     }
-    assertThat(fixture.listPaths(".rollup")).hasSizeBetween(1, 8);
+    assertThat(fixture.listPaths(".cube")).hasSizeBetween(1, 8);
 
     assertThat(fixture.await(fixture.getStore().compact()).segmentCount()).isEqualTo(40);
   }

@@ -27,7 +27,7 @@ class CorruptionAndTransferTest {
   private final StoreFixture source = createCompactedStore(1);
 
   @ParameterizedTest
-  @ValueSource(strings = {".segment", ".rollup", ".dictionary", "manifest"})
+  @ValueSource(strings = {".segment", ".cube", ".dictionary", "manifest"})
   void detectsCorruptFileAtStartupAndRepairsFromPeer(String suffix) throws IOException {
     StoreFixture target = createCompactedStore(2);
     target.getMachine().getDisk().flipBit(target.listPaths(suffix).getFirst(), 300);
@@ -42,7 +42,7 @@ class CorruptionAndTransferTest {
     allEvents.addAll(generator.createEvents(300));
     target.foldEvents(1, allEvents);
     target.await(target.getStore().flush());
-    boolean keepsIntactDays = suffix.equals(".segment") || suffix.equals(".rollup");
+    boolean keepsIntactDays = suffix.equals(".segment") || suffix.equals(".cube");
     assertThat(target.listPaths(".dictionary")).hasSize(keepsIntactDays ? 2 : 1);
     target.restartAfterPowerCut();
     target.assertContents(allEvents);

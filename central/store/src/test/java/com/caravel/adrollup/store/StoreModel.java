@@ -25,6 +25,7 @@ import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -81,20 +82,39 @@ final class StoreModel {
     Map<List<Object>, BigInteger> sums = new HashMap<>();
     ReadBuffers buffers = new ReadBuffers();
     for (Scan scan : snapshot.planScans(request)) {
-      List<List<Object>> keys = readKeys(scan, buffers, request);
-      long[] values = new long[keys.size()];
-      for (Measure measure : Measure.values()) {
-        int magnitudeBits = scan.readMeasure(buffers, measure, 0, values.length, values);
-        int actualBits = 0;
-        for (int row = 0; row < values.length; row++) {
-          BigInteger value = BigInteger.valueOf(values[row]);
-          actualBits = Math.max(actualBits, value.abs().bitLength());
-          addValue(sums, keys.get(row), measure, scan.isRetraction() ? value.negate() : value);
-        }
-        assertThat(actualBits).isLessThanOrEqualTo(magnitudeBits);
+      int endRow = scan.getRowCount();
+      for (int row = scan.skipRows(buffers, 0, endRow); row < endRow; ) {
+        int rowCount = Math.min(endRow - row, scan.countBatchRows(buffers, row));
+        addBatch(scan, buffers, row, rowCount, request, sums);
+        row = scan.skipRows(buffers, row + rowCount, endRow);
       }
     }
     return sums;
+  }
+
+  private static void addBatch(
+      Scan scan,
+      ReadBuffers buffers,
+      int startRow,
+      int rowCount,
+      ScanRequest request,
+      Map<List<Object>, BigInteger> sums) {
+    int[] flags = new int[Scan.MAX_BATCH_ROW_COUNT];
+    boolean isPartial = scan.matchRows(buffers, startRow, rowCount, flags);
+    int[] rows =
+        IntStream.range(0, rowCount).filter(row -> !isPartial || flags[row] == 1).toArray();
+    List<List<Object>> keys = readKeys(scan, buffers, startRow, rowCount, rows, request);
+    long[] values = new long[rowCount];
+    for (Measure measure : Measure.values()) {
+      int magnitudeBits = scan.readMeasure(buffers, measure, startRow, rowCount, values);
+      int actualBits = 0;
+      for (int row : rows) {
+        BigInteger value = BigInteger.valueOf(values[row]);
+        actualBits = Math.max(actualBits, value.abs().bitLength());
+        addValue(sums, keys.get(row), measure, scan.isRetraction() ? value.negate() : value);
+      }
+      assertThat(actualBits).isLessThanOrEqualTo(magnitudeBits);
+    }
   }
 
   Map<List<Object>, BigInteger> aggregateEvents(ScanRequest request) {
@@ -163,14 +183,20 @@ final class StoreModel {
                     && event.eventTimeMs() < toMs);
   }
 
-  private static List<List<Object>> readKeys(Scan scan, ReadBuffers buffers, ScanRequest request) {
-    long[] timesMs = new long[scan.getRowCount()];
-    scan.readTimesMs(buffers, 0, timesMs.length, timesMs);
-    assertThat(scan.getMinTimeMs())
-        .isBetween(request.fromMs(), Arrays.stream(timesMs).min().orElseThrow());
-    assertThat(scan.getMaxTimeMs())
-        .isBetween(Arrays.stream(timesMs).max().orElseThrow(), request.toMs() - 1);
-    assertThat(scan.isRollup() && request.rawOnly()).isFalse();
+  private static List<List<Object>> readKeys(
+      Scan scan,
+      ReadBuffers buffers,
+      int startRow,
+      int rowCount,
+      int[] matchingRows,
+      ScanRequest request) {
+    long[] timesMs = new long[rowCount];
+    scan.readTimesMs(buffers, startRow, rowCount, timesMs);
+    var matchingTimesMs =
+        Arrays.stream(matchingRows).mapToLong(row -> timesMs[row]).summaryStatistics();
+    assertThat(scan.getMinTimeMs()).isBetween(request.fromMs(), matchingTimesMs.getMin());
+    assertThat(scan.getMaxTimeMs()).isBetween(matchingTimesMs.getMax(), request.toMs() - 1);
+    assertThat(scan.isRollup() && request.detail() == ScanRequest.Detail.EVENTS).isFalse();
     if (scan.isTimeOrdered()) {
       assertThat(timesMs).isSorted();
     }
@@ -182,7 +208,7 @@ final class StoreModel {
     StoreDictionary dictionary = scan.getDictionary();
     int[] codes = new int[timesMs.length];
     for (Dimension dimension : request.dimensions()) {
-      scan.readTupleCodes(buffers, dimension.getGroup(), 0, codes.length, codes);
+      scan.readTupleCodes(buffers, dimension.getGroup(), startRow, codes.length, codes);
       dictionary.projectCodes(dimension, codes, codes.length, codes);
       for (int row = 0; row < codes.length; row++) {
         keys.get(row)
@@ -204,7 +230,7 @@ final class StoreModel {
     }
   }
 
-  private static ScanRequest createRequest(SplittableRandom random) {
+  static ScanRequest createRequest(SplittableRandom random) {
     long stepMs = List.of(1L, 900_000L, 86_400_000L).get(random.nextInt(3));
     long fromMs =
         RandomEvents.FIRST_TIME_MS + random.nextLong(-1, RandomEvents.SPAN_MS / stepMs) * stepMs;

@@ -5,24 +5,27 @@ import com.caravel.adrollup.store.Measure;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.RollupSet;
 import com.caravel.adrollup.store.Scan;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 
 /**
- * Recounts raw rows against each of their rollups, without any of the store's aggregation code.
+ * Recounts each rollup from the smallest larger one that covers it, or else from raw rows, without
+ * any of the store's aggregation code.
  *
  * <p>A table's checksum is the sum over its rows of hash(cell) times a random linear combination of
  * the measures. It is linear, so raw rows and a correct rollup agree. The coefficients are new in
  * each instance, so a wrong, missing or misplaced cell almost certainly changes it.
  */
 final class RollupVerifier {
-  private static final int BATCH_ROW_COUNT = 1024;
+  private static final int BATCH_ROW_COUNT = Scan.MAX_BATCH_ROW_COUNT;
 
   private final ReadBuffers buffers = new ReadBuffers();
   private final Map<Measure, Long> measureFactors = new EnumMap<>(Measure.class);
@@ -38,32 +41,47 @@ final class RollupVerifier {
         .forEach(dimension -> dimensionFactors.put(dimension, random.nextLong() | 1));
   }
 
+  /**
+   * Returns at least one rollup if any is wrong. Those that a wrong one covers may be listed too.
+   */
   List<RollupSet.Cells> findWrongRollups(RollupSet set) {
-    List<RollupSet.Cells> rollups = set.rollups();
-    if (rollups.isEmpty()) {
-      return rollups;
+    List<RollupSet.Cells> rollups =
+        set.rollups().stream()
+            .sorted(Comparator.comparingLong(RollupSet.Cells::countRows))
+            .toList();
+    Map<List<Scan>, List<RollupSet.Cells>> rollupsBySource = new LinkedHashMap<>();
+    for (int index = 0; index < rollups.size(); index++) {
+      RollupSet.Cells rollup = rollups.get(index);
+      List<Scan> source =
+          rollups.stream()
+              .skip(index + 1L)
+              .filter(larger -> larger.coversRollup(rollup))
+              .findFirst()
+              .map(RollupSet.Cells::scans)
+              .orElse(set.rawScans());
+      rollupsBySource.computeIfAbsent(source, _ -> new ArrayList<>()).add(rollup);
     }
-    long[] expectedChecksums = computeChecksums(set.rawScans(), rollups);
-    return IntStream.range(0, rollups.size())
-        .filter(
-            index ->
-                computeChecksums(List.of(rollups.get(index).scan()), List.of(rollups.get(index)))[0]
-                    != expectedChecksums[index])
-        .mapToObj(rollups::get)
-        .toList();
+    List<RollupSet.Cells> wrongRollups = new ArrayList<>();
+    rollupsBySource.forEach(
+        (source, covered) -> {
+          long[] expectedChecksums = computeChecksums(source, covered);
+          for (int index = 0; index < covered.size(); index++) {
+            RollupSet.Cells rollup = covered.get(index);
+            if (computeChecksums(rollup.scans(), List.of(rollup))[0] != expectedChecksums[index]) {
+              wrongRollups.add(rollup);
+            }
+          }
+        });
+    return wrongRollups;
   }
 
   /** Returns the checksum of scans when grouped as each of groupings. */
   private long[] computeChecksums(List<Scan> scans, List<RollupSet.Cells> groupings) {
     long[] checksums = new long[groupings.size()];
     for (Scan scan : scans) {
-      for (int startRow = 0; startRow < scan.getRowCount(); startRow += BATCH_ROW_COUNT) {
-        addBatch(
-            scan,
-            startRow,
-            Math.min(BATCH_ROW_COUNT, scan.getRowCount() - startRow),
-            groupings,
-            checksums);
+      for (int startRow = 0, rowCount; startRow < scan.getRowCount(); startRow += rowCount) {
+        rowCount = Math.min(scan.countBatchRows(buffers, startRow), scan.getRowCount() - startRow);
+        addBatch(scan, startRow, rowCount, groupings, checksums);
       }
     }
     return checksums;
@@ -73,12 +91,12 @@ final class RollupVerifier {
       Scan scan, int startRow, int rowCount, List<RollupSet.Cells> groupings, long[] checksums) {
     computeWeights(scan, startRow, rowCount);
     Map<Dimension, long[]> termsByDimension = new EnumMap<>(Dimension.class);
-    Map<Long, long[]> cellStartsByWidth = new HashMap<>();
+    Map<List<Long>, long[]> timesByCells = new HashMap<>();
     for (int index = 0; index < checksums.length; index++) {
       RollupSet.Cells grouping = groupings.get(index);
       System.arraycopy(
-          cellStartsByWidth.computeIfAbsent(
-              grouping.cellWidthMs(), widthMs -> readCellStarts(scan, startRow, rowCount, widthMs)),
+          timesByCells.computeIfAbsent(
+              grouping.cellStartsMs(), _ -> readCellStarts(scan, startRow, rowCount, grouping)),
           0,
           values,
           0,
@@ -91,15 +109,30 @@ final class RollupVerifier {
           values[row] += terms[row];
         }
       }
-      checksums[index] += sumWeightedHashes(rowCount);
+      checksums[index] +=
+          sumWeightedHashes(
+              rowCount,
+              grouping.typeCode() < 0 || scan.isRollup()
+                  ? weights
+                  : selectWeights(scan, startRow, rowCount, grouping.typeCode()));
     }
   }
 
-  private long sumWeightedHashes(int rowCount) {
+  /** Returns the weights of the raw rows of typeCode, and 0 for the others. */
+  private long[] selectWeights(Scan scan, int startRow, int rowCount, int typeCode) {
+    scan.readTypeCodes(buffers, startRow, rowCount, codes);
+    long[] selected = new long[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      selected[row] = codes[row] == typeCode ? weights[row] : 0;
+    }
+    return selected;
+  }
+
+  private long sumWeightedHashes(int rowCount, long[] rowWeights) {
     long sum = 0;
     for (int row = 0; row < rowCount; row++) {
       long hash = (values[row] ^ (values[row] >>> 32)) * 0x9e3779b97f4a7c15L;
-      sum += ((hash ^ (hash >>> 29)) | 1) * weights[row];
+      sum += ((hash ^ (hash >>> 29)) | 1) * rowWeights[row];
     }
     return sum;
   }
@@ -115,11 +148,15 @@ final class RollupVerifier {
     }
   }
 
-  private long[] readCellStarts(Scan scan, int startRow, int rowCount, long widthMs) {
+  private long[] readCellStarts(Scan scan, int startRow, int rowCount, RollupSet.Cells grouping) {
     long[] timesMs = new long[rowCount];
     scan.readTimesMs(buffers, startRow, rowCount, timesMs);
-    if (!scan.isRollup()) {
-      Arrays.setAll(timesMs, row -> timesMs[row] - Math.floorMod(timesMs[row], widthMs));
+    if (!grouping.scans().contains(scan)) {
+      long[] startsMs = grouping.cellStartsMs().stream().mapToLong(Long::longValue).toArray();
+      for (int row = 0; row < rowCount; row++) {
+        int position = Arrays.binarySearch(startsMs, timesMs[row]);
+        timesMs[row] = startsMs[Math.max(0, position >= 0 ? position : -position - 2)];
+      }
     }
     return timesMs;
   }

@@ -6,7 +6,6 @@ import com.caravel.adrollup.benchmarks.run.RunCommand;
 import com.caravel.adrollup.benchmarks.scale.ScaleCommand;
 import com.caravel.adrollup.benchmarks.scenario.ScenarioCommand;
 import com.caravel.adrollup.benchmarks.shardday.ShardDayCommand;
-import com.caravel.adrollup.benchmarks.store.ProjectionCommand;
 import com.caravel.adrollup.benchmarks.store.ReplayCommand;
 import com.caravel.adrollup.cli.Main;
 import picocli.CommandLine;
@@ -20,7 +19,6 @@ import picocli.CommandLine.Command;
     scope = CommandLine.ScopeType.INHERIT,
     subcommands = {
       RunCommand.class,
-      ProjectionCommand.class,
       ShardDayCommand.class,
       ReplayCommand.class,
       ScaleCommand.class,

@@ -17,6 +17,7 @@ import java.util.function.Function;
  *
  * @param query its {@code having} and {@code limit} are applied, so the caller removes them unless
  *     {@code scans} hold all events
+ * @param sampleDivisor above 1, only one in this many rows is read
  */
 public record Aggregation(
     ReportQuery query,
@@ -24,12 +25,14 @@ public record Aggregation(
     ScanSet scans,
     Job job,
     Resources resources,
-    int maxParallelism) {
+    int maxParallelism,
+    long sampleDivisor) {
   /** With fewer matching rows, hashing them all is cheaper than the risk of a second pass. */
   private static final double MIN_SUM_PRUNING_SELECTIVITY = 0.15;
 
   Aggregation withSelection(GroupSelection newSelection) {
-    return new Aggregation(query, newSelection, scans, job, resources, maxParallelism);
+    return new Aggregation(
+        query, newSelection, scans, job, resources, maxParallelism, sampleDivisor);
   }
 
   public CompletableFuture<PartialResult> run() {
@@ -58,6 +61,9 @@ public record Aggregation(
   }
 
   private CompletableFuture<?> collectGroups(QueryContext context) {
+    if (sampleDivisor > 1) {
+      return context.collectGroups(context.predicates, null, 1.0 / sampleDivisor);
+    }
     return Math.min(scans.getRowCount(), context.encoder.getKeySpace())
             < resources.tuning.localGroupCount()
         ? context.collectGroups(context.predicates, null, 1)
@@ -74,10 +80,7 @@ public record Aggregation(
     SumPruning sumPruning = new SumPruning(context);
     boolean mayPruneSums = mayPrune && selectivity >= MIN_SUM_PRUNING_SELECTIVITY;
     MetricCondition minimum = mayPruneSums ? sumPruning.findMinimumCondition() : null;
-    KeyPruning keyPruning = new KeyPruning(context);
-    if (mayPrune && minimum == null && keyPruning.isApplicable()) {
-      return keyPruning.collectTopGroups();
-    }
+
     TimePartitioning partitioning = new TimePartitioning(context, selectivity);
     if (partitioning.isApplicable()) {
       return partitioning.collectGroups();

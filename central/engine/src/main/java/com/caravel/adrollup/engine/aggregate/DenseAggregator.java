@@ -49,6 +49,10 @@ final class DenseAggregator implements Aggregator {
     packedSums = new PackedSums[workerCount];
   }
 
+  long getFirstKey() {
+    return firstKey;
+  }
+
   int getWorkerCount() {
     return packedSums.length;
   }

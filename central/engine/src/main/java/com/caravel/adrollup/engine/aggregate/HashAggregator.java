@@ -142,7 +142,8 @@ final class HashAggregator implements Aggregator {
 
     void addBatch(RowBatch batch, long[] keys, int[] scratch) {
       int count = batch.getSelectedCount();
-      if (remainingBypassRowCount > 0 && layout.addsPlainEvents(batch)) {
+      if (remainingBypassRowCount > 0
+          && (layout.addsPlainEvents(batch) || layout.addsTypedRows(batch))) {
         getWriter().writeEvents(batch, keys);
         remainingBypassRowCount -= count;
         checkRunCount();

@@ -1,6 +1,5 @@
 package com.caravel.adrollup.engine.aggregate;
 
-import com.caravel.adrollup.engine.scan.FilterCompiler;
 import com.caravel.adrollup.engine.scan.KeyEncoder;
 import com.caravel.adrollup.engine.scan.KeyPredicates;
 import com.caravel.adrollup.engine.scan.RowPredicate;
@@ -37,7 +36,12 @@ final class QueryContext {
   final Resources resources;
   final SumLayout layout;
   final KeyEncoder encoder;
-  final List<RowPredicate> predicates;
+
+  /** The condition of the scans, which every pass applies. */
+  final List<RowPredicate> conditionPredicates;
+
+  final List<RowPredicate> predicates = new ArrayList<>();
+  final long sampleDivisor;
   final GroupCollector collector;
   final int morselCount;
   final int workerCount;
@@ -51,7 +55,9 @@ final class QueryContext {
     layout = new SumLayout(query, wide);
     encoder =
         new KeyEncoder(query, scans, resources.tuning.maxKeySpace(), resources.maxPassBytes / 3);
-    predicates = new ArrayList<>(FilterCompiler.compileConjuncts(query.filter(), scans));
+    sampleDivisor = aggregation.sampleDivisor();
+    conditionPredicates =
+        scans.getCondition().getConjuncts().stream().map(RowPredicate::compileCondition).toList();
     Metric nonZeroSum = aggregation.selection().nonZeroSum();
     if (nonZeroSum != null) {
       predicates.addFirst(RowPredicate.matchNonZero(nonZeroSum));
@@ -60,8 +66,10 @@ final class QueryContext {
       predicates.add(
           KeyPredicates.matchHashes(encoder.getFields(), aggregation.selection(), scans));
     }
-    morselCount = countMorsels(scans);
-    workerCount = Math.min(morselCount, aggregation.maxParallelism());
+    morselCount =
+        Math.toIntExact(Math.ceilDiv(scans.getWorkUnits(), resources.tuning.morselUnits()));
+    workerCount =
+        (int) Math.min(Math.ceilDiv(morselCount, sampleDivisor), aggregation.maxParallelism());
     cellCount =
         Integer.highestOneBit(
             Math.clamp(scans.getRowCount() / ROWS_PER_CELL, MIN_CELL_COUNT, MAX_CELL_COUNT));
@@ -69,16 +77,13 @@ final class QueryContext {
         new GroupCollector(query, aggregation.selection(), layout, encoder, workerCount, memory);
   }
 
-  int countMorsels(ScanSet rows) {
-    return Math.toIntExact(Math.ceilDiv(rows.getWorkUnits(), resources.tuning.morselUnits()));
-  }
-
   /** Returns the share of a sample's rows that match {@code rowPredicates}. */
   CompletableFuture<Double> estimateSelectivity(List<RowPredicate> rowPredicates) {
-    if (rowPredicates.isEmpty()) {
+    if (rowPredicates.isEmpty() && conditionPredicates.isEmpty()) {
       return CompletableFuture.completedFuture(1.0);
     }
-    ScanPass sample = new ScanPass(this, rowPredicates).sampleRows(SAMPLE_DIVISOR);
+    ScanPass sample =
+        new ScanPass(this, rowPredicates).sampleRows(Math.max(SAMPLE_DIVISOR, morselCount));
     return sample.run().thenApply(_ -> sample.getSelectivity());
   }
 

@@ -52,6 +52,10 @@ public final class Resources {
     return quota.openAccount();
   }
 
+  public Tuning getTuning() {
+    return tuning;
+  }
+
   public DictionaryCache getDictionaries() {
     return dictionaries;
   }

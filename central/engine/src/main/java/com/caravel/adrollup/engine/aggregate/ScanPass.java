@@ -6,6 +6,7 @@ import com.caravel.adrollup.engine.scan.RowPredicate;
 import com.caravel.adrollup.engine.scan.ScanSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,13 +26,25 @@ final class ScanPass {
     }
   }
 
+  /** Clustered rows resemble their neighbors, so a sample needs many short intervals. */
+  private static final int INTERVALS_PER_MORSEL = 256;
+
   private final QueryContext context;
   private final ScanSet scans;
-  private final int morselCount;
-  private final List<RowPredicate> predicates;
+  private int taskCount;
+
+  /** The predicates for rows that the store has accepted, has tested, and has not tested. */
+  private final List<RowPredicate> acceptedPredicates;
+
+  private final List<RowPredicate> testedPredicates;
+  private final List<RowPredicate> untestedPredicates;
   private final @Nullable Worker[] workers;
-  private int sampleDivisor = 1;
-  private boolean hasOneTimeKey;
+
+  /** A task reads intervalCount intervals of intervalUnits each, which start strideUnits apart. */
+  private long intervalUnits;
+
+  private long strideUnits;
+  private int intervalCount = 1;
   private int cellCount;
   private @Nullable CellBounds bounds;
   private @Nullable Cells cells;
@@ -46,23 +59,34 @@ final class ScanPass {
   private ScanPass(
       QueryContext context, List<RowPredicate> predicates, ScanSet scans, int workerCount) {
     this.context = context;
-    this.predicates = predicates;
+    acceptedPredicates = predicates;
+    testedPredicates =
+        Stream.concat(Stream.<RowPredicate>of(RowBatch::readStoreMatches), predicates.stream())
+            .toList();
+    untestedPredicates =
+        Stream.concat(context.conditionPredicates.stream(), predicates.stream()).toList();
     this.scans = scans;
-    morselCount = context.countMorsels(scans);
     workers = new Worker[workerCount];
+    var _ = sampleRows(1);
   }
 
-  /** Creates a pass over {@code scans} of one time key, which {@code target} gets keys without. */
-  static ScanPass ofTimeKey(
+  /**
+   * Creates a pass over {@code scans}, which are those of the time keys that {@code target} holds.
+   */
+  static ScanPass ofTimeWindow(
       QueryContext context, ScanSet scans, int workerCount, DenseAggregator target) {
-    ScanPass pass = new ScanPass(context, context.predicates, scans, workerCount);
-    pass.hasOneTimeKey = true;
-    return pass.aggregateCells(null, target);
+    return new ScanPass(context, context.predicates, scans, workerCount)
+        .aggregateCells(null, target);
   }
 
-  /** Reads only one in {@code divisor} rows, in evenly spaced intervals. */
+  /** Reads only one in {@code divisor} of the aggregation's rows, in evenly spaced intervals. */
   ScanPass sampleRows(int divisor) {
-    sampleDivisor = divisor;
+    long totalDivisor = divisor * context.sampleDivisor;
+    long morselUnits = context.resources.tuning.morselUnits();
+    intervalUnits = Math.ceilDiv(morselUnits, totalDivisor == 1 ? 1 : INTERVALS_PER_MORSEL);
+    strideUnits = intervalUnits * totalDivisor;
+    intervalCount = totalDivisor == 1 ? 1 : INTERVALS_PER_MORSEL / 4;
+    taskCount = Math.toIntExact(Math.ceilDiv(scans.getWorkUnits(), strideUnits * intervalCount));
     return this;
   }
 
@@ -98,7 +122,7 @@ final class ScanPass {
 
   /** Returns the share of the rows that the pass has read. */
   synchronized double getProgress() {
-    return Math.max(1.0, finishedMorselCount) / morselCount;
+    return Math.max(1.0, finishedMorselCount) / taskCount;
   }
 
   /** Returns the share of the rows read that matched the predicates. No task may be running. */
@@ -117,9 +141,7 @@ final class ScanPass {
   private CompletableFuture<?> runStages() {
     int parallelism =
         aggregator instanceof DenseAggregator dense ? dense.getWorkerCount() : workers.length;
-    CompletableFuture<?> stages =
-        preparePredicates()
-            .thenCompose(_ -> context.job.runStage(morselCount, parallelism, this::scanMorsel));
+    CompletableFuture<?> stages = context.job.runStage(taskCount, parallelism, this::scanMorsel);
     CellBounds usedBounds = bounds;
     if (usedBounds != null) {
       stages =
@@ -136,32 +158,16 @@ final class ScanPass {
         .whenComplete((_, _) -> usedAggregator.releaseMemory());
   }
 
-  private CompletableFuture<?> preparePredicates() {
-    if (predicates.isEmpty() || workers.length == 1 || hasOneTimeKey) {
-      return CompletableFuture.completedFuture(this);
-    }
-    return context.job.runStage(
-        workers.length,
-        workers.length,
-        (_, partIndex) ->
-            predicates.forEach(
-                predicate ->
-                    predicate.prepareTables(scans.getRowCount(), partIndex, workers.length)));
-  }
-
   private void scanMorsel(int workerIndex, int morselIndex) {
     Worker worker = workers[workerIndex];
     if (worker == null) {
       worker = new Worker(workerIndex);
       workers[workerIndex] = worker;
     }
-    long morselUnits = context.resources.tuning.morselUnits();
-    long startUnit = morselIndex * morselUnits;
-    scans.forEachBatch(
-        startUnit,
-        startUnit + Math.ceilDiv(morselUnits, sampleDivisor),
-        worker.batch,
-        worker::processBatch);
+    for (int interval = 0; interval < intervalCount; interval++) {
+      long startUnit = ((long) morselIndex * intervalCount + interval) * strideUnits;
+      scans.forEachBatch(startUnit, startUnit + intervalUnits, worker.batch, worker::processBatch);
+    }
     finishMorsel(worker.batch.takeMagnitudeBound());
   }
 
@@ -183,11 +189,18 @@ final class ScanPass {
     private final int[] scratch = new int[batch.getCapacity()];
     private final int[] matches = new int[batch.getCapacity()];
 
+    private List<RowPredicate> predicates = List.of();
+
     Worker(int workerIndex) {
       this.workerIndex = workerIndex;
     }
 
     void processBatch() {
+      predicates =
+          !batch.isClustered()
+              ? untestedPredicates
+              : batch.hasStoreMatches() ? testedPredicates : acceptedPredicates;
+
       if (aggregator instanceof DenseAggregator dense
           && cellCount == 0
           && !context.encoder.isWide()) {
@@ -226,7 +239,7 @@ final class ScanPass {
         }
       }
       if (batch.getSelectedCount() > 0) {
-        context.encoder.encodeSmallKeys(batch, hasOneTimeKey, scratch, smallKeys);
+        context.encoder.encodeSmallKeys(batch, dense.getFirstKey(), scratch, smallKeys);
         dense.addRows(workerIndex, batch, smallKeys, isMasked ? matches : null);
       }
     }

@@ -2,10 +2,14 @@ package com.caravel.adrollup.engine.aggregate;
 
 import com.caravel.adrollup.engine.scan.RowBatch;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /** One worker's buffer of the records that {@link SpillRun} defines. Not thread-safe. */
 final class SpillWriter {
   private static final long MAX_VALUE = Long.MAX_VALUE >> SpillRun.TAG_BITS;
+
+  private static final long[] ONES =
+      LongStream.range(0, RowBatch.MAX_CAPACITY).map(_ -> 1).toArray();
 
   /** Receives full buffers. */
   @FunctionalInterface
@@ -35,14 +39,18 @@ final class SpillWriter {
     List.of(keys, increments, scratch).forEach(pool::releaseArray);
   }
 
-  /** Writes a batch for which {@link SumLayout#addsPlainEvents} holds. */
+  /**
+   * Writes a batch for which {@link SumLayout#addsPlainEvents} or {@link SumLayout#addsTypedRows}
+   * holds.
+   */
   void writeEvents(RowBatch batch, long[] batchKeys) {
     int count = batch.getSelectedCount();
     int[] types = batch.readTypeCodes();
     long[] amounts = layout.readAmount(batch, 0);
-    if (!tryAppendEvents(batchKeys, types, amounts, count)) {
+    long[] counts = batch.isClustered() ? batch.readMeasure(types[0]) : ONES;
+    if (!tryAppendEvents(batchKeys, types, counts, amounts, count)) {
       for (int row = 0; row < count; row++) {
-        writeCountAndAmount(batchKeys[row], types[row], 1, amounts[row]);
+        writeCountAndAmount(batchKeys[row], types[row], counts[row], amounts[row]);
       }
     }
     long[] secondAmounts = layout.readAmount(batch, 1);
@@ -54,7 +62,8 @@ final class SpillWriter {
   }
 
   /** Appends one record per row without branches, unless the buffer or a record is too small. */
-  private boolean tryAppendEvents(long[] batchKeys, int[] types, long[] amounts, int count) {
+  private boolean tryAppendEvents(
+      long[] batchKeys, int[] types, long[] counts, long[] amounts, int count) {
     if (size + count > keys.length) {
       return false;
     }
@@ -62,7 +71,8 @@ final class SpillWriter {
     for (int row = 0; row < count; row++) {
       long shiftedAmount = amounts[row] << SpillRun.AMOUNT_SHIFT;
       lostBits |= (shiftedAmount >> SpillRun.AMOUNT_SHIFT) ^ amounts[row];
-      batchIncrements[row] = shiftedAmount | (1 << SpillRun.TAG_BITS) | types[row];
+      lostBits |= counts[row] & ~SpillRun.MAX_COUNT;
+      batchIncrements[row] = shiftedAmount | (counts[row] << SpillRun.TAG_BITS) | types[row];
     }
     if (lostBits != 0) {
       return false;

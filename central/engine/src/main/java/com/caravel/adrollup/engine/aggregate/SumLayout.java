@@ -89,6 +89,14 @@ final class SumLayout {
     return !wide && !batch.getScan().isRollup() && !batch.getScan().isRetraction();
   }
 
+  /**
+   * Returns true if each row of {@code batch} adds events of the scan's one type, and whole
+   * amounts.
+   */
+  boolean addsTypedRows(RowBatch batch) {
+    return !wide && batch.isClustered() && !batch.getScan().isRetraction();
+  }
+
   /** Returns the first row in [startRow, count) whose value is not 0, or else {@code count}. */
   static int findNonZero(long[] values, int startRow, int count) {
     int distance = Arrays.mismatch(values, startRow, count, ZEROS, startRow, count);
@@ -114,8 +122,14 @@ final class SumLayout {
     for (int row = 0; row < count; row++) {
       offsets[row] *= stride;
     }
-    if (addsPlainEvents(batch)) {
-      addEvents(sums, offsets, batch.readTypeCodes(), readAmount(batch, 0), count);
+    if (addsPlainEvents(batch) || addsTypedRows(batch)) {
+      if (batch.isClustered()) {
+        int typeCode = batch.getScan().getTypeCode();
+        addTypedRows(
+            sums, offsets, typeCode, batch.readMeasure(typeCode), readAmount(batch, 0), count);
+      } else {
+        addEvents(sums, offsets, batch.readTypeCodes(), readAmount(batch, 0), count);
+      }
       if (getAmountCount() > 1) {
         addSparseColumn(sums, offsets, FIRST_AMOUNT_COLUMN + 1, readAmount(batch, 1), count);
       }
@@ -195,6 +209,15 @@ final class SumLayout {
     for (int row = 0; row < count; row++) {
       int offset = offsets[row];
       sums[offset + types[row]]++;
+      sums[offset + FIRST_AMOUNT_COLUMN] += amounts[row];
+    }
+  }
+
+  private static void addTypedRows(
+      long[] sums, int[] offsets, int typeCode, long[] counts, long[] amounts, int count) {
+    for (int row = 0; row < count; row++) {
+      int offset = offsets[row];
+      sums[offset + typeCode] += counts[row];
       sums[offset + FIRST_AMOUNT_COLUMN] += amounts[row];
     }
   }

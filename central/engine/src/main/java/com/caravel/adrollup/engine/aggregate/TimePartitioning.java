@@ -13,8 +13,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 
 /**
- * Aggregates the rows of each time key on their own. One day's publishers fit in an array whose
- * frequent keys stay in the CPU cache, whereas a month's need a hash table.
+ * Aggregates the rows of each window of time keys on their own. One day's publishers fit in an
+ * array whose frequent keys stay in the CPU cache, whereas a month's need a hash table.
  */
 final class TimePartitioning {
   /** Clearing and reading this many array elements costs as much as hashing one row. */
@@ -24,14 +24,21 @@ final class TimePartitioning {
   private static final int MAX_PASSES_PER_MORSEL = 8;
 
   private final QueryContext context;
+  private final int windowCodeCount;
+
+  /** The keys of one window. */
   private final long keyCount;
+
   private final double selectivity;
   private final Queue<Map.Entry<Integer, ScanSet>> pendingScans = new ConcurrentLinkedQueue<>();
 
   TimePartitioning(QueryContext context, double selectivity) {
     this.selectivity = selectivity;
     this.context = context;
-    keyCount = context.encoder.getKeysPerTimeCode();
+    long keysPerTimeCode = context.encoder.getKeysPerTimeCode();
+    windowCodeCount =
+        (int) Math.max(1, context.resources.tuning.localGroupCount() / keysPerTimeCode);
+    keyCount = windowCodeCount * keysPerTimeCode;
   }
 
   boolean isApplicable() {
@@ -55,12 +62,13 @@ final class TimePartitioning {
             (_, morsel) ->
                 partsByMorsel.set(
                     morsel,
-                    context.scans.splitByTimeKey(morsel * morselUnits, (morsel + 1) * morselUnits)))
+                    context.scans.splitByTimeWindow(
+                        morsel * morselUnits, (morsel + 1) * morselUnits, windowCodeCount)))
         .thenCompose(
             _ -> {
               context
                   .scans
-                  .groupByTimeCode(partsByMorsel.stream().flatMap(List::stream))
+                  .groupByTimeWindow(partsByMorsel.stream().flatMap(List::stream), windowCodeCount)
                   .entrySet()
                   .stream()
                   .sorted(Comparator.comparingLong(entry -> -entry.getValue().getWorkUnits()))
@@ -87,10 +95,10 @@ final class TimePartitioning {
         new DenseAggregator(
             context.layout,
             context.resources.arrays,
-            entry.getKey() * keyCount,
+            entry.getKey() * context.encoder.getKeysPerTimeCode(),
             (int) keyCount,
             workerCount);
-    return ScanPass.ofTimeKey(context, scans, workerCount, aggregator)
+    return ScanPass.ofTimeWindow(context, scans, workerCount, aggregator)
         .run()
         .thenCompose(_ -> runPendingPasses());
   }

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
  *
  * <pre>
  * result   = magic:i32 version:i8 rowCount:i32 omittedGroups:i64 rawRows:i64 rollupRows:i64
+ *            readBytes:i64
  *            keyCount:i8 key* sumCount:i8 sum* crc32c:i32
  * key      = 0:i8 longs | 1:i8 code:i32[rowCount] valueCount:i32 (length:i16 utf8)*
  * sum      = metric:i8 longs (0:i8 | 1:i8 longs)     the optional part holds the carries
@@ -28,10 +29,11 @@ import java.util.stream.Stream;
  */
 public final class PartialResultCodec {
   private static final int MAGIC = 0x52504441; // "ADPR"
-  private static final byte VERSION = 1;
+  private static final byte VERSION = 2;
   private static final List<Metric> SUMS =
       Stream.concat(Metric.SUMS.stream(), Stream.of(Metric.EVENTS)).toList();
-  private static final int FIXED_BYTES = 39;
+
+  private static final int FIXED_BYTES = 47;
   private static final int COLUMN_HEADER_BYTES = 8;
   private static final byte LONG_KEY = 0;
   private static final byte TEXT_KEY = 1;
@@ -54,7 +56,10 @@ public final class PartialResultCodec {
         .put(VERSION)
         .putInt(result.getRowCount())
         .putLong(result.getOmittedGroupCount());
-    target.putLong(result.getStats().rawRowCount()).putLong(result.getStats().rollupRowCount());
+    target
+        .putLong(result.getStats().rawRowCount())
+        .putLong(result.getStats().rollupRowCount())
+        .putLong(result.getStats().byteCount());
     target.put((byte) result.keys.size());
     result.keys.forEach(key -> writeKey(key, target));
     target.put((byte) result.sums.size());
@@ -103,7 +108,7 @@ public final class PartialResultCodec {
   private static PartialResult readColumns(ByteBuffer source) {
     int rowCount = Objects.checkIndex(source.getInt(), Integer.MAX_VALUE);
     long omittedGroupCount = source.getLong();
-    ScanStats stats = new ScanStats(source.getLong(), source.getLong());
+    ScanStats stats = new ScanStats(source.getLong(), source.getLong(), source.getLong());
     List<KeyColumn> keys = new ArrayList<>();
     for (int remaining = source.get(); remaining > 0; remaining--) {
       keys.add(

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.engine.result;
 
+import com.caravel.adrollup.model.DigitSorter;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.GroupKey;

@@ -1,6 +1,8 @@
 package com.caravel.adrollup.engine.result;
 
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 
@@ -43,6 +45,10 @@ public final class TextColumn implements KeyColumn {
 
   byte[] getValue(int row) {
     return values[codes[row]];
+  }
+
+  public List<String> listDistinctValues() {
+    return Arrays.stream(values).map(value -> new String(value, StandardCharsets.UTF_8)).toList();
   }
 
   long countValueBytes() {

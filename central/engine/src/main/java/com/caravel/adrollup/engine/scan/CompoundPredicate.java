@@ -22,9 +22,4 @@ record CompoundPredicate(List<RowPredicate> operands, int minCount) implements R
     }
     batch.releaseScratch(operandMatches);
   }
-
-  @Override
-  public void prepareTables(long rowCount, int partIndex, int partCount) {
-    operands.forEach(operand -> operand.prepareTables(rowCount, partIndex, partCount));
-  }
 }

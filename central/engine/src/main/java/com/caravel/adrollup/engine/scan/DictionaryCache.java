@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -104,7 +105,10 @@ public final class DictionaryCache {
       int[] codes = new int[tuples.length];
       source.projectCodes(dimension, tuples, tuples.length, codes);
       boolean staysIdentity = isIdentity && Arrays.equals(tuples, codes);
-      int textCapacity = dimension.isNumeric() ? 0 : source.getValueCount(dimension) * 5 / 4;
+      int textCapacity =
+          dimension.isNumeric()
+              ? 0
+              : Math.min(newTupleCount, source.getValueCount(dimension)) * 5 / 4;
       Tables extended =
           newTupleCount <= valueCodesByTuple.length
               ? new Tables(
@@ -141,14 +145,28 @@ public final class DictionaryCache {
       tupleCounts = DimensionGroup.ALL.stream().mapToInt(source::getTupleCount).toArray();
     }
 
+    /** Returns a function that compares the string of a value code with {@code reference}. */
+    IntUnaryOperator createComparator(Dimension dimension, byte[] reference) {
+      long referencePrefix = computePrefix(reference);
+      return code -> {
+        int comparison = Long.compareUnsigned(getPrefix(dimension, code), referencePrefix);
+        return comparison != 0
+            ? comparison
+            : Arrays.compareUnsigned(getUtf8(dimension, code), reference);
+      };
+    }
+
     /** Returns a number whose unsigned order is that of the strings, where two numbers differ. */
-    long getPrefix(Dimension dimension, int valueCode) {
+    private static long computePrefix(byte[] value) {
+      return ByteBuffer.wrap(Arrays.copyOf(value, Long.BYTES)).getLong() | 1;
+    }
+
+    private long getPrefix(Dimension dimension, int valueCode) {
       AtomicLongArray prefixes = getTables(dimension).prefixesByValue;
       boolean isCached = valueCode < prefixes.length();
       long prefix = isCached ? prefixes.getOpaque(valueCode) : 0;
       if (prefix == 0) {
-        prefix =
-            ByteBuffer.wrap(Arrays.copyOf(getUtf8(dimension, valueCode), Long.BYTES)).getLong() | 1;
+        prefix = computePrefix(getUtf8(dimension, valueCode));
         if (isCached) {
           prefixes.setOpaque(valueCode, prefix);
         }

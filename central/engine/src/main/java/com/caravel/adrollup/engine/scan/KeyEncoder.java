@@ -69,7 +69,7 @@ public final class KeyEncoder {
       int codeCount = components.get(index).codeCount();
       if (keySpace > maxKeySpace / codeCount) {
         prefixTables[index] = new LongIndex();
-        keySpace = Math.min(scans.getRowCount(), MAX_PREFIX_COUNT);
+        keySpace = Math.min(scans.getMaxRowCount(), MAX_PREFIX_COUNT);
       }
       keySpace *= codeCount;
     }
@@ -77,7 +77,7 @@ public final class KeyEncoder {
     maxPrefixCountPerPass =
         Math.clamp(
             Math.min(
-                scans.getRowCount(),
+                scans.getMaxRowCount(),
                 maxTableBytes / BYTES_PER_PREFIX / Math.max(1, prefixTableCount)),
             MIN_PREFIX_COUNT,
             MAX_PREFIX_COUNT / 2);
@@ -208,20 +208,25 @@ public final class KeyEncoder {
   }
 
   /**
-   * Like {@link #encodeKeys}, for keys below 2^31 that are not {@link #isWide}. With {@code
-   * omitsTime} the time code counts as 0.
+   * Like {@link #encodeKeys}, less {@code firstKey}, for keys that are not {@link #isWide} and
+   * exceed it by less than 2^31.
    */
-  public void encodeSmallKeys(RowBatch batch, boolean omitsTime, int[] scratch, int[] keys) {
+  public void encodeSmallKeys(RowBatch batch, long firstKey, int[] scratch, int[] keys) {
     int count = batch.getSelectedCount();
-    int firstIndex = omitsTime ? 1 : 0;
-    if (firstIndex == components.size()) {
+    if (components.isEmpty()) {
       Arrays.fill(keys, 0, count, 0);
     } else {
-      System.arraycopy(components.get(firstIndex).readCodes(batch, scratch), 0, keys, 0, count);
+      System.arraycopy(components.getFirst().readCodes(batch, scratch), 0, keys, 0, count);
     }
-    for (int index = firstIndex + 1; index < components.size(); index++) {
+    for (int index = 1; index < components.size(); index++) {
       KeyComponent component = components.get(index);
       appendSmallDigits(keys, component.codeCount(), component.readCodes(batch, scratch), count);
+    }
+    if (firstKey != 0) {
+      // The digits may have overflowed, but the difference is right modulo 2^32.
+      for (int row = 0; row < count; row++) {
+        keys[row] -= (int) firstKey;
+      }
     }
   }
 

@@ -169,19 +169,11 @@ public sealed interface KeyField {
     @Override
     public IntUnaryOperator createComparator(int referenceCode) {
       byte[] reference = dictionary.getUtf8(dimension, referenceCode);
-      IntUnaryOperator byValue =
-          code ->
-              code == referenceCode
-                  ? 0
-                  : Arrays.compareUnsigned(dictionary.getUtf8(dimension, code), reference);
-      if (!(dictionary instanceof DictionaryCache.View view)) {
-        return byValue;
-      }
-      long referencePrefix = view.getPrefix(dimension, referenceCode);
-      return code -> {
-        int comparison = Long.compareUnsigned(view.getPrefix(dimension, code), referencePrefix);
-        return comparison != 0 ? comparison : byValue.applyAsInt(code);
-      };
+      IntUnaryOperator comparator =
+          dictionary instanceof DictionaryCache.View view
+              ? view.createComparator(dimension, reference)
+              : code -> Arrays.compareUnsigned(dictionary.getUtf8(dimension, code), reference);
+      return code -> code == referenceCode ? 0 : comparator.applyAsInt(code);
     }
 
     @Override

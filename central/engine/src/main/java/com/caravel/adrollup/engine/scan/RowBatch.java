@@ -5,12 +5,14 @@ import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.store.Measure;
 import com.caravel.adrollup.store.ReadBuffers;
+import com.caravel.adrollup.store.RowCondition;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.StoreDictionary;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * an array that the caller must not modify and that is valid until the same column is read again.
  */
 public final class RowBatch {
-  public static final int MAX_CAPACITY = 1024;
+  public static final int MAX_CAPACITY = Scan.MAX_BATCH_ROW_COUNT;
 
   private static final int TYPE_COLUMN = DimensionGroup.COUNT;
   private static final int FIRST_MEASURE_COLUMN = TYPE_COLUMN + 1;
@@ -43,7 +45,18 @@ public final class RowBatch {
   private final int[] selection;
   private final List<int[]> idleScratchArrays = new ArrayList<>();
 
+  private final int[] storeMatches;
+
+  /** For each group, the tuples that its decoded codes are indexes of, if they are not tuples. */
+  private final int[] @Nullable [] tuplesByIndex = new int[DimensionGroup.COUNT][];
+
   private @Nullable Scan scan;
+  private boolean isClustered;
+  private boolean hasStoreMatches;
+
+  /** The time code of each cell of a clustered scan, once needed. */
+  private int @Nullable [] timeCodesByCell;
+
   private int endRow;
 
   /** The time code of all rows from this batch to {@link #commonTimeEndRow}. */
@@ -60,15 +73,18 @@ public final class RowBatch {
   public RowBatch(ScanSet scans) {
     dictionary = scans.getDictionary();
     timeIndex = scans.getTimeIndex();
-    capacity = (int) Math.min(MAX_CAPACITY, scans.getRowCount());
+    capacity = (int) Math.min(MAX_CAPACITY, scans.getMaxRowCount());
     derivedCodes = new int[capacity];
     selection = new int[capacity];
+    storeMatches = new int[capacity];
   }
 
   /** Announces batches of {@code newScan} that ascend up to {@code newEndRow}. */
   void startScan(Scan newScan, int newEndRow) {
     scan = newScan;
     endRow = newEndRow;
+    isClustered = newScan.isClustered();
+    timeCodesByCell = null;
     commonTimeEndRow = 0;
   }
 
@@ -77,6 +93,47 @@ public final class RowBatch {
     rowCount = newRowCount;
     selectedCount = newRowCount;
     decodedColumnMask = 0;
+    hasStoreMatches = isClustered && getScan().matchRows(buffers, startRow, rowCount, storeMatches);
+  }
+
+  /**
+   * Returns whether the store has applied the scans' condition, and all rows have one event type.
+   */
+  public boolean isClustered() {
+    return isClustered;
+  }
+
+  /** Returns whether {@link #readStoreMatches} must be applied, before any other predicate. */
+  public boolean hasStoreMatches() {
+    return hasStoreMatches;
+  }
+
+  /** Implements {@link RowPredicate} for the rows that the store accepts. */
+  public void readStoreMatches(int[] matches) {
+    System.arraycopy(storeMatches, 0, matches, 0, rowCount);
+  }
+
+  void matchValues(RowCondition.Values condition, int[] matches) {
+    condition
+        .tupleSets()
+        .apply(getScan().getDictionary())
+        .matchTuples(
+            readStoredTupleCodes(condition.dimension().getGroup()), selectedCount, matches);
+    if (condition.negated()) {
+      for (int row = 0; row < selectedCount; row++) {
+        matches[row] ^= 1;
+      }
+    }
+  }
+
+  void matchTimes(LongPredicate predicate, int[] matches) {
+    int[] codes = readTimeCodes();
+    for (int row = 0; row < selectedCount; row++) {
+      matches[row] =
+          row > 0 && codes[row] == codes[row - 1]
+              ? matches[row - 1]
+              : predicate.test(timeIndex.getSomeTimeMs(codes[row])) ? 1 : 0;
+    }
   }
 
   public int getCapacity() {
@@ -123,20 +180,37 @@ public final class RowBatch {
   }
 
   int[] readTupleCodes(DimensionGroup group) {
-    int column = group.getIndex();
-    if (markDecoded(column)) {
-      getScan().readTupleCodes(buffers, group, startRow, rowCount, getBuffer(decodedCodes, column));
-      if (dictionary instanceof CombinedDictionary combined) {
-        int offset = combined.getTupleOffset(getScan().getDictionary(), group);
-        for (int row = 0; row < rowCount; row++) {
-          decodedCodes[column][row] += offset;
-        }
-      }
+    int[] codes = readStoredTupleCodes(group);
+    if (!(dictionary instanceof CombinedDictionary combined)) {
+      return codes;
     }
-    return selectCodes(column);
+    int offset = combined.getTupleOffset(getScan().getDictionary(), group);
+    int[] target = getBuffer(selectedCodes, group.getIndex());
+    for (int row = 0; row < selectedCount; row++) {
+      target[row] = codes[row] + offset;
+    }
+    return target;
   }
 
-  /** Reads the event types of raw rows. */
+  /** Reads tuple codes of the scan's own dictionary. */
+  private int[] readStoredTupleCodes(DimensionGroup group) {
+    int column = group.getIndex();
+    if (markDecoded(column)) {
+      tuplesByIndex[column] =
+          getScan()
+              .readTupleIndexes(
+                  buffers, group, startRow, rowCount, getBuffer(decodedCodes, column));
+    }
+    int[] tuples = tuplesByIndex[column];
+    if (tuples == null) {
+      return selectCodes(column);
+    }
+    Kernels.gatherInts(
+        tuples, selectCodes(column), selectedCount, getBuffer(selectedCodes, column));
+    return selectedCodes[column];
+  }
+
+  /** Reads the event types of raw or clustered rows. */
   public int[] readTypeCodes() {
     if (markDecoded(TYPE_COLUMN)) {
       getScan().readTypeCodes(buffers, startRow, rowCount, getBuffer(decodedCodes, TYPE_COLUMN));
@@ -165,6 +239,17 @@ public final class RowBatch {
     int code = findCommonTimeCode();
     if (code >= 0) {
       return repeatCode(code);
+    }
+    if (isClustered) {
+      if (timeCodesByCell == null) {
+        timeCodesByCell = timeIndex.encodeCells(getScan());
+      }
+      getScan().readTimeCells(buffers, startRow, rowCount, derivedCodes);
+      if (selectedCount < rowCount) {
+        Kernels.gatherInts(derivedCodes, selection, selectedCount, derivedCodes);
+      }
+      Kernels.gatherInts(timeCodesByCell, derivedCodes, selectedCount, derivedCodes);
+      return derivedCodes;
     }
     long[] timesMs = getBuffer(decodedMeasures, MEASURES.size());
     getScan().readTimesMs(buffers, startRow, rowCount, timesMs);
@@ -204,7 +289,7 @@ public final class RowBatch {
     commonTimeCode = timeIndex.findCommonCode(firstTimeMs, source.readTimeMs(buffers, lastRow));
     if (commonTimeCode >= 0) {
       commonTimeEndRow =
-          source.findRow(buffers, lastRow, endRow, timeIndex.findBucketEndMs(firstTimeMs));
+          source.findRow(buffers, lastRow, endRow, timeIndex.findWindowEndMs(firstTimeMs, 1));
     }
     return commonTimeCode;
   }

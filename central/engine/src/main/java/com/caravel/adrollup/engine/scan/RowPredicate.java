@@ -1,6 +1,7 @@
 package com.caravel.adrollup.engine.scan;
 
 import com.caravel.adrollup.model.query.Metric;
+import com.caravel.adrollup.store.RowCondition;
 import java.util.List;
 
 /** A condition on rows, evaluated a batch at a time. Thread-safe. */
@@ -11,11 +12,26 @@ public interface RowPredicate {
    */
   void evaluateRows(RowBatch batch, int[] matches);
 
-  /**
-   * Fills one part of the tables that a scan of {@code rowCount} rows would mostly fill on first
-   * use. That is slow, because each write evicts a line from the other threads' caches.
-   */
-  default void prepareTables(long rowCount, int partIndex, int partCount) {}
+  /** Returns {@code condition} for rows that the store has not tested. */
+  static RowPredicate compileCondition(RowCondition condition) {
+    return switch (condition) {
+      case RowCondition.Junction junction -> {
+        List<RowPredicate> operands =
+            junction.operands().stream().map(RowPredicate::compileCondition).toList();
+        yield requireMatches(operands, junction.requiresAll() ? operands.size() : 1);
+      }
+      case RowCondition.Values values -> (batch, matches) -> batch.matchValues(values, matches);
+      case RowCondition.Times times ->
+          (batch, matches) -> batch.matchTimes(times.predicate(), matches);
+      case RowCondition.Types types ->
+          (batch, matches) -> {
+            int[] typeCodes = batch.readTypeCodes();
+            for (int row = 0; row < batch.getSelectedCount(); row++) {
+              matches[row] = (types.typeMask() >>> typeCodes[row]) & 1;
+            }
+          };
+    };
+  }
 
   static RowPredicate matchNonZero(Metric sum) {
     int sumIndex = Metric.SUMS.indexOf(sum);
@@ -26,14 +42,6 @@ public interface RowPredicate {
         matches[row] = (int) ((values[row] | -values[row]) >>> (Long.SIZE - 1));
       }
     };
-  }
-
-  static RowPredicate allOf(List<RowPredicate> operands) {
-    return requireMatches(operands, operands.size());
-  }
-
-  static RowPredicate anyOf(List<RowPredicate> operands) {
-    return requireMatches(operands, 1);
   }
 
   private static RowPredicate requireMatches(List<RowPredicate> operands, int minCount) {

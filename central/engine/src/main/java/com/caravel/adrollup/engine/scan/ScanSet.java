@@ -3,6 +3,7 @@ package com.caravel.adrollup.engine.scan;
 import com.caravel.adrollup.engine.result.ScanStats;
 import com.caravel.adrollup.engine.schedule.MemoryQuota;
 import com.caravel.adrollup.store.ReadBuffers;
+import com.caravel.adrollup.store.RowCondition;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.StoreDictionary;
 import java.util.ArrayList;
@@ -15,17 +16,20 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * The scans of a query, laid end to end on an axis of work units. A row is one unit, and each scan
- * adds a fixed overhead, so equal intervals (morsels) take similar time. Immutable.
+ * The scans of a query, laid end to end on an axis of work units. A row that is expected to be read
+ * is one unit, and each scan adds a fixed overhead, so equal intervals (morsels) take similar time.
+ * Immutable.
  */
 public final class ScanSet {
   private static final int SCAN_OVERHEAD_UNITS = 512;
 
   private final StoreDictionary dictionary;
   private final List<Scan> scans;
+  private final RowCondition condition;
   private final TimeIndex timeIndex;
   private final long[] startUnits;
-  private final long rollupRowCount;
+  private final ScanStats stats;
+  private final long maxRowCount;
   private final MemoryQuota.Account memory;
 
   @FunctionalInterface
@@ -33,34 +37,48 @@ public final class ScanSet {
     void acceptRange(Scan scan, int startRow, int endRow);
   }
 
+  /**
+   * Creates the set of the rows of {@code scans} that meet the {@code condition} of their request.
+   */
   public ScanSet(
       List<Scan> scans,
+      RowCondition condition,
       TimeIndex timeIndex,
       DictionaryCache dictionaries,
       MemoryQuota.Account memory) {
-    this(scans, timeIndex, combineDictionaries(scans, dictionaries, memory), memory);
+    this(scans, condition, timeIndex, combineDictionaries(scans, dictionaries, memory), memory);
   }
 
   private ScanSet(
       List<Scan> scans,
+      RowCondition condition,
       TimeIndex timeIndex,
       StoreDictionary dictionary,
       MemoryQuota.Account memory) {
     this.memory = memory;
     this.dictionary = dictionary;
     this.scans = scans;
+    this.condition = condition;
     this.timeIndex = timeIndex;
-    rollupRowCount = scans.stream().filter(Scan::isRollup).mapToLong(Scan::getRowCount).sum();
     startUnits = new long[scans.size() + 1];
+    long rollupRowCount = 0;
+    long readBytes = 0;
+    long rowCount = 0;
     for (int index = 0; index < scans.size(); index++) {
-      startUnits[index + 1] =
-          startUnits[index] + scans.get(index).getRowCount() + SCAN_OVERHEAD_UNITS;
+      Scan scan = scans.get(index);
+      int readRowCount = Math.max(1, scan.estimateReadRowCount());
+      startUnits[index + 1] = startUnits[index] + readRowCount + SCAN_OVERHEAD_UNITS;
+      rollupRowCount += scan.isRollup() ? readRowCount : 0;
+      readBytes += scan.estimateReadBytes();
+      rowCount += scan.getRowCount();
     }
+    maxRowCount = rowCount;
+    stats = new ScanStats(getRowCount() - rollupRowCount, rollupRowCount, readBytes);
   }
 
   /** Returns these scans with another account for the tables that are built over their codes. */
   public ScanSet withMemory(MemoryQuota.Account newMemory) {
-    return new ScanSet(scans, timeIndex, dictionary, newMemory);
+    return new ScanSet(scans, condition, timeIndex, dictionary, newMemory);
   }
 
   public MemoryQuota.Account getMemory() {
@@ -73,19 +91,33 @@ public final class ScanSet {
   }
 
   public ScanStats getStats() {
-    return new ScanStats(getRowCount() - rollupRowCount, rollupRowCount);
+    return stats;
+  }
+
+  public RowCondition getCondition() {
+    return condition;
   }
 
   public long getWorkUnits() {
     return startUnits[scans.size()];
   }
 
+  /** Returns about how many rows a pass reads, and 0 only if there are none. */
   public long getRowCount() {
     return getWorkUnits() - (long) SCAN_OVERHEAD_UNITS * scans.size();
   }
 
+  /** Returns the most rows that a pass can read. */
+  long getMaxRowCount() {
+    return maxRowCount;
+  }
+
   StoreDictionary getDictionary() {
     return dictionary;
+  }
+
+  public int getTimeKeyCount() {
+    return timeIndex.getCodeCount();
   }
 
   TimeIndex getTimeIndex() {
@@ -97,29 +129,49 @@ public final class ScanSet {
    * action}.
    */
   public void forEachBatch(long startUnit, long endUnit, RowBatch batch, Runnable action) {
-    batch.buffers.clearAnnouncedReads();
+    ReadBuffers buffers = batch.buffers;
+    buffers.clearAnnouncedReads();
     forEachRange(
         startUnit,
         endUnit,
-        (scan, startRow, endRow) -> scan.announceRead(batch.buffers, startRow, endRow));
+        (scan, startRow, endRow) -> scan.announceRead(buffers, startRow, endRow));
     forEachRange(
         startUnit,
         endUnit,
         (scan, startRow, endRow) -> {
           batch.startScan(scan, endRow);
-          int row = startRow;
-          while (row < endRow) {
-            int rowCount =
-                Math.min(RowBatch.MAX_CAPACITY - scan.getOffsetInBlock(row), endRow - row);
+          for (int row = scan.skipRows(buffers, startRow, endRow); row < endRow; ) {
+            int rowCount = Math.min(scan.countBatchRows(buffers, row), endRow - row);
             batch.moveTo(row, rowCount);
             action.run();
-            row += rowCount;
+            row = scan.skipRows(buffers, row + rowCount, endRow);
           }
         });
   }
 
-  /** Returns the rows in [startUnit, endUnit) as scans that each have one time key. */
-  public List<Scan> splitByTimeKey(long startUnit, long endUnit) {
+  /**
+   * Returns false only if no counted event has a negative amount, in the scans that start in
+   * [startUnit, endUnit). A subtracted row repeats events of other scans, so it cannot add one.
+   */
+  public boolean mayHaveNegativeAmounts(long startUnit, long endUnit) {
+    List<Scan> selected = new ArrayList<>();
+    forEachRange(
+        startUnit,
+        endUnit,
+        (scan, startRow, _) -> {
+          if (startRow == 0 && !scan.isRetraction()) {
+            selected.add(scan);
+          }
+        });
+    ReadBuffers buffers = new ReadBuffers();
+    return selected.stream().anyMatch(scan -> scan.mayHaveNegativeAmounts(buffers));
+  }
+
+  /**
+   * Returns the rows in [startUnit, endUnit) as scans that each lie in one window: a range of
+   * {@code windowCodeCount} time codes that starts at a multiple of that number.
+   */
+  public List<Scan> splitByTimeWindow(long startUnit, long endUnit, int windowCodeCount) {
     List<Scan> parts = new ArrayList<>();
     ReadBuffers buffers = new ReadBuffers();
     forEachRange(
@@ -127,18 +179,26 @@ public final class ScanSet {
         endUnit,
         (scan, startRow, endRow) ->
             parts.addAll(
-                scan.splitByBucket(buffers, startRow, endRow, timeIndex::findBucketEndMs)));
+                scan.splitByBucket(
+                    buffers,
+                    startRow,
+                    endRow,
+                    timeMs -> timeIndex.findWindowEndMs(timeMs, windowCodeCount))));
     return parts;
   }
 
-  /** Groups the results of {@link #splitByTimeKey} by time code. */
-  public Map<Integer, ScanSet> groupByTimeCode(Stream<Scan> parts) {
+  /** Groups the results of {@link #splitByTimeWindow} by the first time code of their window. */
+  public Map<Integer, ScanSet> groupByTimeWindow(Stream<Scan> parts, int windowCodeCount) {
     return parts.collect(
         Collectors.groupingBy(
-            scan -> timeIndex.findCommonCode(scan.getMinTimeMs(), scan.getMinTimeMs()),
+            scan ->
+                timeIndex.findCommonCode(scan.getMinTimeMs(), scan.getMinTimeMs())
+                    / windowCodeCount
+                    * windowCodeCount,
             TreeMap::new,
             Collectors.collectingAndThen(
-                Collectors.toList(), group -> new ScanSet(group, timeIndex, dictionary, memory))));
+                Collectors.toList(),
+                group -> new ScanSet(group, condition, timeIndex, dictionary, memory))));
   }
 
   private static StoreDictionary combineDictionaries(
@@ -147,7 +207,7 @@ public final class ScanSet {
     return generations.size() == 1
         ? dictionaries.createView(generations.getFirst())
         : new CombinedDictionary(
-            generations, scans.stream().mapToLong(Scan::getRowCount).sum(), memory);
+            generations, scans.stream().mapToLong(Scan::estimateReadRowCount).sum(), memory);
   }
 
   private void forEachRange(long startUnit, long endUnit, RangeConsumer consumer) {
@@ -156,8 +216,14 @@ public final class ScanSet {
         index < scans.size() && startUnits[index] < endUnit;
         index++) {
       Scan scan = scans.get(index);
-      int endRow = (int) Math.min(scan.getRowCount(), endUnit - startUnits[index]);
-      int row = (int) Math.max(0, startUnit - startUnits[index]);
+      long unitCount = startUnits[index + 1] - startUnits[index] - SCAN_OVERHEAD_UNITS;
+      int endRow =
+          (int) (Math.min(unitCount, endUnit - startUnits[index]) * scan.getRowCount() / unitCount);
+      int row =
+          (int)
+              (Math.clamp(startUnit - startUnits[index], 0, unitCount)
+                  * scan.getRowCount()
+                  / unitCount);
       if (row < endRow) {
         consumer.acceptRange(scan, row, endRow);
       }

@@ -13,6 +13,7 @@ public final class TimeIndex {
   private final long[] bucketStartsMs;
   private final int[] bucketCodes;
   private final long[] keys;
+  private final long[] timesByCodeMs;
 
   public TimeIndex(BucketCache cache, List<Scan> scans) {
     buckets = cache.getBuckets();
@@ -27,6 +28,10 @@ public final class TimeIndex {
     keys = usedBuckets.stream().mapToLong(TimeBucket::key).sorted().distinct().toArray();
     bucketCodes =
         usedBuckets.stream().mapToInt(bucket -> Arrays.binarySearch(keys, bucket.key())).toArray();
+    timesByCodeMs = new long[keys.length];
+    for (int bucket = 0; bucket < bucketCodes.length; bucket++) {
+      timesByCodeMs[bucketCodes[bucket]] = bucketStartsMs[bucket];
+    }
   }
 
   int getCodeCount() {
@@ -45,6 +50,26 @@ public final class TimeIndex {
     return maxTimeMs < getNextStartMs(bucket) ? bucketCodes[bucket] : -1;
   }
 
+  /** Returns a time whose key has {@code code}. */
+  long getSomeTimeMs(int code) {
+    return timesByCodeMs[code];
+  }
+
+  /**
+   * Returns the code of each time cell of {@code scan}. Cells outside its bounds get a valid one.
+   */
+  int[] encodeCells(Scan scan) {
+    long minTimeMs = scan.getMinTimeMs();
+    long maxTimeMs = scan.getMaxTimeMs();
+    long[] startsMs = scan.getCellStartsMs();
+    int[] codes = new int[startsMs.length];
+    for (int cell = 0; cell < startsMs.length; cell++) {
+      startsMs[cell] = Math.clamp(startsMs[cell], minTimeMs, maxTimeMs);
+    }
+    encodeTimes(startsMs, startsMs.length, codes);
+    return codes;
+  }
+
   void encodeTimes(long[] timesMs, int count, int[] codes) {
     long startMs = 0;
     long endMs = 0;
@@ -61,9 +86,14 @@ public final class TimeIndex {
     }
   }
 
-  /** Returns a time that follows all rows in the bucket of {@code timeMs} and no later row. */
-  long findBucketEndMs(long timeMs) {
-    return getNextStartMs(findBucketIndex(timeMs));
+  /** Returns the start of the first bucket after {@code timeMs} whose code is in another window. */
+  long findWindowEndMs(long timeMs, int windowCodeCount) {
+    int bucket = findBucketIndex(timeMs);
+    int window = bucketCodes[bucket] / windowCodeCount;
+    while (bucket + 1 < bucketCodes.length && bucketCodes[bucket + 1] / windowCodeCount == window) {
+      bucket++;
+    }
+    return getNextStartMs(bucket);
   }
 
   private int findBucketIndex(long timeMs) {

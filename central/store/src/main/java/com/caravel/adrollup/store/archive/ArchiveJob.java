@@ -1,9 +1,9 @@
 package com.caravel.adrollup.store.archive;
 
 import com.caravel.adrollup.store.Retention;
+import com.caravel.adrollup.store.cube.CubeFactory;
 import com.caravel.adrollup.store.file.DataFileWriter;
 import com.caravel.adrollup.store.file.StoreDirectory;
-import com.caravel.adrollup.store.rollup.RollupFile;
 import com.caravel.adrollup.store.row.RowRun;
 import com.caravel.adrollup.store.segment.Segment;
 import com.caravel.adrollup.store.segment.SegmentWriter;
@@ -17,7 +17,8 @@ import java.util.List;
  * Replaces one file of a partition: archives a segment, or removes purged advertisers from an
  * archived segment or from the rollups. So a purge needs disk space for one segment only.
  */
-public record ArchiveJob(StoreDirectory directory, Partition input, Retention retention) {
+public record ArchiveJob(
+    StoreDirectory directory, Partition input, Retention retention, CubeFactory cubes) {
   /**
    * Returns the partition's successor, or nothing if no row is left, with one reference to its new
    * file if it has one. Blocks; the input must stay pinned meanwhile.
@@ -47,11 +48,11 @@ public record ArchiveJob(StoreDirectory directory, Partition input, Retention re
           ? List.of()
           : List.of(new Partition(List.copyOf(segments), input.rollups(), input.purgedCount()));
     }
-    RollupFile rollups = input.rollups();
+
     return List.of(
         new Partition(
             input.segments(),
-            rollups == null ? null : rollups.copyWithout(directory, retention::isPurged),
+            input.rollups() == null ? null : cubes.buildCube(segments),
             retention.purgedAdvertisers().size()));
   }
 

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.column;
 
+import com.caravel.adrollup.model.Checksums;
 import com.caravel.adrollup.store.CorruptStoreException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -52,6 +53,15 @@ public final class ByteSource {
     long mappedEnd = Math.min(end, bytes.byteSize());
     if (bytes.isMapped() && mappedEnd > Math.max(0, start)) {
       PageAdvice.prefetchPages(bytes, Math.max(0, start), mappedEnd);
+    }
+  }
+
+  /** Copies a structure whose first four bytes are the CRC-32C of the rest, and verifies it. */
+  public void copyVerified(long offset, byte[] target, int length, String structure) {
+    copyBytes(offset, target, length);
+    if (Checksums.computeChecksum(target, Integer.BYTES, length - Integer.BYTES)
+        != LittleEndian.getInt(target, 0)) {
+      throw reportCorruption(structure + " checksum", offset);
     }
   }
 

@@ -40,6 +40,9 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows) {
 
   private static final int MAX_MERGE_WIDTH = 64;
 
+  /** A closed day's cube is built again once the rows outside it reach this share, as a divisor. */
+  private static final int CLOSED_DELTA_DIVISOR = 512;
+
   /** A day is rewritten if more than one row in this many is a retraction. */
   private static final int ROWS_PER_RETRACTION = 20;
 
@@ -68,19 +71,32 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows) {
             () ->
                 createRollupJob(
                     selectRollupTier(
-                        filterPartitions(large, partition -> partition.rollups() != null),
+                        filterPartitions(large, partition -> partition.hasCube()),
                         BUSY_GROWTH_FACTOR)));
   }
 
   /** Works like {@link #selectBusyJob} for a day that has stopped receiving rows. */
-  public Optional<CompactionJob> selectIdleJob(List<Partition> partitions) {
+  public Optional<CompactionJob> selectIdleJob(List<Partition> partitions, boolean isClosed) {
     List<Partition> tiny =
         filterPartitions(
             partitions,
             partition -> partition.getRowCount() < maxSegmentRows / TINY_PARTITION_DIVISOR);
     return selectSegmentMerge(tiny, IDLE_GROWTH_FACTOR, maxSegmentRows)
         .or(() -> selectSurplusMerge(filterPartitions(partitions, Predicate.not(this::isLarge))))
+        .or(() -> isClosed ? selectClosedJob(partitions) : Optional.empty())
         .or(() -> selectIdleRollups(partitions));
+  }
+
+  /**
+   * Returns a job that gives a day which gets no more live events one cube. Rollups shrink with
+   * density, so even a partition of a few late rows adds much to every query.
+   */
+  private Optional<CompactionJob> selectClosedJob(List<Partition> partitions) {
+    long largestRowCount = partitions.stream().mapToLong(Partition::getRowCount).max().orElse(0);
+    return (Partition.countRows(partitions) - largestRowCount) * CLOSED_DELTA_DIVISOR
+            > largestRowCount
+        ? createRollupJob(partitions)
+        : Optional.empty();
   }
 
   /**
@@ -101,7 +117,7 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows) {
   }
 
   public boolean needsRollups(Partition partition) {
-    return partition.rollups() == null && partition.getRowCount() >= minRollupRows;
+    return !partition.hasCube() && partition.getRowCount() >= minRollupRows;
   }
 
   private Optional<CompactionJob> selectSurplusMerge(List<Partition> small) {
@@ -139,13 +155,11 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows) {
   private Optional<CompactionJob> createRollupJob(List<Partition> inputs) {
     return inputs.isEmpty() || Partition.countRows(inputs) < minRollupRows
         ? Optional.empty()
-        : Optional.of(
-            new CompactionJob(
-                inputs.stream().limit(MAX_MERGE_WIDTH).toList(), CompactionJob.Kind.MERGE_ROLLUPS));
+        : Optional.of(new CompactionJob(inputs, CompactionJob.Kind.MERGE_ROLLUPS));
   }
 
   private static List<Partition> listWithoutRollups(List<Partition> partitions) {
-    return filterPartitions(partitions, partition -> partition.rollups() == null);
+    return filterPartitions(partitions, partition -> !partition.hasCube());
   }
 
   private static List<Partition> filterPartitions(

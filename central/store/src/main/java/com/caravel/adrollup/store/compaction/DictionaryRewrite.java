@@ -10,6 +10,7 @@ import com.caravel.adrollup.store.column.Table;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.dictionary.DictionaryFile;
 import com.caravel.adrollup.store.file.StoreDirectory;
+import com.caravel.adrollup.store.file.SummaryFile;
 import com.caravel.adrollup.store.rollup.DimensionMask;
 import com.caravel.adrollup.store.rollup.Rollup;
 import com.caravel.adrollup.store.rollup.RollupFile;
@@ -73,8 +74,9 @@ public final class DictionaryRewrite {
       throws IOException {
     for (Partition partition : partitions) {
       partition.segments().forEach(this::markSegment);
-      if (partition.rollups() != null) {
-        markRollups(partition.rollups());
+      // A cube has only tuples of its own segments.
+      if (partition.rollups() instanceof RollupFile rollups) {
+        markRollups(rollups);
       }
     }
     Dictionary target = new Dictionary();
@@ -97,13 +99,11 @@ public final class DictionaryRewrite {
       for (Segment segment : partition.segments()) {
         segments.add(Segment.open(directory, segment.getFile().getEntry(), target));
       }
-      RollupFile rollups = partition.rollups();
+      SummaryFile rollups = partition.rollups();
       reopened.add(
           new Partition(
               List.copyOf(segments),
-              rollups == null
-                  ? null
-                  : RollupFile.open(directory, rollups.getFile().getEntry(), target),
+              rollups == null ? null : rollups.reopen(directory, target),
               partition.purgedCount()));
     }
     return new Contents(Progress.EMPTY, List.of(file), reopened);

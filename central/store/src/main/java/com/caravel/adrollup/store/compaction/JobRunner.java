@@ -4,6 +4,7 @@ import com.caravel.adrollup.store.CorruptStoreException;
 import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Retention;
+import com.caravel.adrollup.store.cube.CubeFactory;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.rollup.RollupInput;
@@ -20,17 +21,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 
-/**
- * Writes the outputs of compaction jobs, on a worker.
- *
- * @param cancellationCheck throws if the job should end. A rollup build can take many minutes
- */
+/** Writes the outputs of compaction jobs, on a worker. */
 public record JobRunner(
     StoreDirectory directory,
     CompactionPolicy policy,
     long rollupMemoryBytes,
     Retention retention,
-    Runnable cancellationCheck) {
+    CubeFactory cubes) {
   /**
    * Returns the outputs, with one reference to each file. The inputs must stay pinned meanwhile.
    */
@@ -100,17 +97,11 @@ public record JobRunner(
 
   private Partition mergeRollups(List<Partition> inputs, PartitionWriter writer)
       throws IOException {
-    ReadBuffers buffers = RollupWriter.createBuffers(rollupMemoryBytes);
-    try (RollupWriter rollups = startRollups(inputs)) {
-      for (int advertiserCode : Partition.listAdvertiserCodes(inputs, buffers)) {
-        int sectionId = Sections.getLiveSection(advertiserCode);
-        rollups.writeLattice(sectionId, createRollupInputs(inputs, sectionId, buffers));
-      }
-      return new Partition(
-          Partition.listSegments(inputs),
-          writer.finishRollups(rollups),
-          inputs.stream().mapToInt(Partition::purgedCount).min().orElseThrow());
-    }
+    List<Segment> segments = Partition.listSegments(inputs);
+    return new Partition(
+        segments,
+        writer.addSummary(cubes.buildCube(segments)),
+        inputs.stream().mapToInt(Partition::purgedCount).min().orElseThrow());
   }
 
   private Partition expireSegments(List<Partition> inputs, PartitionWriter writer)
@@ -128,7 +119,7 @@ public record JobRunner(
         }
       }
       return new Partition(
-          List.of(), writer.finishRollups(rollups), retention.purgedAdvertisers().size());
+          List.of(), writer.addSummary(rollups.finishFile()), retention.purgedAdvertisers().size());
     }
   }
 
@@ -138,9 +129,7 @@ public record JobRunner(
         inputs.getFirst().getDictionary(),
         Partition.findMinTimeMs(inputs),
         Partition.findMaxTimeMs(inputs),
-        policy.minRollupRows(),
-        rollupMemoryBytes,
-        cancellationCheck);
+        rollupMemoryBytes);
   }
 
   private static List<RollupInput> createRollupInputs(

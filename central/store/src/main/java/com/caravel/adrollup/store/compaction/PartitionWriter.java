@@ -4,8 +4,7 @@ import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.file.StoreDirectory;
-import com.caravel.adrollup.store.rollup.RollupFile;
-import com.caravel.adrollup.store.rollup.RollupWriter;
+import com.caravel.adrollup.store.file.SummaryFile;
 import com.caravel.adrollup.store.row.DigestAccumulator;
 import com.caravel.adrollup.store.row.Grain;
 import com.caravel.adrollup.store.row.RowRun;
@@ -66,10 +65,9 @@ public final class PartitionWriter implements AutoCloseable {
     return segment;
   }
 
-  RollupFile finishRollups(RollupWriter writer) throws IOException {
-    RollupFile rollups = writer.finishFile();
-    createdFiles.add(rollups.getFile());
-    return rollups;
+  SummaryFile addSummary(SummaryFile summary) {
+    createdFiles.add(summary.getFile());
+    return summary;
   }
 
   /**

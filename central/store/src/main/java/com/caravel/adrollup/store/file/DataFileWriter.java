@@ -5,12 +5,15 @@ import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.column.ByteOutput;
 import com.caravel.adrollup.store.column.ByteSink;
+import com.caravel.adrollup.store.column.ByteSource;
 import com.caravel.adrollup.transport.DiskFile;
+import com.caravel.adrollup.transport.MappedFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
 
@@ -26,6 +29,7 @@ public final class DataFileWriter implements ByteSink, Closeable {
   private final DiskFile file;
   private final ByteOutput buffer = new ByteOutput();
   private final CRC32C checksum = new CRC32C();
+  private final List<MappedFile> mappings = new ArrayList<>();
   private long position;
   private long syncedPosition;
   private boolean finished;
@@ -67,6 +71,14 @@ public final class DataFileWriter implements ByteSink, Closeable {
     }
   }
 
+  /** Returns the bytes written so far, which stay readable until {@link #close}. */
+  public ByteSource mapWrittenBytes() throws IOException {
+    writeBuffer();
+    mappings.add(directory.getDisk().map(StoreDirectory.getPath(name)));
+    // No manifest names the file yet, so a mismatch fails only its writer.
+    return new ByteSource(StoreDirectory.getPath(name), mappings.getLast().segment(), _ -> {});
+  }
+
   /** Appends the footer and syncs the contents, but not the directory. */
   public FileEntry finishFile(Object metadata) throws IOException {
     byte[] json = Json.toBytes(metadata);
@@ -86,6 +98,8 @@ public final class DataFileWriter implements ByteSink, Closeable {
 
   @Override
   public void close() throws IOException {
+    mappings.forEach(MappedFile::close);
+    mappings.clear();
     if (!finished) {
       directory.deleteLater(List.of(name));
     }

@@ -51,7 +51,12 @@ final class Archiver {
         .findFirst()
         .map(
             partition ->
-                runJob(new ArchiveJob(state.getDirectory(), partition, policy.retention())))
+                runJob(
+                    new ArchiveJob(
+                        state.getDirectory(),
+                        partition,
+                        policy.retention(),
+                        state.createCubeFactory())))
         .orElseGet(() -> CompletableFuture.completedFuture(false));
   }
 

@@ -1,10 +1,13 @@
 package com.caravel.adrollup.store.lifecycle;
 
+import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.compaction.CompactionJob;
 import com.caravel.adrollup.store.compaction.CompactionPolicy;
 import com.caravel.adrollup.store.compaction.RetentionPolicy;
+import com.caravel.adrollup.store.row.Grain;
 import com.caravel.adrollup.store.version.Partition;
+import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -65,10 +68,18 @@ final class CompactionJobSelector {
                 .map(
                     partitions ->
                         settled
-                            ? policy.selectIdleJob(partitions)
+                            ? policy.selectIdleJob(
+                                partitions, isClosed(partitions.getFirst().getDayStartMs()))
                             : policy.selectBusyJob(partitions, isRollupDue))
                 .flatMap(Optional::stream)
                 .findFirst());
+  }
+
+  /** The last late events arrive shortly before a day closes. A wrong clock costs only speed. */
+  private boolean isClosed(long dayStartMs) {
+    NodeEnvironment environment = state.getDirectory().environment();
+    return environment.clock().getWallTimeMs() - Grain.DAY.getCellEnd(dayStartMs)
+        >= environment.settings().getMillis(CommonSettings.MAX_LATENESS) * 63 / 64;
   }
 
   private static Collection<List<Partition>> groupByDictionary(List<Partition> partitions) {

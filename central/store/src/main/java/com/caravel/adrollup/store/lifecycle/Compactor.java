@@ -151,7 +151,7 @@ final class Compactor {
             limits.compactionPolicy(),
             limits.rollupMemoryBytes(),
             state.getView().getDurableRetention(),
-            state::checkUsable);
+            state.createCubeFactory());
     return state
         .runPinned(_ -> state.getLoop().offload(WorkerPool.BACKGROUND, () -> runner.runJob(job)))
         .thenCompose(

@@ -69,8 +69,7 @@ final class DictionaryPurger {
         WorkerPool pool = segment.isArchived() ? WorkerPool.ARCHIVE : WorkerPool.BACKGROUND;
         marked = marked.thenCompose(_ -> loop.offload(pool, () -> rewrite.markSegment(segment)));
       }
-      RollupFile rollups = partition.rollups();
-      if (rollups != null) {
+      if (partition.rollups() instanceof RollupFile rollups) {
         marked =
             marked.thenCompose(
                 _ -> loop.offload(WorkerPool.BACKGROUND, () -> rewrite.markRollups(rollups)));

@@ -2,6 +2,7 @@ package com.caravel.adrollup.store.lifecycle;
 
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.store.AdvertiserZones;
 import com.caravel.adrollup.store.FileSnapshot;
 import com.caravel.adrollup.store.FoldResult;
 import com.caravel.adrollup.store.RepairPlan;
@@ -295,6 +296,11 @@ public final class LogStructuredStore implements ShardStore {
                                   }
                                   return installed;
                                 })));
+  }
+
+  @Override
+  public void setAdvertiserZones(AdvertiserZones zones) {
+    state.setAdvertiserZones(zones);
   }
 
   @Override

@@ -1,9 +1,12 @@
 package com.caravel.adrollup.store.lifecycle;
 
 import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.store.AdvertiserZones;
 import com.caravel.adrollup.store.CorruptStoreException;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.archive.Archive;
+import com.caravel.adrollup.store.cube.CubeFactory;
+import com.caravel.adrollup.store.cube.CubeLimits;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.version.Contents;
 import com.caravel.adrollup.store.version.CorruptionMarker;
@@ -34,6 +37,11 @@ import org.slf4j.LoggerFactory;
  * only the event loop changes it.
  */
 final class StoreState {
+  /** All cube builds together take at most this share of the heap, as a divisor. */
+  private static final int CUBE_HEAP_DIVISOR = 6;
+
+  private volatile AdvertiserZones advertiserZones = AdvertiserZones.UTC;
+
   private static final Logger LOG = LoggerFactory.getLogger(StoreState.class);
 
   private static final long COMMIT_RETRY_DELAY_MS = 1000;
@@ -84,6 +92,24 @@ final class StoreState {
   }
 
   /** Returns the limits of the current topology. For the event loop only. */
+  void setAdvertiserZones(AdvertiserZones zones) {
+    advertiserZones = zones;
+  }
+
+  CubeFactory createCubeFactory() {
+    StoreLimits storeLimits = getLimits();
+    long taskBytes =
+        Runtime.getRuntime().maxMemory()
+            / CUBE_HEAP_DIVISOR
+            / getLoop().getParallelism(WorkerPool.BACKGROUND);
+    return new CubeFactory(
+        getDirectory(),
+        new CubeLimits(
+            Math.clamp(storeLimits.compactionPolicy().minRollupRows(), 1, 1 << 24), taskBytes),
+        advertiserZones,
+        this::checkUsable);
+  }
+
   StoreLimits getLimits() {
     if (!settings.equals(environment.settings())) {
       settings = environment.settings();

@@ -4,8 +4,11 @@ import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.RollupSet;
 import com.caravel.adrollup.store.Scan;
+import com.caravel.adrollup.store.cube.CubeFile;
+import com.caravel.adrollup.store.cube.CubeSection;
 import com.caravel.adrollup.store.rollup.DimensionMask;
 import com.caravel.adrollup.store.rollup.Rollup;
+import com.caravel.adrollup.store.row.Grain;
 import com.caravel.adrollup.store.row.Sections;
 import com.caravel.adrollup.store.segment.Segment;
 import com.caravel.adrollup.store.version.Partition;
@@ -15,6 +18,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
 
 /** Lists every stored rollup beside its raw rows, for reconciliation. */
 final class RollupSets {
@@ -30,8 +34,15 @@ final class RollupSets {
         if (skippedFiles.contains(fileName)) {
           continue;
         }
+        boolean hasRetractions = partition.getRetractionCount() > 0;
         for (int advertiserCode : Partition.listAdvertiserCodes(List.of(partition), buffers)) {
-          sets.add(createSet(partition, fileName, advertiserCode, buffers));
+          int liveSection = Sections.getLiveSection(advertiserCode);
+          sets.add(createSet(partition, fileName, liveSection, buffers));
+          if (hasRetractions) {
+            sets.add(
+                createSet(
+                    partition, fileName, Sections.getRetractionSection(liveSection), buffers));
+          }
         }
       }
     }
@@ -56,9 +67,12 @@ final class RollupSets {
   }
 
   private static RollupSet createSet(
-      Partition partition, String fileName, int advertiserCode, ReadBuffers buffers) {
-    long advertiser = partition.getDictionary().getLong(Dimension.ADVERTISER, advertiserCode);
-    int sectionId = Sections.getLiveSection(advertiserCode);
+      Partition partition, String fileName, int sectionId, ReadBuffers buffers) {
+    long advertiser = Sections.getAdvertiser(partition.getDictionary(), sectionId);
+    CubeSection section =
+        partition.rollups() instanceof CubeFile cube
+            ? cube.findSection(buffers, sectionId, advertiser)
+            : null;
     List<Scan> rawScans = new ArrayList<>();
     for (Segment segment : partition.segments()) {
       segment.addScan(
@@ -73,9 +87,11 @@ final class RollupSets {
         fileName,
         advertiser,
         rawScans,
-        partition.findRollups(buffers, sectionId, advertiser, 0).stream()
-            .map(RollupSets::describeRollup)
-            .toList());
+        section != null
+            ? section.listRollups()
+            : partition.findRollups(buffers, sectionId, advertiser, 0).stream()
+                .map(RollupSets::describeRollup)
+                .toList());
   }
 
   private static RollupSet.Cells describeRollup(Rollup rollup) {
@@ -85,6 +101,14 @@ final class RollupSets {
                 dimension ->
                     (DimensionMask.createMask(List.of(dimension)) & rollup.dimensionMask()) != 0)
             .toList();
-    return new RollupSet.Cells(dimensions, rollup.grain().getWidthMs(), rollup.rows());
+    long dayStartMs = Grain.DAY.getCellStart(rollup.rows().getMinTimeMs());
+    List<Long> cellStartsMs =
+        LongStream.iterate(
+                dayStartMs,
+                timeMs -> timeMs < Grain.DAY.getCellEnd(dayStartMs),
+                rollup.grain()::getCellEnd)
+            .boxed()
+            .toList();
+    return new RollupSet.Cells(dimensions, -1, cellStartsMs, List.of(rollup.rows()));
   }
 }

@@ -2,14 +2,18 @@ package com.caravel.adrollup.store.read;
 
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.ScanRequest;
+import com.caravel.adrollup.store.cube.CubeFile;
+import com.caravel.adrollup.store.cube.CubePlanner;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.rollup.DimensionMask;
 import com.caravel.adrollup.store.rollup.LongTermRollup;
 import com.caravel.adrollup.store.rollup.Rollup;
+import com.caravel.adrollup.store.rollup.RollupFile;
 import com.caravel.adrollup.store.row.Grain;
 import com.caravel.adrollup.store.row.Sections;
 import com.caravel.adrollup.store.segment.Segment;
@@ -25,15 +29,20 @@ final class ScanPlanner {
   private final ScanRequest request;
   private final int dimensionMask;
   private final Retention retention;
-  private final ValueSkipping skipping;
+  private final boolean mayMixTypes;
   private final ReadBuffers buffers = new ReadBuffers();
   private final List<Scan> scans = new ArrayList<>();
+
+  /** Plans one day's rollup files and cubes. */
+  private record DayPlanners(CellCover cover, CubePlanner cubes) {}
 
   private ScanPlanner(ScanRequest request, Retention retention) {
     this.retention = retention;
     this.request = request;
-    skipping = new ValueSkipping(request.filter(), buffers);
-    dimensionMask = DimensionMask.createMask(request.dimensions());
+    mayMixTypes = request.detail() == ScanRequest.Detail.SUMS;
+    dimensionMask =
+        DimensionMask.createMask(request.dimensions())
+            | DimensionMask.createMask(request.condition().getDimensions());
   }
 
   static List<Scan> planScans(StoreView view, ScanRequest request) {
@@ -59,7 +68,7 @@ final class ScanPlanner {
 
   /** Refuses a day before the raw floor that the long-term rollups cannot answer. */
   private void checkLongTermCover(CellCover cover) {
-    int grainMask = request.rawOnly() ? 0 : LongTermRollup.findGrains(dimensionMask);
+    int grainMask = mayMixTypes ? LongTermRollup.findGrains(dimensionMask) : 0;
     if (cover.getRanges(grainMask).stream().anyMatch(range -> range.grain() == null)) {
       throw ServiceException.invalidRequest(
           "data_expired",
@@ -69,72 +78,93 @@ final class ScanPlanner {
   }
 
   private void addDay(long dayStartMs, List<Partition> partitions) {
-    CellCover cover = new CellCover(request, dayStartMs);
+    DayPlanners day =
+        new DayPlanners(new CellCover(request, dayStartMs), new CubePlanner(request, dayStartMs));
     if (dayStartMs < retention.rawFloorMs()) {
-      checkLongTermCover(cover);
+      checkLongTermCover(day.cover());
     }
     for (Partition partition : partitions) {
       if (partition.hasExpired()
           || partition.segments().stream()
               .anyMatch(segment -> segment.overlapsRange(request.fromMs(), request.toMs()))) {
-        addPartition(partition, cover);
+        addPartition(partition, day);
       }
     }
   }
 
-  private void addPartition(Partition partition, CellCover cover) {
+  private void addPartition(Partition partition, DayPlanners day) {
     Dictionary dictionary = partition.getDictionary();
     Long advertiser = request.advertiser();
+    boolean hasRetractions = partition.hasExpired() || partition.getRetractionCount() > 0;
     if (advertiser == null) {
       for (int advertiserCode : Partition.listAdvertiserCodes(List.of(partition), buffers)) {
         addAdvertiser(
             partition,
-            cover,
+            day,
             advertiserCode,
-            dictionary.getLong(Dimension.ADVERTISER, advertiserCode));
+            dictionary.getLong(Dimension.ADVERTISER, advertiserCode),
+            hasRetractions);
       }
     } else {
       int advertiserCode = dictionary.findValueCode(Dimension.ADVERTISER, advertiser);
       if (advertiserCode >= 0) {
-        addAdvertiser(partition, cover, advertiserCode, advertiser);
+        addAdvertiser(partition, day, advertiserCode, advertiser, hasRetractions);
       }
     }
   }
 
   private void addAdvertiser(
-      Partition partition, CellCover cover, int advertiserCode, long advertiser) {
+      Partition partition,
+      DayPlanners day,
+      int advertiserCode,
+      long advertiser,
+      boolean hasRetractions) {
     if (retention.isPurged(advertiser)) {
       return;
     }
     int liveSection = Sections.getLiveSection(advertiserCode);
-    addSection(partition, cover, liveSection, advertiser);
-    int retractionSection = Sections.getRetractionSection(liveSection);
-    if (partition.hasExpired()) {
-      addSection(partition, cover, retractionSection, advertiser);
+    addSection(partition, day, liveSection, advertiser);
+    if (hasRetractions) {
+      addSection(partition, day, Sections.getRetractionSection(liveSection), advertiser);
     }
+  }
+
+  private void addSection(Partition partition, DayPlanners day, int sectionId, long advertiser) {
+    if (partition.rollups() instanceof RollupFile && mayMixTypes) {
+      addRollups(partition, day.cover(), sectionId, advertiser);
+      return;
+    }
+    List<TimeRange> rawRanges =
+        partition.rollups() instanceof CubeFile cube
+                && request.detail() != ScanRequest.Detail.EVENTS
+            ? day.cubes().planSection(cube, buffers, sectionId, advertiser, scans)
+            : day.cubes().listNeededRanges();
+    rawRanges.forEach(
+        range -> addRawRows(partition, sectionId, advertiser, range.fromMs(), range.toMs()));
+  }
+
+  private void addRawRows(
+      Partition partition, int sectionId, long advertiser, long fromMs, long toMs) {
     for (Segment segment : partition.segments()) {
-      if (segment.getMetadata().retractionCount() > 0) {
-        segment.addScan(
-            buffers, retractionSection, advertiser, request.fromMs(), request.toMs(), scans);
+      if (!Sections.isRetraction(sectionId) || segment.getMetadata().retractionCount() > 0) {
+        segment.addScan(buffers, sectionId, advertiser, fromMs, toMs, scans);
       }
     }
   }
 
-  private void addSection(Partition partition, CellCover cover, int sectionId, long advertiser) {
-    List<Rollup> rollups =
-        request.rawOnly()
-            ? List.of()
-            : partition.findRollups(buffers, sectionId, advertiser, dimensionMask);
+  private void addRollups(Partition partition, CellCover cover, int sectionId, long advertiser) {
+    List<Rollup> rollups = partition.findRollups(buffers, sectionId, advertiser, dimensionMask);
     for (CellCover.CellRange range : cover.getRanges(selectGrains(rollups))) {
       Grain grain = range.grain();
       if (grain == null) {
-        for (Segment segment : partition.segments()) {
-          segment.addScan(buffers, sectionId, advertiser, range.fromMs(), range.toMs(), scans);
-        }
+        addRawRows(partition, sectionId, advertiser, range.fromMs(), range.toMs());
       } else {
         Rollup rollup =
             Objects.requireNonNull(Rollup.findSmallest(rollups, dimensionMask, grain, grain));
-        skipping.addScans(rollup.rows().sliceRows(buffers, range.fromMs(), range.toMs()), scans);
+        Scan cells = rollup.rows().sliceRows(buffers, range.fromMs(), range.toMs());
+        if (cells.getRowCount() > 0) {
+          scans.add(cells);
+        }
       }
     }
   }

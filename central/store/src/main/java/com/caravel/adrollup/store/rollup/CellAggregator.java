@@ -6,7 +6,6 @@ import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.column.Table;
 import com.caravel.adrollup.store.column.TableWriter;
-import com.caravel.adrollup.store.row.KeySorter;
 import com.caravel.adrollup.store.segment.Columns;
 import java.io.IOException;
 import java.util.Arrays;
@@ -49,7 +48,7 @@ final class CellAggregator {
 
   private int slotBits;
   private long[] groups = new long[0];
-  private long[] spareGroups = new long[0];
+
   private int groupCount;
   private long maxGroupCount;
   private @Nullable GroupingKey groupingKey;
@@ -129,71 +128,9 @@ final class CellAggregator {
     }
   }
 
-  int getGroupCount() {
-    return groupCount;
-  }
-
   /** Returns a group's key. Groups are numbered in the order of their first rows. */
-  long getKey(int group) {
+  private long getKey(int group) {
     return groups[group * GROUP_WORDS];
-  }
-
-  /** Renumbers the groups by ascending key. No rows may be added to the cell afterwards. */
-  void sortGroups() {
-    long[] keys = new long[groupCount];
-    int[] order = new int[groupCount];
-    for (int group = 0; group < groupCount; group++) {
-      keys[group] = getKey(group);
-      order[group] = group;
-    }
-    KeySorter.sortRows(keys, order, 0, groupCount);
-    if (spareGroups.length < groupCount * GROUP_WORDS) {
-      spareGroups = new long[groupCount * GROUP_WORDS + groupCount];
-    }
-    for (int start = 0; start < groupCount; start += BATCH_ROWS) {
-      gatherGroups(order, start, Math.min(groupCount, start + BATCH_ROWS));
-    }
-    System.arraycopy(spareGroups, 0, groups, 0, groupCount * GROUP_WORDS);
-  }
-
-  /**
-   * Copies the groups order[start, end) to spareGroups. The first loop overlaps the cache misses.
-   */
-  private void gatherGroups(int[] order, int start, int end) {
-    for (int index = start; index < end; index++) {
-      batchLongs[index - start] =
-          getKey(order[index]) ^ groups[(order[index] + 1) * GROUP_WORDS - 1];
-    }
-    for (int index = start; index < end; index++) {
-      System.arraycopy(
-          groups, order[index] * GROUP_WORDS, spareGroups, index * GROUP_WORDS, GROUP_WORDS);
-    }
-  }
-
-  /**
-   * Adds a group of source to the last group if their keys are equal, and else appends it. A cell
-   * takes either groups or rows.
-   *
-   * @return false, with nothing changed, if the cell would exceed its group limit
-   */
-  boolean appendGroup(CellAggregator source, int sourceGroup) {
-    int end = groupCount * GROUP_WORDS;
-    int sourceStart = sourceGroup * GROUP_WORDS;
-    if (groupCount > 0 && getKey(groupCount - 1) == source.getKey(sourceGroup)) {
-      for (int word = FIRST_SUM_WORD; word < FIRST_CODE_WORD; word++) {
-        addToSum(end - GROUP_WORDS + word, source.groups[sourceStart + word]);
-      }
-      return true;
-    }
-    if (groupCount == maxGroupCount) {
-      return false;
-    }
-    if (end == groups.length) {
-      groups = Arrays.copyOf(groups, 2 * end + GROUP_WORDS);
-    }
-    System.arraycopy(source.groups, sourceStart, groups, end, GROUP_WORDS);
-    groupCount++;
-    return true;
   }
 
   private void assignGroups(int count) {

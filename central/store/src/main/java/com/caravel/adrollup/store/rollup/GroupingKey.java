@@ -18,13 +18,8 @@ final class GroupingKey {
   private final List<DimensionGroup> groups;
   private final int dimensionMask;
 
-  /**
-   * If keys ascend in {@link ValueOrder}, the number that replaces each code of the first digit.
-   */
-  private final int @Nullable [] firstDigitRanks;
-
   /** Throws ArithmeticException if the keys do not fit in 63 bits. */
-  GroupingKey(Dictionary dictionary, int dimensionMask, boolean sorted) {
+  GroupingKey(Dictionary dictionary, int dimensionMask) {
     this.dictionary = dictionary;
     this.dimensionMask = dimensionMask;
     for (DimensionGroup group : DimensionGroup.ALL) {
@@ -39,15 +34,10 @@ final class GroupingKey {
     }
     var _ = digits.stream().mapToLong(Digit::radix).reduce(1, Math::multiplyExact);
     groups = digits.stream().map(Digit::group).distinct().toList();
-    firstDigitRanks = sorted ? rankCodes(digits.getFirst()) : null;
   }
 
   int getDimensionMask() {
     return dimensionMask;
-  }
-
-  boolean isSorted() {
-    return firstDigitRanks != null;
   }
 
   /** Returns the groups whose tuple codes the key needs. */
@@ -64,23 +54,11 @@ final class GroupingKey {
         dictionary.projectCodes(digit.dimension(), codes, count, scratch);
         codes = scratch;
       }
-      if (firstDigitRanks != null && digit.equals(digits.getFirst())) {
-        for (int row = 0; row < count; row++) {
-          scratch[row] = firstDigitRanks[codes[row]];
-        }
-        codes = scratch;
-      }
+
       long radix = digit.radix();
       for (int row = 0; row < count; row++) {
         keys[row] = keys[row] * radix + codes[row];
       }
     }
-  }
-
-  private int[] rankCodes(Digit digit) {
-    Dimension dimension = ValueOrder.getSortDimension(dimensionMask);
-    return digit.dimension() == null
-        ? ValueOrder.rankTuples(dictionary, dimension, (int) digit.radix())
-        : ValueOrder.rankValues(dictionary, dimension, (int) digit.radix());
   }
 }

@@ -4,31 +4,29 @@ import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.column.Table;
 import com.caravel.adrollup.store.column.TableLocation;
-import com.caravel.adrollup.store.column.TableWriter;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.file.DataFile;
-import com.caravel.adrollup.store.file.DataFileWriter;
 import com.caravel.adrollup.store.file.StoreDirectory;
+import com.caravel.adrollup.store.file.SummaryFile;
 import com.caravel.adrollup.store.row.Grain;
 import com.caravel.adrollup.store.row.Sections;
 import com.caravel.adrollup.store.segment.Columns;
 import com.caravel.adrollup.store.segment.EventTable;
 import com.caravel.adrollup.store.segment.TableScan;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
 /**
- * The rollups of one partition. Thread-safe.
+ * The long-term rollups of an expired partition, or those that release 0.1.0 built instead of a
+ * cube. Thread-safe.
  *
  * <p>The body is one {@link Table} per rollup, sorted by time, then a directory table with one row
- * per rollup: {@code (section id << 19) | (cells are sorted ? 1 << 18 : 0) | (dimension mask << 2)
- * | grain index}, and the table's offset, length and row count.
+ * per rollup: {@code (section id << 19) | (an ignored bit << 18) | (dimension mask << 2) | grain
+ * index}, and the table's offset, length and row count.
  */
-public final class RollupFile {
+public final class RollupFile implements SummaryFile {
   public static final String EXTENSION = ".rollup";
 
   static final int DIRECTORY_COLUMN_COUNT = 4;
@@ -37,7 +35,7 @@ public final class RollupFile {
   private static final int LENGTH_COLUMN = 2;
   private static final int ROW_COUNT_COLUMN = 3;
   private static final int GRAIN_BITS = 2;
-  private static final long SORTED_BIT = 1L << (DimensionMask.BIT_COUNT + GRAIN_BITS);
+
   private static final int SECTION_SHIFT = DimensionMask.BIT_COUNT + GRAIN_BITS + 1;
 
   /** The footer. The times are the inclusive bounds of the raw rows. */
@@ -68,30 +66,23 @@ public final class RollupFile {
       int sectionId, GroupingKey groupingKey, Grain grain, long offset, TableLocation location) {
     long key =
         ((long) sectionId << SECTION_SHIFT)
-            | (groupingKey.isSorted() ? SORTED_BIT : 0)
             | ((long) groupingKey.getDimensionMask() << GRAIN_BITS)
             | grain.getIndex();
     return new long[] {key, offset, location.length(), location.rowCount()};
   }
 
   /** Returns a scan of a whole rollup table, given the inclusive time bounds of its raw rows. */
-  static TableScan createScan(
+  private static TableScan createScan(
       Table table,
       Dictionary dictionary,
       int sectionId,
       long advertiser,
       Grain grain,
-      int sortedMask,
       long minTimeMs,
       long maxTimeMs) {
     return new TableScan(
         new EventTable(
-            table,
-            dictionary,
-            true,
-            grain.getCellStart(minTimeMs),
-            grain.getCellStart(maxTimeMs),
-            sortedMask),
+            table, dictionary, true, grain.getCellStart(minTimeMs), grain.getCellStart(maxTimeMs)),
         advertiser,
         Sections.isRetraction(sectionId),
         0,
@@ -118,6 +109,13 @@ public final class RollupFile {
                 (int) (directory.getValue(buffers, Table.KEY_COLUMN, entry) >>> SECTION_SHIFT));
   }
 
+  @Override
+  public SummaryFile reopen(StoreDirectory storeDirectory, Dictionary newDictionary)
+      throws IOException {
+    return open(storeDirectory, file.getEntry(), newDictionary);
+  }
+
+  @Override
   public DataFile getFile() {
     return file;
   }
@@ -147,41 +145,11 @@ public final class RollupFile {
                     sectionId,
                     advertiser,
                     grain,
-                    (key & SORTED_BIT) == 0 ? 0 : dimensionMask,
                     metadata.minTimeMs(),
                     metadata.maxTimeMs())));
       }
     }
     return rollups;
-  }
-
-  /** Writes a file with the same rollups, except those of the excluded advertisers. Blocks. */
-  public RollupFile copyWithout(StoreDirectory storeDirectory, LongPredicate excluded)
-      throws IOException {
-    file.verifyMapping();
-    ReadBuffers buffers = new ReadBuffers();
-    List<long[]> entries = new ArrayList<>();
-    try (DataFileWriter writer = new DataFileWriter(storeDirectory, EXTENSION)) {
-      for (int index = 0; index < directory.getRowCount(); index++) {
-        long[] entry = new long[DIRECTORY_COLUMN_COUNT];
-        for (int column = 0; column < entry.length; column++) {
-          entry[column] = directory.getValue(buffers, column, index);
-        }
-        if (!excluded.test(
-            Sections.getAdvertiser(
-                dictionary, (int) (entry[Table.KEY_COLUMN] >>> SECTION_SHIFT)))) {
-          MemorySegment table = file.getBody().asSlice(entry[OFFSET_COLUMN], entry[LENGTH_COLUMN]);
-          entry[OFFSET_COLUMN] = writer.getPosition();
-          entries.add(entry);
-          writer.writeBytes(table);
-        }
-      }
-      TableLocation location = TableWriter.writeRows(writer, DIRECTORY_COLUMN_COUNT, entries);
-      return open(
-          storeDirectory,
-          writer.finishFile(new Metadata(location, metadata.minTimeMs(), metadata.maxTimeMs())),
-          dictionary);
-    }
   }
 
   private Table openTable(ReadBuffers buffers, int entry) {

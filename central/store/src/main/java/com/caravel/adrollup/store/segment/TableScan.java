@@ -13,6 +13,11 @@ import java.util.function.LongUnaryOperator;
 
 /** A scan of consecutive rows of a raw or rollup table. */
 public final class TableScan implements Scan {
+  /** A report reads about five of the columns, and at least a page of each. */
+  private static final long READ_BYTES_PER_ROW = 6;
+
+  private static final long MIN_READ_BYTES = 5 * 4096;
+
   private final EventTable source;
   private final Table table;
   private final long advertiser;
@@ -91,11 +96,6 @@ public final class TableScan implements Scan {
     return parts;
   }
 
-  /** See {@link EventTable#sortedMask}. */
-  public int getSortedMask() {
-    return source.sortedMask();
-  }
-
   @Override
   public Dictionary getDictionary() {
     return source.dictionary();
@@ -137,8 +137,13 @@ public final class TableScan implements Scan {
   }
 
   @Override
-  public int getOffsetInBlock(int row) {
-    return (firstRow + row) % Table.BLOCK_ROW_COUNT;
+  public int countBatchRows(ReadBuffers buffers, int startRow) {
+    return MAX_BATCH_ROW_COUNT - (firstRow + startRow) % Table.BLOCK_ROW_COUNT;
+  }
+
+  @Override
+  public long estimateReadBytes() {
+    return Math.max(MIN_READ_BYTES, READ_BYTES_PER_ROW * getRowCount());
   }
 
   @Override

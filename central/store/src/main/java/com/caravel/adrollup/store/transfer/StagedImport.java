@@ -4,6 +4,7 @@ import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.store.SnapshotDescriptor;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.SnapshotImport;
+import com.caravel.adrollup.store.cube.CubeFile;
 import com.caravel.adrollup.store.dictionary.DictionaryFile;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.rollup.RollupFile;
@@ -31,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StagedImport implements SnapshotImport {
   private static final List<String> EXTENSIONS =
-      List.of(DictionaryFile.EXTENSION, Segment.EXTENSION, RollupFile.EXTENSION);
+      List.of(
+          DictionaryFile.EXTENSION, Segment.EXTENSION, RollupFile.EXTENSION, CubeFile.EXTENSION);
 
   private final StoreDirectory directory;
 

@@ -1,10 +1,12 @@
 package com.caravel.adrollup.store.version;
 
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
+import com.caravel.adrollup.store.cube.CubeFile;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.dictionary.DictionaryFile;
 import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.file.StoreDirectory;
+import com.caravel.adrollup.store.file.SummaryFile;
 import com.caravel.adrollup.store.rollup.RollupFile;
 import com.caravel.adrollup.store.segment.Segment;
 import com.caravel.adrollup.transport.Disk;
@@ -47,7 +49,7 @@ public record Manifest(
         contents.dictionaries().stream().map(DictionaryFile::dictionary).toList();
     List<PartitionEntry> entries = new ArrayList<>();
     for (Partition partition : contents.partitions()) {
-      RollupFile rollups = partition.rollups();
+      SummaryFile rollups = partition.rollups();
       entries.add(
           new PartitionEntry(
               partition.getDayStartMs(),
@@ -160,7 +162,9 @@ public record Manifest(
                 List.copyOf(segments),
                 partition.rollups == null
                     ? null
-                    : RollupFile.open(directory, partition.rollups, dictionary),
+                    : partition.rollups.name().endsWith(CubeFile.EXTENSION)
+                        ? CubeFile.open(directory, partition.rollups, dictionary)
+                        : RollupFile.open(directory, partition.rollups, dictionary),
                 partition.purgedCount));
         segments.clear();
       }

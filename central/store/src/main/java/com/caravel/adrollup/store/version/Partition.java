@@ -1,8 +1,10 @@
 package com.caravel.adrollup.store.version;
 
 import com.caravel.adrollup.store.ReadBuffers;
+import com.caravel.adrollup.store.cube.CubeFile;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.file.DataFile;
+import com.caravel.adrollup.store.file.SummaryFile;
 import com.caravel.adrollup.store.rollup.Rollup;
 import com.caravel.adrollup.store.rollup.RollupFile;
 import com.caravel.adrollup.store.row.Grain;
@@ -19,12 +21,13 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Segments of one UTC day and one dictionary, with the rollups of exactly their live rows, if
- * built. Once the raw rows have expired it has long-term rollups alone.
+ * Segments of one UTC day and one dictionary, with the cube of exactly their rows, if built.
+ * Instead it may have the rollups that release 0.1.0 built of their live rows. Once the raw rows
+ * have expired it has long-term rollups alone.
  *
  * @param purgedCount the number of purged advertisers at the time when they were last left out
  */
-public record Partition(List<Segment> segments, @Nullable RollupFile rollups, int purgedCount) {
+public record Partition(List<Segment> segments, @Nullable SummaryFile rollups, int purgedCount) {
   public static List<Segment> listSegments(List<Partition> partitions) {
     return partitions.stream().flatMap(partition -> partition.segments.stream()).toList();
   }
@@ -70,6 +73,10 @@ public record Partition(List<Segment> segments, @Nullable RollupFile rollups, in
     return segments.isEmpty();
   }
 
+  public boolean hasCube() {
+    return rollups instanceof CubeFile;
+  }
+
   public boolean hasArchivedRows() {
     return segments.stream().anyMatch(Segment::isArchived);
   }
@@ -108,13 +115,13 @@ public record Partition(List<Segment> segments, @Nullable RollupFile rollups, in
   /** Returns the rollups of a section of advertiser that have all dimensions of requiredMask. */
   public List<Rollup> findRollups(
       ReadBuffers buffers, int sectionId, long advertiser, int requiredMask) {
-    return rollups == null
-        ? List.of()
-        : rollups.findRollups(buffers, sectionId, advertiser, requiredMask);
+    return rollups instanceof RollupFile file
+        ? file.findRollups(buffers, sectionId, advertiser, requiredMask)
+        : List.of();
   }
 
   private RollupFile getLongTermRollups() {
-    return Objects.requireNonNull(rollups);
+    return (RollupFile) Objects.requireNonNull(rollups);
   }
 
   private LongStream mapSegments(ToLongFunction<SegmentMetadata> function) {

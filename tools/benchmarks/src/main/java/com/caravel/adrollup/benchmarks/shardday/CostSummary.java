@@ -18,7 +18,7 @@ record CostSummary(List<Measurement> dashboards, List<Measurement> adHoc, int sh
         "failed",
         "CPU s: mean (merge), p50, p99",
         "wall s: p50, p99",
-        "mean rows");
+        "mean rows, MB");
     printClass("dashboard", dashboards);
     printClass("ad hoc", adHoc);
     List<Measurement> cheapest =
@@ -50,7 +50,7 @@ record CostSummary(List<Measurement> dashboards, List<Measurement> adHoc, int sh
 
   private void printRow(String name, List<Measurement> runs) {
     System.out.printf(
-        "%-18s %6d %6d | %8.4f (%6.4f) %8.4f %8.3f | %8.4f %8.3f | %.0f%n",
+        "%-18s %6d %6d | %8.4f (%6.4f) %8.4f %8.3f | %8.4f %8.3f | %.0f, %.1f%n",
         name,
         runs.size(),
         countFailures(runs),
@@ -60,7 +60,8 @@ record CostSummary(List<Measurement> dashboards, List<Measurement> adHoc, int sh
         findQuantile(runs, Measurement::cpuSeconds, 0.99),
         findQuantile(runs, Measurement::wallSeconds, 0.5),
         findQuantile(runs, Measurement::wallSeconds, 0.99),
-        computeMean(runs, run -> (double) run.stats().getTotalRowCount() / shardCount));
+        computeMean(runs, run -> (double) run.stats().getTotalRowCount() / shardCount),
+        computeMean(runs, run -> run.stats().byteCount() / 1e6 / shardCount));
   }
 
   private static long countFailures(List<Measurement> runs) {
@@ -71,8 +72,7 @@ record CostSummary(List<Measurement> dashboards, List<Measurement> adHoc, int sh
     return runs.stream().mapToDouble(value).average().orElse(0);
   }
 
-  private static double findQuantile(
-      List<Measurement> runs, ToDoubleFunction<Measurement> value, double quantile) {
+  static <T> double findQuantile(List<T> runs, ToDoubleFunction<T> value, double quantile) {
     return runs.stream()
         .mapToDouble(value)
         .sorted()

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.benchmarks.shardday;
 
+import com.caravel.adrollup.store.RowCondition;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.ScanRequest;
 import com.caravel.adrollup.store.ScanSource;
@@ -31,8 +32,9 @@ record RepeatedDays(List<StoreSnapshot> snapshots, int storedDayCount, int dayCo
                 toMs - shiftMs,
                 request.dimensions(),
                 timeMs -> request.bucketEnd().applyAsLong(timeMs + shiftMs) - shiftMs,
-                request.rawOnly(),
-                request.filter());
+                request.detail(),
+                shiftCondition(request.condition(), shiftMs),
+                request.nonZeroMeasures());
         for (StoreSnapshot snapshot : snapshots) {
           snapshot
               .planScans(storedRequest)
@@ -41,5 +43,19 @@ record RepeatedDays(List<StoreSnapshot> snapshots, int storedDayCount, int dayCo
       }
     }
     return scans;
+  }
+
+  private static RowCondition shiftCondition(RowCondition condition, long shiftMs) {
+    return switch (condition) {
+      case RowCondition.Junction junction ->
+          new RowCondition.Junction(
+              junction.requiresAll(),
+              junction.operands().stream()
+                  .map(operand -> shiftCondition(operand, shiftMs))
+                  .toList());
+      case RowCondition.Times times ->
+          new RowCondition.Times(timeMs -> times.predicate().test(timeMs + shiftMs));
+      case RowCondition.Values _, RowCondition.Types _ -> condition;
+    };
   }
 }

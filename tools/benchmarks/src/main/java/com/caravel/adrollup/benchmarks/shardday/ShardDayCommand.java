@@ -60,6 +60,14 @@ public final class ShardDayCommand implements Callable<Integer> {
   @Option(names = "--output", description = "File for one line of JSON per query.")
   private @Nullable Path outputFile;
 
+  @Option(
+      names = "--rate",
+      description = "Queries per second of a final open-loop phase. By default there is none.")
+  private double queryRate;
+
+  @Option(names = "--seconds", description = "Length of that phase. Default: ${DEFAULT-VALUE}.")
+  private int openLoopSeconds = 60;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (ShardDayStores stores = new ShardDayStores(options)) {
@@ -75,6 +83,10 @@ public final class ShardDayCommand implements Callable<Integer> {
             Stream.concat(dashboards.stream(), adHoc.stream())
                 .map(run -> Json.MAPPER.valueToTree(run).toString())
                 .toList());
+      }
+      if (queryRate > 0) {
+        new OpenLoopPhase(runner, generator, timeoutMs)
+            .printLatencies(firstIndex, queryRate, openLoopSeconds);
       }
       return checkAnswers(runner, createGenerator(stores.catalog, CHECKED_DAY_COUNT)) ? 0 : 1;
     }

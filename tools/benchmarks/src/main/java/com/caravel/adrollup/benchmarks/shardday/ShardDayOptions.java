@@ -47,4 +47,12 @@ final class ShardDayOptions {
       description =
           "Seconds after which queries start without complete rollups. Default: ${DEFAULT-VALUE}.")
   long compactionTimeoutSeconds = 1800;
+
+  @Option(names = "--list-tables", description = "Prints the tables of the first day's cubes.")
+  boolean listsTables;
+
+  @Option(
+      names = "--rebuild",
+      description = "Builds the cubes of stored days again, and times that.")
+  boolean rebuildsCubes;
 }

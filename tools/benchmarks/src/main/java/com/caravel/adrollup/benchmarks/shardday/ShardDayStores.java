@@ -4,6 +4,7 @@ import com.caravel.adrollup.benchmarks.scale.InMemoryNetwork;
 import com.caravel.adrollup.benchmarks.store.CpuMeter;
 import com.caravel.adrollup.benchmarks.store.StandaloneStore;
 import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.store.RollupSet;
 import com.caravel.adrollup.store.ScanSource;
 import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.store.StoreSnapshot;
@@ -13,9 +14,15 @@ import com.caravel.adrollup.workload.Catalog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /** The stores of all {@link AdvertiserSample}s and stored shards, loaded on first use. */
 final class ShardDayStores implements AutoCloseable {
@@ -60,12 +67,28 @@ final class ShardDayStores implements AutoCloseable {
                         options.seed, options.dayEventCount, options.storedDayCount, shardIndex));
     Path loadedMarker = directory.resolve("loaded");
     StandaloneStore shard = StandaloneStore.open(loop, directory, Settings.DEFAULTS);
+    Map<Long, ZoneId> zones =
+        sample.ranks().stream()
+            .collect(Collectors.toMap(catalog::getAdvertiserId, catalog::getTimeZone));
+    shard
+        .store()
+        .setAdvertiserZones(
+            (advertiser, timeMs) ->
+                1000L
+                    * zones
+                        .getOrDefault(advertiser, ZoneOffset.UTC)
+                        .getRules()
+                        .getOffset(Instant.ofEpochMilli(timeMs))
+                        .getTotalSeconds());
     CpuMeter meter = new CpuMeter();
     if (!Files.exists(loadedMarker)) {
       long eventCount = sample.loadEvents(shard, catalog, options, shardIndex);
       shard.runOperation(ShardStore::flush);
       Files.createFile(loadedMarker);
       meter.printCpuTime(sample.name() + " load", eventCount);
+    }
+    if (options.rebuildsCubes) {
+      shard.runOperation(store -> store.rebuildRollups(Long.MIN_VALUE, Long.MAX_VALUE));
     }
     StoreStatus compacted =
         shard.runOperation(
@@ -85,6 +108,26 @@ final class ShardDayStores implements AutoCloseable {
         status.rawBytes() / eventCount,
         status.filterBytes() / eventCount,
         status.rollupBytes() / eventCount);
+    if (options.listsTables) {
+      printTables(shard.store());
+    }
     return shard.store();
+  }
+
+  private static void printTables(ShardStore store) {
+    try (StoreSnapshot snapshot = store.pinSnapshot()) {
+      for (RollupSet set : snapshot.listRollupSets(ShardDayOptions.START_MS, Set.of())) {
+        set.rollups()
+            .forEach(
+                table ->
+                    System.out.printf(
+                        "table advertiser=%d type=%d rows=%d time_cells=%d %s%n",
+                        set.advertiser(),
+                        table.typeCode(),
+                        table.countRows(),
+                        table.cellStartsMs().size(),
+                        table.dimensions()));
+      }
+    }
   }
 }

@@ -5,8 +5,10 @@ import com.caravel.adrollup.store.Measure;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.StoreDictionary;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of {@code source}, later by {@code shiftMs}. */
 record ShiftedScan(Scan source, long shiftMs) implements Scan {
@@ -51,8 +53,59 @@ record ShiftedScan(Scan source, long shiftMs) implements Scan {
   }
 
   @Override
-  public int getOffsetInBlock(int row) {
-    return source.getOffsetInBlock(row);
+  public int countBatchRows(ReadBuffers buffers, int startRow) {
+    return source.countBatchRows(buffers, startRow);
+  }
+
+  @Override
+  public int estimateReadRowCount() {
+    return source.estimateReadRowCount();
+  }
+
+  @Override
+  public long estimateReadBytes() {
+    return source.estimateReadBytes();
+  }
+
+  @Override
+  public boolean isClustered() {
+    return source.isClustered();
+  }
+
+  @Override
+  public int skipRows(ReadBuffers buffers, int startRow, int endRow) {
+    return source.skipRows(buffers, startRow, endRow);
+  }
+
+  @Override
+  public boolean matchRows(ReadBuffers buffers, int startRow, int rowCount, int[] flags) {
+    return source.matchRows(buffers, startRow, rowCount, flags);
+  }
+
+  @Override
+  public int getTypeCode() {
+    return source.getTypeCode();
+  }
+
+  @Override
+  public int @Nullable [] readTupleIndexes(
+      ReadBuffers buffers, DimensionGroup group, int startRow, int rowCount, int[] target) {
+    return source.readTupleIndexes(buffers, group, startRow, rowCount, target);
+  }
+
+  @Override
+  public void readTimeCells(ReadBuffers buffers, int startRow, int rowCount, int[] target) {
+    source.readTimeCells(buffers, startRow, rowCount, target);
+  }
+
+  @Override
+  public long[] getCellStartsMs() {
+    return Arrays.stream(source.getCellStartsMs()).map(startMs -> startMs + shiftMs).toArray();
+  }
+
+  @Override
+  public boolean mayHaveNegativeAmounts(ReadBuffers buffers) {
+    return source.mayHaveNegativeAmounts(buffers);
   }
 
   @Override

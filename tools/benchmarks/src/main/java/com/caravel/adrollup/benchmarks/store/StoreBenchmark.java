@@ -6,11 +6,9 @@ import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.settings.Units;
 import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.store.StoreSettings;
-import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.store.StoreStatus;
 import com.caravel.adrollup.transport.system.ThreadEventLoop;
 import com.caravel.adrollup.workload.EventGenerator;
-import com.caravel.adrollup.workload.QueryGenerator;
 import java.io.IOException;
 import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
@@ -19,8 +17,8 @@ import java.time.Instant;
 import java.util.Arrays;
 
 /**
- * Loads one store on the local disk, and prints its CPU time per event, its sizes, its decoding
- * speed and the rows that the query mix reads. Generating the events is not counted.
+ * Loads one store on the local disk, and prints its CPU time per event and its sizes. Generating
+ * the events is not counted.
  *
  * <p>Arguments: a new directory, the event count, the time span (such as {@code 24h}), and any
  * number of {@code KEY=VALUE} settings. {@code -DlargeAdvertiserOnly=true} reaches the density of
@@ -53,11 +51,6 @@ public final class StoreBenchmark {
       EventGenerator generator =
           new EventGenerator(Long.getLong("seed", 1), eventCount, START_MS, endMs);
       new StoreBenchmark(shard, generator).measureWrites();
-      try (StoreSnapshot snapshot = shard.store().pinSnapshot()) {
-        ReadMeasurements.printDecodingTimes(snapshot, generator.getCatalog().getAdvertiserId(0));
-        ReadMeasurements.printPlanSizes(
-            snapshot, new QueryGenerator(generator.getCatalog(), START_MS, endMs));
-      }
     }
   }
 

@@ -1,8 +1,9 @@
-package com.caravel.adrollup.engine.result;
+package com.caravel.adrollup.model;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 
@@ -42,7 +43,7 @@ public final class DigitSorter {
     return items;
   }
 
-  static int compareItems(List<IntUnaryOperator> digits, int left, int right) {
+  public static int compareItems(List<IntUnaryOperator> digits, int left, int right) {
     int comparison = 0;
     for (int level = 0; level < digits.size() && comparison == 0; level++) {
       comparison =
@@ -64,12 +65,19 @@ public final class DigitSorter {
     for (byte[] value : values) {
       maxLength = Math.max(maxLength, value.length);
     }
+    return sortTexts(values.length, item -> values[item], maxLength);
+  }
+
+  /**
+   * Like {@link #sortTexts(byte[][])}, for values of up to maxLength bytes that are read on demand.
+   */
+  public static int[] sortTexts(int count, IntFunction<byte[]> values, int maxLength) {
     List<IntUnaryOperator> digits = new ArrayList<>();
     for (int start = 0; start < maxLength; start += TEXT_BYTES_PER_DIGIT) {
       int offset = start;
-      digits.add(item -> readTextDigit(values[item], offset));
+      digits.add(item -> readTextDigit(values.apply(item), offset));
     }
-    return sortItems(values.length, digits, values.length);
+    return sortItems(count, digits, count);
   }
 
   /** Uses 9 bits per byte, so that the end of a string sorts before a zero byte. */

@@ -1,0 +1,147 @@
+package com.caravel.adrollup.engine.prune;
+
+import com.caravel.adrollup.engine.aggregate.Aggregation;
+import com.caravel.adrollup.engine.aggregate.GroupPrefetcher;
+import com.caravel.adrollup.engine.aggregate.Resources;
+import com.caravel.adrollup.engine.aggregate.Tuning;
+import com.caravel.adrollup.engine.result.GroupSelection;
+import com.caravel.adrollup.engine.result.PartialResult;
+import com.caravel.adrollup.engine.result.ScanStats;
+import com.caravel.adrollup.engine.scan.ConditionFactory;
+import com.caravel.adrollup.engine.scan.KeyEncoder;
+import com.caravel.adrollup.engine.scan.ScanSet;
+import com.caravel.adrollup.engine.schedule.Job;
+import com.caravel.adrollup.engine.schedule.MemoryQuota;
+import com.caravel.adrollup.model.query.Metric;
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.store.RowCondition;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+
+/**
+ * Computes groups on one shard. A top-N runs smaller queries first, and turns their results into a
+ * condition that lets the store skip rows. Each such shortcut proves its result or falls back.
+ */
+public final class Execution {
+  final ConditionFactory conditions;
+  final Job job;
+  final Tuning tuning;
+  private final RowPlanner planner;
+  private final Resources resources;
+  private final int maxParallelism;
+  private ScanStats stats = ScanStats.NONE;
+
+  public Execution(
+      RowPlanner planner,
+      Job job,
+      Resources resources,
+      int maxParallelism,
+      MemoryQuota.Account memory) {
+    this.planner = planner;
+    this.job = job;
+    this.resources = resources;
+    this.maxParallelism = maxParallelism;
+    tuning = resources.getTuning();
+    conditions = new ConditionFactory(resources.getDictionaries(), memory);
+  }
+
+  /** Computes {@code selection} of the groups of {@code query}, whose plan is {@code rows}. */
+  public CompletableFuture<PartialResult> computeGroups(
+      ReportQuery query, GroupSelection selection, ScanSet rows, GroupPrefetcher prefetcher) {
+    return job.composeTask(() -> chooseMethod(query, selection, rows, prefetcher))
+        .thenApply(result -> result.withStats(addStats(ScanStats.NONE)));
+  }
+
+  private CompletableFuture<PartialResult> chooseMethod(
+      ReportQuery query, GroupSelection selection, ScanSet rows, GroupPrefetcher prefetcher) {
+    Metric nonZeroSum = selection.nonZeroSum();
+    if (nonZeroSum != null && !selection.restrictsHashes()) {
+      return planner
+          .planRows(query, rows.getCondition(), Set.of(nonZeroSum), job, conditions.memory())
+          .thenCompose(sparseRows -> aggregateRows(query, selection, sparseRows));
+    }
+    if (query.hasLimit()
+        && query.limit() <= selection.maxRowCount()
+        && !query.groupBy().isEmpty()
+        && rows.getRowCount() >= tuning.minPruningRowCount()) {
+      long keySpace =
+          new KeyEncoder(query, rows.withMemory(conditions.memory()), tuning.maxKeySpace(), 0)
+              .getKeySpace();
+      // Unlike raw rows, a cube's rows are worth skipping even if their groups are cheap to sum.
+      boolean paysToSkip =
+          rows.getStats().rollupRowCount() >= 16L * tuning.minPruningRowCount()
+              && keySpace > 2L * query.limit();
+      KeyCutoff cutoff = new KeyCutoff(this, query, selection, rows);
+      if (cutoff.isApplicable() && (paysToSkip || keySpace >= tuning.minPruningRowCount())) {
+        return cutoff.computeTopGroups();
+      }
+      SumBounds bounds = new SumBounds(this, query, selection, rows);
+      if (bounds.isApplicable() && paysToSkip) {
+        return bounds.computeTopGroups();
+      }
+    }
+    addStats(rows.getStats());
+    return rows.getRowCount() == 0
+        ? CompletableFuture.completedFuture(PartialResult.createEmpty(query))
+        : prefetcher.runAggregation(createAggregation(query, selection, rows, 1));
+  }
+
+  CompletableFuture<ScanSet> planRows(ReportQuery query, RowCondition condition) {
+    return planner.planRows(query, condition, Set.of(), job, conditions.memory());
+  }
+
+  CompletableFuture<PartialResult> aggregateRows(
+      ReportQuery query, GroupSelection selection, ScanSet rows) {
+    return aggregateSample(query, selection, rows, 1);
+  }
+
+  CompletableFuture<PartialResult> aggregateSample(
+      ReportQuery query, GroupSelection selection, ScanSet rows, long divisor) {
+    addStats(rows.getStats().dividedBy(divisor));
+    return rows.getRowCount() == 0
+        ? CompletableFuture.completedFuture(PartialResult.createEmpty(query))
+        : createAggregation(query, selection, rows, divisor).run();
+  }
+
+  /** Returns true only if no event of {@code rows} lowers a sum that {@code metrics} depend on. */
+  CompletableFuture<Boolean> checkNonNegative(List<Metric> metrics, ScanSet rows) {
+    boolean hasAmount =
+        metrics.stream()
+            .flatMap(
+                metric ->
+                    metric.isRatio()
+                        ? Stream.of(metric.getNumerator(), metric.getDenominator())
+                        : Stream.of(metric))
+            .anyMatch(sum -> sum == Metric.COST_MICROS || sum == Metric.REVENUE_MICROS);
+    if (!hasAmount) {
+      return CompletableFuture.completedFuture(true);
+    }
+    // Only raw rows must be read.
+    int taskCount = Math.clamp(rows.getStats().rawRowCount() / tuning.morselUnits(), 1, 1024);
+    long taskUnits = Math.ceilDiv(rows.getWorkUnits(), taskCount);
+    AtomicBoolean isNonNegative = new AtomicBoolean(true);
+    return job.runStage(
+            taskCount,
+            maxParallelism,
+            (_, task) -> {
+              if (isNonNegative.get()
+                  && rows.mayHaveNegativeAmounts(task * taskUnits, (task + 1) * taskUnits)) {
+                isNonNegative.set(false);
+              }
+            })
+        .thenApply(_ -> isNonNegative.get());
+  }
+
+  private Aggregation createAggregation(
+      ReportQuery query, GroupSelection selection, ScanSet rows, long divisor) {
+    return new Aggregation(query, selection, rows, job, resources, maxParallelism, divisor);
+  }
+
+  private synchronized ScanStats addStats(ScanStats added) {
+    stats = stats.plus(added);
+    return stats;
+  }
+}

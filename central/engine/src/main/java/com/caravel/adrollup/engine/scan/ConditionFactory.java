@@ -1,0 +1,110 @@
+package com.caravel.adrollup.engine.scan;
+
+import com.caravel.adrollup.engine.schedule.MemoryQuota;
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.query.Filter;
+import com.caravel.adrollup.store.RowCondition;
+import com.caravel.adrollup.store.StoreDictionary;
+import com.caravel.adrollup.store.TupleSet;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/** Creates the {@link RowCondition}s of one query, whose tables come from {@code memory}. */
+public record ConditionFactory(DictionaryCache dictionaries, MemoryQuota.Account memory) {
+  /** A text test is cached by value if each value is in at least this many tuples. */
+  private static final int MIN_TUPLES_PER_CACHED_VALUE = 2;
+
+  private static final int MAX_CACHED_VALUE_COUNT = 1 << 14;
+
+  /** Returns {@code filter} with the conjuncts that are likely to reject the most rows first. */
+  public RowCondition compileFilter(Filter filter) {
+    return switch (filter) {
+      case Filter.Not not -> compileFilter(not.operand()).negate();
+      case Filter.All all ->
+          RowCondition.allOf(
+              all.operands().stream()
+                  .sorted(Comparator.comparingInt(ConditionFactory::rankSelectivity))
+                  .map(this::compileFilter)
+                  .toList());
+      case Filter.Any any ->
+          RowCondition.anyOf(any.operands().stream().map(this::compileFilter).toList());
+      case Filter.TypeIn(List<EventType> types) ->
+          new RowCondition.Types(types.stream().mapToInt(type -> 1 << type.getCode()).sum());
+      case Filter.IdIn ids ->
+          matchValues(
+              ids.dimension(),
+              dictionary ->
+                  matchCodes(
+                      ids.values().stream()
+                          .mapToInt(id -> dictionary.findValueCode(ids.dimension(), id))));
+      case Filter.TextIn texts ->
+          matchValues(
+              texts.dimension(),
+              dictionary ->
+                  matchCodes(
+                      texts.values().stream()
+                          .mapToInt(text -> dictionary.findValueCode(texts.dimension(), text))));
+      case Filter.TextLeaf pattern ->
+          matchValues(pattern.dimension(), dictionary -> matchPattern(dictionary, pattern));
+    };
+  }
+
+  /**
+   * Matches the rows whose value code passes the test that {@code tests} gives for its dictionary.
+   */
+  RowCondition matchValues(
+      Dimension dimension, Function<DictionaryCache.View, IntPredicate> tests) {
+    Map<StoreDictionary, TupleSet> sets = new ConcurrentHashMap<>();
+    Function<StoreDictionary, TupleSet> setFactory =
+        dictionary -> {
+          DictionaryCache.View view = dictionaries.createView(dictionary);
+          return new ValueSet(view, dimension, tests.apply(view), memory);
+        };
+    return new RowCondition.Values(
+        dimension, dictionary -> sets.computeIfAbsent(dictionary, setFactory), false);
+  }
+
+  private IntPredicate matchPattern(StoreDictionary dictionary, Filter.TextLeaf pattern) {
+    Dimension dimension = pattern.dimension();
+    IntPredicate test =
+        code ->
+            pattern.matchesText(
+                new String(dictionary.getUtf8(dimension, code), StandardCharsets.UTF_8));
+    int valueCount = dictionary.getValueCount(dimension);
+    if (valueCount > dictionary.getTupleCount(dimension.getGroup()) / MIN_TUPLES_PER_CACHED_VALUE) {
+      return test;
+    }
+    CodeCache cache =
+        new CodeCache(
+            Math.min(valueCount, MAX_CACHED_VALUE_COUNT), memory, code -> test.test(code) ? 1 : 0);
+    return code -> cache.applyAsInt(code) == 1;
+  }
+
+  private static IntPredicate matchCodes(IntStream codes) {
+    int[] sortedCodes = codes.sorted().toArray();
+    // A bit for the low bits of each code rejects most others without a search.
+    long[] filter = new long[Integer.highestOneBit(2 * sortedCodes.length + 1)];
+    for (int code : sortedCodes) {
+      filter[(code >>> 6) & (filter.length - 1)] |= 1L << code;
+    }
+    return code ->
+        ((filter[(code >>> 6) & (filter.length - 1)] >>> code) & 1) != 0
+            && Arrays.binarySearch(sortedCodes, code) >= 0;
+  }
+
+  private static int rankSelectivity(Filter filter) {
+    return filter instanceof Filter.Leaf leaf
+            && (leaf instanceof Filter.IdIn || leaf instanceof Filter.TextIn)
+        ? leaf.dimension().getGroup().getIndex()
+        : DimensionGroup.COUNT;
+  }
+}

@@ -1,0 +1,88 @@
+package com.caravel.adrollup.store;
+
+import com.caravel.adrollup.model.event.Dimension;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
+
+/** A predicate over rows, in a form with which a cube can skip whole blocks. Thread-safe. */
+public sealed interface RowCondition {
+  static RowCondition matchAll() {
+    return new Junction(true, List.of());
+  }
+
+  /** Returns the conjunction of operands, without nested conjunctions. */
+  static RowCondition allOf(List<RowCondition> operands) {
+    List<RowCondition> conjuncts =
+        operands.stream().flatMap(operand -> operand.getConjuncts().stream()).toList();
+    return conjuncts.size() == 1 ? conjuncts.getFirst() : new Junction(true, conjuncts);
+  }
+
+  static RowCondition anyOf(List<RowCondition> operands) {
+    return operands.size() == 1 ? operands.getFirst() : new Junction(false, List.copyOf(operands));
+  }
+
+  default RowCondition and(RowCondition other) {
+    return allOf(List.of(this, other));
+  }
+
+  /** Returns the conditions whose conjunction this is. */
+  default List<RowCondition> getConjuncts() {
+    return this instanceof Junction junction && junction.requiresAll()
+        ? junction.operands()
+        : List.of(this);
+  }
+
+  /** Returns the conditions at the leaves of this one's tree of junctions. */
+  default Stream<RowCondition> streamLeaves() {
+    return this instanceof Junction junction
+        ? junction.operands().stream().flatMap(RowCondition::streamLeaves)
+        : Stream.of(this);
+  }
+
+  default Set<Dimension> getDimensions() {
+    Set<Dimension> dimensions = EnumSet.noneOf(Dimension.class);
+    switch (this) {
+      case Junction junction ->
+          junction.operands().forEach(operand -> dimensions.addAll(operand.getDimensions()));
+      case Values values -> dimensions.add(values.dimension());
+      case Times _, Types _ -> {}
+    }
+    return dimensions;
+  }
+
+  default RowCondition negate() {
+    return switch (this) {
+      case Junction junction ->
+          new Junction(
+              !junction.requiresAll(),
+              junction.operands().stream().map(RowCondition::negate).toList());
+      case Values values -> new Values(values.dimension(), values.tupleSets(), !values.negated());
+      case Times times -> new Times(times.predicate().negate());
+      case Types types -> new Types(~types.typeMask());
+    };
+  }
+
+  /** Holds if all operands do, or without requiresAll if any does. */
+  record Junction(boolean requiresAll, List<RowCondition> operands) implements RowCondition {}
+
+  /**
+   * Holds if a row's tuple is in the set for its dictionary, or with negated if it is not.
+   * Membership must depend only on the tuple's value of dimension.
+   */
+  record Values(Dimension dimension, Function<StoreDictionary, TupleSet> tupleSets, boolean negated)
+      implements RowCondition {}
+
+  /** Tests the event time. The result must be the same throughout each of the request's buckets. */
+  record Times(LongPredicate predicate) implements RowCondition {}
+
+  /** Holds if typeMask has the bit of the event type's code. */
+  record Types(int typeMask) implements RowCondition {
+    public boolean acceptsType(int typeCode) {
+      return ((typeMask >>> typeCode) & 1) != 0;
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package com.caravel.adrollup.store.cube;
+
+import com.caravel.adrollup.store.AdvertiserZones;
+import com.caravel.adrollup.store.file.DataFileWriter;
+import com.caravel.adrollup.store.file.StoreDirectory;
+import com.caravel.adrollup.store.segment.Segment;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * What building a cube needs besides its segments.
+ *
+ * @param cancellationCheck runs between tasks, and throws to end the build
+ */
+public record CubeFactory(
+    StoreDirectory directory,
+    CubeLimits limits,
+    AdvertiserZones zones,
+    Runnable cancellationCheck) {
+  /**
+   * Writes, syncs and opens the cube of segments, which share a UTC day and a dictionary. Blocks.
+   */
+  public CubeFile buildCube(List<Segment> segments) throws IOException {
+    try (DataFileWriter file = new DataFileWriter(directory, CubeFile.EXTENSION);
+        CubeBuilder builder =
+            new CubeBuilder(
+                directory,
+                limits,
+                new ParallelTasks(directory.environment().loop(), cancellationCheck),
+                file,
+                segments)) {
+      return CubeFile.open(
+          directory,
+          file.finishFile(builder.writeBody(zones)),
+          segments.getFirst().getDictionary());
+    }
+  }
+}

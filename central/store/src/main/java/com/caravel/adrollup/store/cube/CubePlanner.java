@@ -1,0 +1,299 @@
+package com.caravel.adrollup.store.cube;
+
+import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.query.TimeRange;
+import com.caravel.adrollup.store.Measure;
+import com.caravel.adrollup.store.ReadBuffers;
+import com.caravel.adrollup.store.RowCondition;
+import com.caravel.adrollup.store.Scan;
+import com.caravel.adrollup.store.ScanRequest;
+import com.caravel.adrollup.store.rollup.DimensionMask;
+import com.caravel.adrollup.store.row.Measures;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Selects the tables that answer a request on one UTC day. Not thread-safe. */
+public final class CubePlanner {
+  /**
+   * Only a scan of more rows than this, or of most of a deep tree, is compared with other plans.
+   */
+  private static final int MIN_COMPARED_ROW_COUNT = Stripe.MAX_ROW_COUNT / 2;
+
+  private static final int MAX_COMPARED_TABLE_COUNT = 3;
+  private static final int MAX_SUBTRACTED_CONJUNCT_COUNT = 3;
+
+  private final ScanRequest request;
+  private final long dayStartMs;
+  private final int keyMask;
+  private final List<Conjunct> conjuncts;
+  private final IndexPage page = new IndexPage();
+  private final RegionCompiler compiler = new RegionCompiler();
+
+  /** The quarter hours that overlap the request's range and may meet its condition. */
+  private final BitSet neededQuarters = new BitSet();
+
+  /** For each quarter hour that starts in the range, the end of its bucket or of the range. */
+  private final long[] bucketEndsMs = new long[TimeCells.QUARTER_COUNT];
+
+  private final Map<TimeCells, BitSet> coveredQuarters = new HashMap<>();
+
+  private record Conjunct(RowCondition condition, int dimensionMask) {}
+
+  /** Scans of table, which may be followed by subtracted scans of others. */
+  private record Plan(CubeTable table, List<Scan> scans) {
+    long countRows() {
+      long rowCount = 0;
+      for (Scan scan : scans) {
+        rowCount += scan.estimateReadRowCount();
+      }
+      return rowCount;
+    }
+  }
+
+  public CubePlanner(ScanRequest request, long dayStartMs) {
+    this.request = request;
+    this.dayStartMs = dayStartMs;
+    keyMask = DimensionMask.createMask(request.dimensions());
+    conjuncts =
+        request.condition().getConjuncts().stream()
+            .map(
+                conjunct ->
+                    new Conjunct(conjunct, DimensionMask.createMask(conjunct.getDimensions())))
+            .toList();
+    Arrays.fill(bucketEndsMs, Long.MIN_VALUE);
+    long endMs = Math.min(request.toMs(), getStartMs(TimeCells.QUARTER_COUNT));
+    for (long timeMs = Math.max(request.fromMs(), dayStartMs); timeMs < endMs; ) {
+      long bucketEndMs = Math.min(endMs, request.bucketEnd().applyAsLong(timeMs));
+      if (bucketEndMs <= timeMs) {
+        throw new IllegalArgumentException(
+            "bucketEnd=%d does not follow timeMs=%d".formatted(bucketEndMs, timeMs));
+      }
+      if (mayHold(request.condition(), timeMs)) {
+        int endQuarter = (int) Math.ceilDiv(bucketEndMs - dayStartMs, TimeCells.QUARTER_MS);
+        neededQuarters.set((int) ((timeMs - dayStartMs) / TimeCells.QUARTER_MS), endQuarter);
+        Arrays.fill(
+            bucketEndsMs,
+            (int) Math.ceilDiv(timeMs - dayStartMs, TimeCells.QUARTER_MS),
+            endQuarter,
+            bucketEndMs);
+      }
+      timeMs = bucketEndMs;
+    }
+  }
+
+  /** Returns the times in which a section without tables must be read from raw rows. */
+  public List<TimeRange> listNeededRanges() {
+    return listRanges(neededQuarters);
+  }
+
+  /**
+   * Adds scans of a section's tables in cube to target, and returns the times left for raw rows.
+   */
+  public List<TimeRange> planSection(
+      CubeFile cube, ReadBuffers buffers, int sectionId, long advertiser, List<Scan> target) {
+    CubeSection section =
+        neededQuarters.isEmpty() ? null : cube.findSection(buffers, sectionId, advertiser);
+    return section != null
+        ? planTables(section, target)
+        : cube.hasAllSections() ? List.of() : listNeededRanges();
+  }
+
+  private List<TimeRange> planTables(CubeSection section, List<Scan> target) {
+    int requiredMask = getRequiredMask(conjuncts);
+    List<CubeTable> tables = section.readTables(page, keyMask);
+    List<List<CubeTable>> tablesByType = new ArrayList<>();
+    int finestLevel = TimeCells.QUARTER_LEVEL;
+    for (int typeCode = 0; typeCode < EventType.COUNT; typeCode++) {
+      if (needsType(section, typeCode)) {
+        int typeLevel = -1;
+        tablesByType.add(new ArrayList<>());
+        for (CubeTable table : tables) {
+          if (table.typeCode() == typeCode) {
+            tablesByType.getLast().add(table);
+            typeLevel =
+                table.cuboid().hasDimensions(requiredMask)
+                    ? Math.max(typeLevel, table.cuboid().getLevel(Cuboid.TIME_AXIS))
+                    : typeLevel;
+          }
+        }
+        // Raw rows have all types, so they replace the tables of every type.
+        finestLevel = Math.min(finestLevel, typeLevel);
+      }
+    }
+    BitSet remaining = (BitSet) neededQuarters.clone();
+    for (int level = 0; level <= finestLevel && !remaining.isEmpty(); level++) {
+      BitSet quarters = (BitSet) remaining.clone();
+      quarters.and(
+          coveredQuarters.computeIfAbsent(
+              TimeCells.of(level, section.midnightQuarter()), this::findCoveredQuarters));
+      remaining.andNot(quarters);
+      for (int index = 0; index < tablesByType.size() && !quarters.isEmpty(); index++) {
+        target.addAll(findBestPlan(tablesByType.get(index), level, quarters, conjuncts, 0).scans());
+      }
+    }
+    return listRanges(remaining);
+  }
+
+  /**
+   * Compares reading the rows that meet parts with leaving one of them out, which may allow a much
+   * smaller table, and subtracting the few rows that fail it.
+   *
+   * @param firstIndex the first of parts that may be left out
+   */
+  private Plan findBestPlan(
+      List<CubeTable> tables, int level, BitSet quarters, List<Conjunct> parts, int firstIndex) {
+    Plan best = findBestTable(tables, level, quarters, parts, false);
+    int endIndex =
+        Math.min(parts.size(), MAX_SUBTRACTED_CONJUNCT_COUNT - conjuncts.size() + parts.size());
+    for (int index = firstIndex; index < endIndex && isLarge(best); index++) {
+      List<Conjunct> others = new ArrayList<>(parts);
+      Conjunct omitted = others.remove(index);
+      if (2 * listCandidates(tables, level, others).getFirst().rowCount()
+          > best.table().rowCount()) {
+        continue;
+      }
+      List<Conjunct> failing = new ArrayList<>(others);
+      failing.addFirst(new Conjunct(omitted.condition().negate(), omitted.dimensionMask()));
+      Plan subtracted = findBestTable(tables, level, quarters, failing, true);
+      if (subtracted.countRows() < best.countRows()) {
+        Plan whole = findBestPlan(tables, level, quarters, others, index);
+        if (whole.countRows() + subtracted.countRows() < best.countRows() * 3 / 4) {
+          whole.scans().addAll(subtracted.scans());
+          best = whole;
+        }
+      }
+    }
+    return best;
+  }
+
+  private Plan findBestTable(
+      List<CubeTable> tables,
+      int level,
+      BitSet quarters,
+      List<Conjunct> parts,
+      boolean subtracted) {
+    List<CubeTable> candidates = listCandidates(tables, level, parts);
+    Plan best = planTable(candidates.getFirst(), quarters, parts, subtracted);
+    for (CubeTable table : candidates.subList(1, candidates.size())) {
+      if (!parts.isEmpty()
+          && isLarge(best)
+          && table.rowCount() < 3 * candidates.getFirst().rowCount()) {
+        Plan plan = planTable(table, quarters, parts, subtracted);
+        best = plan.countRows() < best.countRows() ? plan : best;
+      }
+    }
+    return best;
+  }
+
+  private boolean isLarge(Plan plan) {
+    page.selectEntry(plan.table().entry());
+    return plan.countRows()
+        > Math.min(
+            MIN_COMPARED_ROW_COUNT,
+            page.getHeight() > 1 ? plan.table().rowCount() / 2 : Long.MAX_VALUE);
+  }
+
+  /** Returns the first of tables, which ascend in size, that have enough detail. */
+  private List<CubeTable> listCandidates(List<CubeTable> tables, int level, List<Conjunct> parts) {
+    int requiredMask = getRequiredMask(parts);
+    List<CubeTable> candidates = new ArrayList<>(MAX_COMPARED_TABLE_COUNT);
+    for (int index = 0;
+        index < tables.size() && candidates.size() < MAX_COMPARED_TABLE_COUNT;
+        index++) {
+      Cuboid cuboid = tables.get(index).cuboid();
+      if (cuboid.hasDimensions(requiredMask) && cuboid.getLevel(Cuboid.TIME_AXIS) >= level) {
+        candidates.add(tables.get(index));
+      }
+    }
+    return candidates;
+  }
+
+  private Plan planTable(
+      CubeTable table, BitSet quarters, List<Conjunct> parts, boolean subtracted) {
+    BitSet cells = new BitSet();
+    TimeCells timeCells = table.getCells();
+    for (int cell = 0; cell < timeCells.getCellCount(); cell++) {
+      cells.set(cell, quarters.get(timeCells.getStartQuarter(cell)));
+    }
+    List<Region> regions = new ArrayList<>();
+    page.selectEntry(table.entry());
+    parts.forEach(
+        part -> regions.add(compiler.compileCondition(part.condition(), table, page, cells)));
+    if (cells.cardinality() < timeCells.getCellCount()) {
+      regions.add(Region.Ranges.ofCodes(Cuboid.TIME_AXIS, cells));
+    }
+    return new Plan(
+        table,
+        CubeScan.create(
+            table,
+            page,
+            Region.join(true, regions),
+            subtracted,
+            cells.nextSetBit(0),
+            cells.length() - 1));
+  }
+
+  private int getRequiredMask(List<Conjunct> parts) {
+    int mask = keyMask;
+    for (Conjunct part : parts) {
+      mask |= part.dimensionMask();
+    }
+    return mask;
+  }
+
+  private boolean needsType(CubeSection section, int typeCode) {
+    boolean isNeeded = request.nonZeroMeasures().isEmpty();
+    for (Measure measure : request.nonZeroMeasures()) {
+      isNeeded |=
+          measure == Measure.REVENUE_MICROS
+              ? section.hasProperty(CubeSection.getRevenueBit(typeCode))
+              : measure == Measure.COST_MICROS || Measures.getCountedTypeCode(measure) == typeCode;
+    }
+    return isNeeded && section.hasProperty(CubeSection.getEventBit(typeCode));
+  }
+
+  /** Returns the quarter hours of those cells that lie within one bucket and within the range. */
+  private BitSet findCoveredQuarters(TimeCells cells) {
+    BitSet quarters = new BitSet();
+    for (int cell = 0; cell < cells.getCellCount(); cell++) {
+      int endQuarter = cells.getStartQuarter(cell + 1);
+      if (bucketEndsMs[cells.getStartQuarter(cell)] >= getStartMs(endQuarter)) {
+        quarters.set(cells.getStartQuarter(cell), endQuarter);
+      }
+    }
+    return quarters;
+  }
+
+  private List<TimeRange> listRanges(BitSet quarters) {
+    List<TimeRange> ranges = new ArrayList<>();
+    for (int quarter = quarters.nextSetBit(0);
+        quarter >= 0;
+        quarter = quarters.nextSetBit(quarter)) {
+      long fromMs = Math.max(request.fromMs(), getStartMs(quarter));
+      quarter = quarters.nextClearBit(quarter);
+      ranges.add(new TimeRange(fromMs, Math.min(request.toMs(), getStartMs(quarter))));
+    }
+    return ranges;
+  }
+
+  private long getStartMs(int quarter) {
+    return dayStartMs + quarter * TimeCells.QUARTER_MS;
+  }
+
+  /** Returns false only if no row at timeMs meets condition. */
+  private static boolean mayHold(RowCondition condition, long timeMs) {
+    if (condition instanceof RowCondition.Junction junction) {
+      for (RowCondition operand : junction.operands()) {
+        if (mayHold(operand, timeMs) != junction.requiresAll()) {
+          return !junction.requiresAll();
+        }
+      }
+      return junction.requiresAll();
+    }
+    return !(condition instanceof RowCondition.Times times) || times.predicate().test(timeMs);
+  }
+}

@@ -1,0 +1,313 @@
+package com.caravel.adrollup.store.cube;
+
+import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.store.Measure;
+import com.caravel.adrollup.store.ReadBuffers;
+import com.caravel.adrollup.store.Scan;
+import com.caravel.adrollup.store.StoreDictionary;
+import com.caravel.adrollup.store.column.ByteSource;
+import com.caravel.adrollup.store.row.Measures;
+import com.caravel.adrollup.store.row.Sections;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+
+/** The stripes of a {@link CubeTable} that intersect a region. */
+final class CubeScan implements Scan {
+  private static final int SAMPLED_STRIPE_COUNT = 8;
+
+  /** About the size of a row in the widest tables. */
+  private static final int BYTES_PER_ROW = 7;
+
+  private final CubeTable table;
+  private final ByteSource source;
+  private final boolean subtracted;
+  private final List<Stripe> stripes;
+  private final int[] startRows;
+  private final int lowCell;
+  private final int highCell;
+  private final int readRowCount;
+
+  /** Creates a scan of those rows of stripes whose cells are in [minCell, maxCell]. */
+  private CubeScan(
+      CubeTable table, boolean subtracted, List<Stripe> stripes, int minCell, int maxCell) {
+    this.table = table;
+    this.subtracted = subtracted;
+    this.stripes = stripes;
+    source = table.section().file().getFile().getSource();
+    startRows = new int[stripes.size() + 1];
+    int low = maxCell;
+    int high = minCell;
+    for (int index = 0; index < stripes.size(); index++) {
+      Stripe stripe = stripes.get(index);
+      startRows[index + 1] = Math.addExact(startRows[index], stripe.rowCount());
+      low = Math.min(low, stripe.lowCell());
+      high = Math.max(high, stripe.highCell());
+    }
+    lowCell = Math.max(low, minCell);
+    highCell = Math.min(high, maxCell);
+    readRowCount = sampleReadRows();
+  }
+
+  /** Returns scans of the rows of table in region. The section's page must be loaded in page. */
+  static List<Scan> create(CubeTable table, IndexPage page, Region region, boolean subtracted) {
+    return create(table, page, region, subtracted, 0, table.getCells().getCellCount() - 1);
+  }
+
+  /** Works like the other overload, for a region within the time cells [minCell, maxCell]. */
+  static List<Scan> create(
+      CubeTable table,
+      IndexPage page,
+      Region region,
+      boolean subtracted,
+      int minCell,
+      int maxCell) {
+    List<Stripe> stripes = new ArrayList<>();
+    page.selectEntry(table.entry());
+    Stripe.collectStripes(table.section().file().getFile().getSource(), page, region, stripes);
+    List<Scan> scans = new ArrayList<>(1);
+    int maxStripeCount = Integer.MAX_VALUE / 2 / Stripe.MAX_ROW_COUNT;
+    for (int start = 0; start < stripes.size(); start += maxStripeCount) {
+      scans.add(
+          new CubeScan(
+              table,
+              subtracted,
+              stripes.subList(start, Math.min(stripes.size(), start + maxStripeCount)),
+              minCell,
+              maxCell));
+    }
+    return scans;
+  }
+
+  ByteSource getSource() {
+    return source;
+  }
+
+  Stripe getStripe(int index) {
+    return stripes.get(index);
+  }
+
+  int getStartRow(int stripeIndex) {
+    return startRows[stripeIndex];
+  }
+
+  int findStripe(int row) {
+    int position = Arrays.binarySearch(startRows, row);
+    return position >= 0 ? position : -position - 2;
+  }
+
+  @Override
+  public StoreDictionary getDictionary() {
+    return table.section().file().getDictionary();
+  }
+
+  @Override
+  public long getAdvertiser() {
+    return table.section().advertiser();
+  }
+
+  @Override
+  public int getRowCount() {
+    return startRows[stripes.size()];
+  }
+
+  @Override
+  public int estimateReadRowCount() {
+    return readRowCount;
+  }
+
+  @Override
+  public long estimateReadBytes() {
+    return (long) BYTES_PER_ROW * readRowCount;
+  }
+
+  @Override
+  public boolean isRollup() {
+    return true;
+  }
+
+  @Override
+  public boolean isClustered() {
+    return true;
+  }
+
+  @Override
+  public boolean isRetraction() {
+    return subtracted != Sections.isRetraction(table.section().sectionId());
+  }
+
+  @Override
+  public boolean isTimeOrdered() {
+    return false;
+  }
+
+  @Override
+  public long getMinTimeMs() {
+    return table.getCellStartMs(lowCell);
+  }
+
+  @Override
+  public long getMaxTimeMs() {
+    return table.getCellStartMs(highCell);
+  }
+
+  @Override
+  public int getTypeCode() {
+    return table.typeCode();
+  }
+
+  @Override
+  public boolean mayHaveNegativeAmounts(ReadBuffers buffers) {
+    return table.section().hasProperty(CubeSection.NEGATIVE_AMOUNT_BIT);
+  }
+
+  @Override
+  public long[] getCellStartsMs() {
+    long[] startsMs = new long[table.getCells().getCellCount()];
+    Arrays.setAll(startsMs, table::getCellStartMs);
+    return startsMs;
+  }
+
+  @Override
+  public void announceRead(ReadBuffers buffers, int startRow, int endRow) {
+    for (int index = findStripe(startRow); startRows[index] < endRow; index++) {
+      Stripe stripe = stripes.get(index);
+      source.prefetchBytes(
+          stripe.pageOffset(), stripe.pageOffset() + IndexPage.getByteCount(stripe.leafCount()));
+    }
+  }
+
+  @Override
+  public int skipRows(ReadBuffers buffers, int startRow, int endRow) {
+    LeafReader leaf = buffers.getLeafReader();
+    int row = startRow;
+    for (; row < endRow; row = leaf.getEndRow()) {
+      leaf.seekRow(this, row);
+      if (leaf.getRegion() != Region.Constant.NONE) {
+        break;
+      }
+    }
+    return row;
+  }
+
+  @Override
+  public int countBatchRows(ReadBuffers buffers, int startRow) {
+    LeafReader leaf = buffers.getLeafReader();
+    leaf.seekRow(this, startRow);
+    return leaf.getEndRow() - startRow;
+  }
+
+  @Override
+  public boolean matchRows(ReadBuffers buffers, int startRow, int rowCount, int[] flags) {
+    LeafReader leaf = buffers.getLeafReader();
+    int start = leaf.seekRow(this, startRow);
+    if (leaf.getRegion() == Region.Constant.ALL) {
+      return false;
+    }
+    leaf.getRegion().matchRows(leaf, start, rowCount, flags);
+    return true;
+  }
+
+  /** Takes the whole stripes that start in [startRow, endRow), so adjacent ranges lose no row. */
+  @Override
+  public List<Scan> splitByBucket(
+      ReadBuffers buffers, int startRow, int endRow, LongUnaryOperator bucketEnd) {
+    List<Stripe> selected =
+        stripes.subList(findStripe(startRow - 1) + 1, findStripe(endRow - 1) + 1);
+    List<Scan> parts = new ArrayList<>();
+    for (int cell = lowCell; cell <= highCell && !selected.isEmpty(); ) {
+      int startCell = cell;
+      long endMs = bucketEnd.applyAsLong(table.getCellStartMs(cell));
+      while (cell <= highCell && table.getCellStartMs(cell) < endMs) {
+        cell++;
+      }
+      List<Stripe> part = new ArrayList<>();
+      for (Stripe stripe : selected) {
+        if (stripe.lowCell() < cell && stripe.highCell() >= startCell) {
+          part.add(stripe.restrictToCells(startCell, cell));
+        }
+      }
+      if (!part.isEmpty()) {
+        parts.add(new CubeScan(table, subtracted, part, startCell, cell - 1));
+      }
+    }
+    return parts;
+  }
+
+  @Override
+  public long readTimeMs(ReadBuffers buffers, int row) {
+    long[] timesMs = new long[1];
+    readTimesMs(buffers, row, 1, timesMs);
+    return timesMs[0];
+  }
+
+  @Override
+  public void readTimesMs(ReadBuffers buffers, int startRow, int rowCount, long[] target) {
+    int[] cells = buffers.getLeafReader().acquireScratch();
+    readTimeCells(buffers, startRow, rowCount, cells);
+    long[] startsMs = getCellStartsMs();
+    for (int row = 0; row < rowCount; row++) {
+      target[row] = startsMs[cells[row]];
+    }
+    buffers.getLeafReader().releaseScratch(cells);
+  }
+
+  @Override
+  public void readTimeCells(ReadBuffers buffers, int startRow, int rowCount, int[] target) {
+    LeafReader leaf = buffers.getLeafReader();
+    leaf.readCodes(Cuboid.TIME_AXIS, leaf.seekRow(this, startRow), rowCount, target);
+  }
+
+  @Override
+  public int[] readTupleIndexes(
+      ReadBuffers buffers, DimensionGroup group, int startRow, int rowCount, int[] target) {
+    LeafReader leaf = buffers.getLeafReader();
+    leaf.readCodes(group.getIndex(), leaf.seekRow(this, startRow), rowCount, target);
+    return table.getLevel(group.getIndex()).getTuples();
+  }
+
+  @Override
+  public void readTupleCodes(
+      ReadBuffers buffers, DimensionGroup group, int startRow, int rowCount, int[] target) {
+    CodeBatch.translateCodes(
+        target, rowCount, readTupleIndexes(buffers, group, startRow, rowCount, target));
+  }
+
+  @Override
+  public void readTypeCodes(ReadBuffers buffers, int startRow, int rowCount, int[] target) {
+    Arrays.fill(target, 0, rowCount, table.typeCode());
+  }
+
+  @Override
+  public int readMeasure(
+      ReadBuffers buffers, Measure measure, int startRow, int rowCount, long[] target) {
+    int countedType = Measures.getCountedTypeCode(measure);
+    if (countedType >= 0 && countedType != table.typeCode()) {
+      Arrays.fill(target, 0, rowCount, 0);
+      return 0;
+    }
+    LeafReader leaf = buffers.getLeafReader();
+    int column =
+        countedType >= 0
+            ? CodeBatch.COUNT
+            : measure == Measure.COST_MICROS ? CodeBatch.COST : CodeBatch.REVENUE;
+    return leaf.readMeasure(column, leaf.seekRow(this, startRow), rowCount, target);
+  }
+
+  private int sampleReadRows() {
+    IndexPage page = new IndexPage();
+    int sampleCount = Math.min(SAMPLED_STRIPE_COUNT, Math.ceilDiv(stripes.size(), 2));
+    long sampledRowCount = 0;
+    long sampledReadCount = 0;
+    for (int sample = 0; sample < sampleCount; sample++) {
+      Stripe stripe = stripes.get((2 * sample + 1) * stripes.size() / (2 * sampleCount));
+      sampledRowCount += stripe.rowCount();
+      // Testing a leaf's bounds costs as much as reading a hundredth of its rows.
+      sampledReadCount +=
+          Math.min(
+              stripe.rowCount(), stripe.countReadRows(source, page) + stripe.rowCount() / 128 + 1);
+    }
+    return (int) (getRowCount() * sampledReadCount / sampledRowCount);
+  }
+}

@@ -1,0 +1,123 @@
+package com.caravel.adrollup.store.cube;
+
+import com.caravel.adrollup.store.column.PackedColumn;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One thread's position in a {@link CubeScan}, with the columns that it has verified there. */
+public final class LeafReader {
+  private static final int COLUMN_COUNT = Cuboid.AXIS_COUNT + IndexPage.MEASURE_COUNT;
+
+  private final IndexPage page = new IndexPage();
+  private final PackedColumn[] columns = new PackedColumn[COLUMN_COUNT];
+  private final List<int[]> idleScratchArrays = new ArrayList<>();
+  private @Nullable CubeScan scan;
+
+  /** The scan's row at which each leaf of the page starts, and then the end of the last. */
+  private int[] leafBounds = new int[1];
+
+  private Region[] leafRegions = new Region[0];
+  private int leafCount;
+  private int leaf;
+  private int loadedColumnMask;
+
+  public LeafReader() {
+    Arrays.setAll(columns, _ -> new PackedColumn());
+  }
+
+  /** Moves to the leaf that has row of newScan, and returns the row's index in it. */
+  @SuppressWarnings("ReferenceEquality")
+  int seekRow(CubeScan newScan, int row) {
+    if (newScan != scan || row < leafBounds[0] || row >= leafBounds[leafCount]) {
+      loadStripe(newScan, row);
+    }
+    if (row < leafBounds[leaf] || row >= leafBounds[leaf + 1]) {
+      leaf = row < leafBounds[leaf] ? 0 : leaf;
+      while (row >= leafBounds[leaf + 1]) {
+        leaf++;
+      }
+      page.selectEntry(leaf);
+      loadedColumnMask = 0;
+    }
+    return row - leafBounds[leaf];
+  }
+
+  /** Returns the scan's first row after this leaf. */
+  int getEndRow() {
+    return leafBounds[leaf + 1];
+  }
+
+  /** Returns the part of the scan's region that this leaf's bounds do not decide. */
+  Region getRegion() {
+    return leafRegions[leaf];
+  }
+
+  void readCodes(int axis, int start, int count, int[] target) {
+    loadColumn(axis).readInts(start, count, target);
+  }
+
+  /** Reads a measure, and returns a bit count that bounds the values' magnitudes. */
+  int readMeasure(int measure, int start, int count, long[] target) {
+    int column = Cuboid.AXIS_COUNT + measure;
+    int[] scratch = acquireScratch();
+    loadColumn(column).readLongs(start, count, target, scratch);
+    releaseScratch(scratch);
+    int bitCount =
+        Math.max(page.getWidth(column), PackedColumn.getWidth(Math.abs(page.getBase(column))));
+    return bitCount == 0 ? 0 : Math.min(Long.SIZE, bitCount + 1);
+  }
+
+  int[] acquireScratch() {
+    return idleScratchArrays.isEmpty()
+        ? new int[PackedColumn.MAX_VALUE_COUNT]
+        : idleScratchArrays.removeLast();
+  }
+
+  void releaseScratch(int[] scratch) {
+    idleScratchArrays.add(scratch);
+  }
+
+  private PackedColumn loadColumn(int column) {
+    if ((loadedColumnMask & (1 << column)) == 0) {
+      page.loadColumn(Objects.requireNonNull(scan).getSource(), column, columns[column]);
+      loadedColumnMask |= 1 << column;
+    }
+    return columns[column];
+  }
+
+  /** Loads the page of leaves that has row, and starts the disk reads of its matching leaves. */
+  private void loadStripe(CubeScan newScan, int row) {
+    scan = null;
+    int stripeIndex = newScan.findStripe(row);
+    Stripe stripe = newScan.getStripe(stripeIndex);
+    leafCount = stripe.leafCount();
+    page.load(newScan.getSource(), stripe.pageOffset(), leafCount);
+    if (leafRegions.length < leafCount) {
+      leafRegions = new Region[2 * leafCount];
+      leafBounds = new int[2 * leafCount + 1];
+    }
+    leafBounds[0] = newScan.getStartRow(stripeIndex);
+    long runOffset = -1;
+    for (int index = 0; index < leafCount; index++) {
+      page.selectEntry(index);
+      leafBounds[index + 1] = leafBounds[index] + (int) page.getRowCount();
+      leafRegions[index] = stripe.region().restrictTo(page);
+      if (leafRegions[index] != Region.Constant.NONE) {
+        runOffset = runOffset < 0 ? page.getChildOffset() : runOffset;
+      } else if (runOffset >= 0) {
+        newScan.getSource().prefetchBytes(runOffset, page.getChildOffset());
+        runOffset = -1;
+      }
+    }
+    if (runOffset >= 0) {
+      newScan.getSource().prefetchBytes(runOffset, stripe.pageOffset());
+    }
+    leaf = 0;
+    page.selectEntry(0);
+    loadedColumnMask = 0;
+    scan = newScan;
+  }
+}

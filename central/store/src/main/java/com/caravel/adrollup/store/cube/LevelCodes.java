@@ -1,0 +1,165 @@
+package com.caravel.adrollup.store.cube;
+
+import com.caravel.adrollup.model.DigitSorter;
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.store.column.ByteSink;
+import com.caravel.adrollup.store.column.Table;
+import com.caravel.adrollup.store.column.TableLocation;
+import com.caravel.adrollup.store.column.TableWriter;
+import com.caravel.adrollup.store.dictionary.Dictionary;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+
+/** Numbers the values of one dimension group's {@link Level}s, for a file that is being built. */
+final class LevelCodes {
+  /** The text limit of any dimension is below this. */
+  private static final int MAX_SORTED_BYTES = 2048;
+
+  private static final int TIER_COUNT = Integer.getInteger("tiers", 1);
+
+  private final int[][] tuplesByLevel;
+
+  /** For each level, the code of each of the last level's codes. */
+  private final int[][] codesByRank;
+
+  /** The code on the last level of each of the store's tuples that the file has. */
+  private final int[] ranksByTuple;
+
+  private final Map<Integer, int[]> translations = new ConcurrentHashMap<>();
+
+  /**
+   * Numbers the tuples of axis whose element of isUsed is set. sampleCounts has their frequencies.
+   */
+  LevelCodes(Dictionary dictionary, int axis, boolean[] isUsed, int[] sampleCounts) {
+    int[] tuples = IntStream.range(0, isUsed.length).filter(tuple -> isUsed[tuple]).toArray();
+    List<IntUnaryOperator> valueRanks =
+        DimensionGroup.ALL.get(axis).getDimensions().stream()
+            .map(dimension -> rankValues(dictionary, dimension, tuples, sampleCounts))
+            .toList();
+    int levelCount = Cuboid.countLevels(axis);
+    tuplesByLevel = new int[levelCount][];
+    codesByRank = new int[levelCount][tuples.length];
+    ranksByTuple = new int[isUsed.length];
+    int[] fullOrder = DigitSorter.sortItems(tuples.length, valueRanks, tuples.length);
+    for (int rank = 0; rank < tuples.length; rank++) {
+      ranksByTuple[tuples[fullOrder[rank]]] = rank;
+    }
+    for (int level = 0; level < levelCount; level++) {
+      List<IntUnaryOperator> digits =
+          Cuboid.listDimensions(axis, level).stream()
+              .map(dimension -> valueRanks.get(dimension.getIndexInGroup()))
+              .toList();
+      int[] order =
+          digits.equals(valueRanks.subList(0, digits.size()))
+              ? fullOrder
+              : DigitSorter.sortItems(tuples.length, digits, tuples.length);
+      int[] levelTuples = new int[tuples.length];
+      int codeCount = 0;
+      for (int index = 0; index < order.length; index++) {
+        if (index == 0 || DigitSorter.compareItems(digits, order[index - 1], order[index]) != 0) {
+          levelTuples[codeCount++] = tuples[order[index]];
+        }
+        codesByRank[level][ranksByTuple[tuples[order[index]]]] = codeCount - 1;
+      }
+      tuplesByLevel[level] = Arrays.copyOf(levelTuples, codeCount);
+    }
+  }
+
+  /** Returns the translation from the store's tuple codes to the last level. */
+  int[] getRanksByTuple() {
+    return ranksByTuple;
+  }
+
+  /** Returns the translation from one level to a level that it covers. Thread-safe. */
+  int[] getTranslation(int fromLevel, int toLevel) {
+    return fromLevel == codesByRank.length - 1
+        ? codesByRank[toLevel]
+        : translations.computeIfAbsent(
+            fromLevel * codesByRank.length + toLevel,
+            _ ->
+                Arrays.stream(tuplesByLevel[fromLevel])
+                    .map(tuple -> codesByRank[toLevel][ranksByTuple[tuple]])
+                    .toArray());
+  }
+
+  /** Appends a table of tuples for each level. */
+  List<TableLocation> writeLevels(ByteSink file) throws IOException {
+    List<TableLocation> locations = new ArrayList<>();
+    for (int[] tuples : tuplesByLevel) {
+      TableWriter writer = new TableWriter(1, tuples.length);
+      writer.startTable(file);
+      for (int tuple : tuples) {
+        writer.getColumn(Table.KEY_COLUMN)[writer.getPendingRowCount()] = tuple;
+        writer.commitRows(1);
+      }
+      locations.add(writer.finishTable());
+    }
+    return locations;
+  }
+
+  /**
+   * Divides the items of order by their counts into tiers of about equal totals, frequent first.
+   */
+  private static int[] sortByTier(int[] order, IntToLongFunction counts) {
+    long[] sortedCounts =
+        Arrays.stream(order).mapToLong(counts).filter(count -> count > 0).sorted().toArray();
+    long total = Arrays.stream(sortedCounts).sum();
+    long[] maxCounts = new long[TIER_COUNT];
+    long runningTotal = 0;
+    for (long count : sortedCounts) {
+      Arrays.fill(maxCounts, (int) (runningTotal * TIER_COUNT / total), TIER_COUNT, count);
+      runningTotal += count;
+    }
+    return IntStream.iterate(TIER_COUNT - 1, tier -> tier >= 0, tier -> tier - 1)
+        .flatMap(
+            tier ->
+                Arrays.stream(order)
+                    .filter(
+                        item ->
+                            counts.applyAsLong(item) <= maxCounts[tier]
+                                && (tier == 0 || counts.applyAsLong(item) > maxCounts[tier - 1])))
+        .toArray();
+  }
+
+  /** Returns a function from an index of tuples to the rank of that tuple's value of dimension. */
+  private static IntUnaryOperator rankValues(
+      Dictionary dictionary, Dimension dimension, int[] tuples, int[] sampleCounts) {
+    int[] codes = new int[tuples.length];
+    dictionary.projectCodes(dimension, tuples, tuples.length, codes);
+    BitSet usedCodes = new BitSet();
+    Arrays.stream(codes).forEach(usedCodes::set);
+    int[] distinct = usedCodes.stream().toArray();
+    int[] order =
+        dimension.isNumeric()
+            ? DigitSorter.sortItems(
+                distinct.length,
+                DigitSorter.createLongDigits(item -> dictionary.getLong(dimension, distinct[item])),
+                distinct.length)
+            : DigitSorter.sortTexts(
+                distinct.length,
+                item -> dictionary.getUtf8(dimension, distinct[item]),
+                MAX_SORTED_BYTES);
+    int[] ranksByCode = new int[usedCodes.length()];
+    if (dimension == Dimension.PUBLISHER && TIER_COUNT > 1) {
+      long[] countsByCode = new long[usedCodes.length()];
+      for (int index = 0; index < tuples.length; index++) {
+        countsByCode[codes[index]] += sampleCounts[tuples[index]];
+      }
+      order = sortByTier(order, item -> countsByCode[distinct[item]]);
+    }
+    for (int rank = 0; rank < order.length; rank++) {
+      ranksByCode[distinct[order[rank]]] = rank;
+    }
+    CodeBatch.translateCodes(codes, codes.length, ranksByCode);
+    return index -> codes[index];
+  }
+}

@@ -1,0 +1,128 @@
+package com.caravel.adrollup.store.cube;
+
+import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.store.RowCondition;
+import com.caravel.adrollup.store.TupleSet;
+import com.caravel.adrollup.store.column.PackedColumn;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Translates {@link RowCondition}s to the codes of one day's tables. Not thread-safe. */
+final class RegionCompiler {
+  /** Ranges are found only for a table with this many rows per code that must be tested. */
+  private static final int MIN_ROWS_PER_CODE = 2;
+
+  private static final int MIN_ROW_COUNT = 4 * PackedColumn.MAX_VALUE_COUNT;
+
+  /** Up to this many codes are tested in each file, rather than all tuples once per query. */
+  private static final int MAX_TESTED_CODE_COUNT = 64;
+
+  /** A range of many days shares the test of all tuples. */
+  private static final int MAX_TUPLES_PER_ROW = 8;
+
+  /** A set of more ranges than this has members in nearly every leaf. */
+  private static final int MAX_RANGE_COUNT = 1 << 11;
+
+  private final Map<Key, KnownRanges> knownRanges = new HashMap<>();
+
+  private record Key(Level level, TupleSet tuples) {}
+
+  /** The members among the codes [low, high], or null if they form too many ranges. */
+  private record KnownRanges(int low, int high, Region.@Nullable Ranges ranges) {}
+
+  /**
+   * Returns condition as a region of table, whose entry of root must be selected. The result holds
+   * within selectedCells.
+   */
+  Region compileCondition(
+      RowCondition condition, CubeTable table, IndexPage root, BitSet selectedCells) {
+    return switch (condition) {
+      case RowCondition.Junction junction -> {
+        List<Region> operands = new ArrayList<>();
+        junction
+            .operands()
+            .forEach(
+                operand -> operands.add(compileCondition(operand, table, root, selectedCells)));
+        yield Region.join(junction.requiresAll(), operands);
+      }
+      case RowCondition.Types types -> Region.of(types.acceptsType(table.typeCode()));
+      case RowCondition.Times times -> {
+        BitSet cells = new BitSet();
+        selectedCells.stream()
+            .filter(cell -> times.predicate().test(table.getCellStartMs(cell)))
+            .forEach(cells::set);
+        yield Region.Ranges.ofCodes(Cuboid.TIME_AXIS, cells).restrictTo(root);
+      }
+      case RowCondition.Values values -> {
+        Level level = table.getLevel(values.dimension().getGroup().getIndex());
+        TupleSet tuples = values.tupleSets().apply(table.section().file().getDictionary());
+        Region.Ranges ranges = findRanges(new Key(level, tuples), table, root);
+        yield new Region.Members(
+                level,
+                tuples,
+                values.negated(),
+                ranges != null && values.negated() ? ranges.negate() : ranges)
+            .restrictTo(root);
+      }
+    };
+  }
+
+  private Region.@Nullable Ranges findRanges(Key key, CubeTable table, IndexPage root) {
+    int axis = key.level().getAxis();
+    int low = root.getLow(axis);
+    int high = root.getHigh(axis);
+    KnownRanges known = knownRanges.get(key);
+    if (known != null && known.low() <= low && known.high() >= high) {
+      return known.ranges();
+    }
+    if (table.rowCount() < MIN_ROW_COUNT && root.getChildEntryCount() == 1) {
+      return null;
+    }
+    int tupleCount =
+        table.section().file().getDictionary().getTupleCount(DimensionGroup.ALL.get(axis));
+    TupleSet.Exceptions exceptions =
+        high - low >= Math.max(MAX_TESTED_CODE_COUNT, tupleCount / 64)
+                && table.rowCount() >= tupleCount / MAX_TUPLES_PER_ROW
+            ? key.tuples().findExceptions()
+            : null;
+    if (exceptions != null) {
+      Region.Ranges ranges =
+          Region.Ranges.ofCodes(axis, key.level().findCodes(exceptions.tuples()));
+      known =
+          new KnownRanges(0, Integer.MAX_VALUE, exceptions.areMembers() ? ranges : ranges.negate());
+    } else if (table.rowCount() / MIN_ROWS_PER_CODE > high - low) {
+      known = new KnownRanges(low, high, testCodes(key, low, high));
+    } else {
+      return null;
+    }
+    knownRanges.put(key, known);
+    return known.ranges();
+  }
+
+  private static Region.@Nullable Ranges testCodes(Key key, int low, int high) {
+    int[] tuples = new int[Math.min(PackedColumn.MAX_VALUE_COUNT, high - low + 1)];
+    int[] flags = new int[tuples.length];
+    int[] bounds = new int[16];
+    int boundCount = 0;
+    for (int start = low; start <= high; start += tuples.length) {
+      int count = Math.min(tuples.length, high + 1 - start);
+      System.arraycopy(key.level().getTuples(), start, tuples, 0, count);
+      key.tuples().matchTuples(tuples, count, flags);
+      for (int index = 0; index < count; index++) {
+        if (flags[index] != (boundCount & 1)) {
+          bounds = boundCount < bounds.length ? bounds : Arrays.copyOf(bounds, 4 * boundCount);
+          bounds[boundCount++] = start + index;
+        }
+      }
+      if (boundCount > 2 * MAX_RANGE_COUNT) {
+        return null;
+      }
+    }
+    return new Region.Ranges(key.level().getAxis(), bounds, 0, boundCount);
+  }
+}

@@ -1,0 +1,70 @@
+package com.caravel.adrollup.store.cube;
+
+import com.caravel.adrollup.store.column.ByteSource;
+import java.util.List;
+
+/**
+ * Up to {@link #MAX_ROW_COUNT} adjacent rows of a table: some leaves, followed by their page.
+ *
+ * @param region the part of a scan's region that the stripe's bounds do not decide
+ */
+record Stripe(
+    long pageOffset, int leafCount, int rowCount, int lowCell, int highCell, Region region) {
+  static final int MAX_ROW_COUNT = 1 << 15;
+
+  /** Adds the stripes that intersect region, under the selected entry of parent, to target. */
+  static void collectStripes(
+      ByteSource source, IndexPage parent, Region region, List<Stripe> target) {
+    Region remaining = region.restrictTo(parent);
+    if (remaining == Region.Constant.NONE) {
+      return;
+    }
+    int entryCount = parent.getChildEntryCount();
+    if (parent.getHeight() == 1) {
+      target.add(
+          new Stripe(
+              parent.getChildOffset(),
+              entryCount,
+              (int) parent.getRowCount(),
+              parent.getLow(Cuboid.TIME_AXIS),
+              parent.getHigh(Cuboid.TIME_AXIS),
+              remaining));
+      return;
+    }
+    IndexPage page = new IndexPage();
+    page.load(source, parent.getChildOffset(), entryCount);
+    for (int entry = 0; entry < entryCount; entry++) {
+      page.selectEntry(entry);
+      collectStripes(source, page, remaining, target);
+    }
+  }
+
+  /** Returns the number of rows in the leaves that intersect the region. Overwrites page. */
+  int countReadRows(ByteSource source, IndexPage page) {
+    if (region == Region.Constant.ALL || leafCount == 1) {
+      return rowCount;
+    }
+    page.load(source, pageOffset, leafCount);
+    int readCount = 0;
+    for (int leaf = 0; leaf < leafCount; leaf++) {
+      page.selectEntry(leaf);
+      readCount += region.restrictTo(page) == Region.Constant.NONE ? 0 : (int) page.getRowCount();
+    }
+    return readCount;
+  }
+
+  /** Returns this stripe without its rows outside the time cells [startCell, endCell). */
+  Stripe restrictToCells(int startCell, int endCell) {
+    if (lowCell >= startCell && highCell < endCell) {
+      return this;
+    }
+    Region cells = new Region.Ranges(Cuboid.TIME_AXIS, new int[] {startCell, endCell}, 0, 2);
+    return new Stripe(
+        pageOffset,
+        leafCount,
+        rowCount,
+        Math.max(lowCell, startCell),
+        Math.min(highCell, endCell - 1),
+        Region.join(true, List.of(cells, region)));
+  }
+}

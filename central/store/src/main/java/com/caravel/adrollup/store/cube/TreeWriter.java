@@ -1,0 +1,116 @@
+package com.caravel.adrollup.store.cube;
+
+import com.caravel.adrollup.store.column.ByteOutput;
+import com.caravel.adrollup.store.column.PackedColumn;
+import com.caravel.adrollup.store.file.DataFileWriter;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Arranges rows as a k-d tree, and encodes its leaves and stripes. Not thread-safe. */
+final class TreeWriter {
+  private static final int SAMPLE_COUNT = 31;
+
+  private final CubeRows rows;
+  private final int maxLeafRowCount;
+  private final ByteOutput output = new ByteOutput();
+  private final CodeBatch batch;
+  private final long[] values;
+  private final List<TreeNode> stripes = new ArrayList<>();
+
+  private TreeWriter(CubeRows rows, int maxLeafRowCount) {
+    this.rows = rows;
+    this.maxLeafRowCount = maxLeafRowCount;
+    batch = new CodeBatch(rows.size());
+    values = new long[batch.types.length];
+  }
+
+  /** Reorders rows, appends them to file, and returns their stripes. Threads may share file. */
+  static List<TreeNode> writeStripes(
+      CubeRows rows, Box box, int maxLeafRowCount, DataFileWriter file) throws IOException {
+    TreeWriter writer = new TreeWriter(rows, maxLeafRowCount);
+    if (rows.size() > 0) {
+      writer.writeNode(0, rows.size(), box, null);
+    }
+    synchronized (file) {
+      writer.stripes.forEach(stripe -> stripe.offset += file.getPosition());
+      writer.output.drainTo(file);
+    }
+    return writer.stripes;
+  }
+
+  /** Appends the pages above stripes to file, which threads may share, and returns their root. */
+  static TreeNode writeRoot(List<TreeNode> stripes, DataFileWriter file) throws IOException {
+    ByteOutput pages = new ByteOutput();
+    synchronized (file) {
+      TreeNode root = TreeNode.writeUpperLevels(stripes, file.getPosition(), pages);
+      pages.drainTo(file);
+      return root;
+    }
+  }
+
+  /** Returns the bytes that rows would take as one leaf. */
+  static int measureLeaf(CubeRows rows) {
+    TreeWriter writer = new TreeWriter(rows, rows.size());
+    var _ = writer.writeLeaf(0, rows.size());
+    return writer.output.getLength();
+  }
+
+  /** Writes the rows [start, end), and adds their leaves to those of the current stripe, if any. */
+  private void writeNode(int start, int end, Box box, @Nullable List<TreeNode> leaves) {
+    if (leaves == null
+        && end - start <= maxLeafRowCount * (Stripe.MAX_ROW_COUNT / PackedColumn.MAX_VALUE_COUNT)) {
+      List<TreeNode> stripeLeaves = new ArrayList<>();
+      writeNode(start, end, box, stripeLeaves);
+      stripes.add(TreeNode.writePage(stripeLeaves, 0, output));
+    } else if (leaves != null && end - start <= maxLeafRowCount) {
+      leaves.add(writeLeaf(start, end));
+    } else {
+      Box.Split split = rows.findSplit(start, end, box, SAMPLE_COUNT);
+      int middle = split == null ? (start + end) >>> 1 : rows.partitionRows(start, end, split);
+      if (split != null
+          && Math.min(middle - start, end - middle) < (end - start) / (8 * SAMPLE_COUNT)) {
+        // The sample was misleading. Halving bounds the depth of the tree for any input.
+        split = null;
+        middle = (start + end) >>> 1;
+      }
+      writeNode(start, middle, split == null ? box : box.selectHalf(split, true), leaves);
+      writeNode(middle, end, split == null ? box : box.selectHalf(split, false), leaves);
+    }
+  }
+
+  private TreeNode writeLeaf(int start, int end) {
+    TreeNode leaf = new TreeNode();
+    leaf.offset = output.getLength();
+    rows.readRows(start, end, batch);
+    leaf.rowCount = batch.size;
+    for (int column = 0; column < Cuboid.AXIS_COUNT + IndexPage.MEASURE_COUNT; column++) {
+      int measure = column - Cuboid.AXIS_COUNT;
+      long[] source = measure < 0 ? widenCodes(batch.codes[column]) : batch.measures[measure];
+      long low = Long.MAX_VALUE;
+      long high = Long.MIN_VALUE;
+      for (int row = 0; row < batch.size; row++) {
+        low = Math.min(low, source[row]);
+        high = Math.max(high, source[row]);
+      }
+      int width = PackedColumn.getWidth(high - low);
+      if (measure < 0) {
+        leaf.lows[column] = (int) low;
+        leaf.highs[column] = (int) high;
+      } else {
+        leaf.bases[measure] = low;
+        leaf.widths[measure] = width;
+      }
+      PackedColumn.writeValues(source, batch.size, low, width, output);
+    }
+    return leaf;
+  }
+
+  private long[] widenCodes(int[] codes) {
+    for (int row = 0; row < batch.size; row++) {
+      values[row] = codes[row];
+    }
+    return values;
+  }
+}

@@ -1,0 +1,12 @@
+package com.caravel.adrollup.store.file;
+
+import com.caravel.adrollup.store.dictionary.Dictionary;
+import java.io.IOException;
+
+/** A file with sums of a partition's rows: a cube, or rollups. */
+public interface SummaryFile {
+  DataFile getFile();
+
+  /** Opens the file again, with a dictionary in which its codes have the same meaning. */
+  SummaryFile reopen(StoreDirectory storeDirectory, Dictionary newDictionary) throws IOException;
+}
