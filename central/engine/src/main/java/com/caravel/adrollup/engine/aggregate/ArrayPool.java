@@ -41,10 +41,13 @@ final class ArrayPool {
   }
 
   /** Keeps {@code array}, and drops arrays of lengths that are no longer in use to make room. */
-  synchronized void releaseArray(long[] array) {
-    if (array.length < MIN_POOLED_LENGTH) {
-      return;
+  void releaseArray(long[] array) {
+    if (array.length >= MIN_POOLED_LENGTH) {
+      addIdleArray(array);
     }
+  }
+
+  private synchronized void addIdleArray(long[] array) {
     ArrayDeque<long[]> idleArrays =
         idleArraysByLength.computeIfAbsent(array.length, _ -> new ArrayDeque<>());
     idleArrays.addLast(array);

@@ -1,9 +1,11 @@
 package com.caravel.adrollup.engine.prune;
 
 import com.caravel.adrollup.engine.result.GroupSelection;
+import com.caravel.adrollup.engine.result.KeyColumn;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.scan.KeyConditions;
 import com.caravel.adrollup.engine.scan.ScanSet;
+import com.caravel.adrollup.model.query.GroupKey;
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.SortKey;
@@ -112,7 +114,7 @@ final class KeyCutoff {
               }
               RowCondition cutoff =
                   new KeyConditions(execution.conditions, query)
-                      .matchKeysUpTo(leadingKeys, sample, groupCount - 1);
+                      .matchKeysUpTo(listDecidingKeys(sample), sample, groupCount - 1);
               return execution
                   .planRows(query, cutoff.and(allRows.getCondition()))
                   .thenCompose(
@@ -126,6 +128,20 @@ final class KeyCutoff {
                             : CompletableFuture.completedFuture(true);
                       });
             });
+  }
+
+  /** Leaves out the later keys, on which the last group ties with few others of {@code sample}. */
+  private List<SortKey> listDecidingKeys(PartialResult sample) {
+    int lastRow = sample.getRowCount() - 1;
+    int keyCount = 0;
+    for (boolean isTied = true; isTied && keyCount < leadingKeys.size(); keyCount++) {
+      KeyColumn column =
+          sample.getKeyColumn(
+              query.groupBy().indexOf((GroupKey) leadingKeys.get(keyCount).field()));
+      isTied = column.compareValues(lastRow, column, Math.max(0, lastRow - 1)) == 0;
+    }
+    // The last value may still be a frequent one.
+    return leadingKeys.subList(0, Math.min(leadingKeys.size(), keyCount + 1));
   }
 
   private CompletableFuture<PartialResult> tryPrefixes() {

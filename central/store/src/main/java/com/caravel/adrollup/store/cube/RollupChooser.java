@@ -108,12 +108,12 @@ final class RollupChooser {
   }
 
   private static double[] computeQueryWeights() {
-    double[] narrowTimeShares = {0.6, 0.3, 0.1};
-    double[] wideTimeShares = {0.55, 0.25, 0.2};
+    double[] narrowTimeShares = {0.65, 0.32, 0.03};
+    double[] wideTimeShares = {0.7, 0.18, 0.12};
     return Cuboid.ALL.stream()
         .mapToDouble(
             cuboid ->
-                4
+                2
                         * computeProbability(cuboid, 0.12)
                         * narrowTimeShares[cuboid.getLevel(Cuboid.TIME_AXIS)]
                     + computeProbability(cuboid, 0.35)
