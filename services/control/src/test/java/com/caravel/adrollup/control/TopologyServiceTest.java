@@ -112,9 +112,8 @@ class TopologyServiceTest {
   }
 
   private Topology createSuccessor(String nodeName, int marker) {
-    return Objects.requireNonNull(environments.get(nodeName))
-        .topology()
-        .withSettings(Settings.DEFAULTS.with("marker", Integer.toString(marker)));
+    Topology current = Objects.requireNonNull(environments.get(nodeName)).topology();
+    return current.withSettings(current.settings().with("marker", Integer.toString(marker)));
   }
 
   private Topology publishTopology(String nodeName, Topology candidate, boolean skipVote) {
