@@ -8,13 +8,13 @@ import com.caravel.adrollup.engine.prune.Execution;
 import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.ResultFinisher;
+import com.caravel.adrollup.engine.result.Subquery;
 import com.caravel.adrollup.engine.schedule.Cancellation;
 import com.caravel.adrollup.engine.schedule.Job;
 import com.caravel.adrollup.engine.schedule.MemoryQuota;
 import com.caravel.adrollup.engine.schedule.MorselScheduler;
 import com.caravel.adrollup.engine.schedule.Priority;
 import com.caravel.adrollup.model.query.ReportQuery;
-import com.caravel.adrollup.model.query.ReportQueryBuilder;
 import com.caravel.adrollup.store.ScanSource;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.WorkerPool;
@@ -50,7 +50,8 @@ public final class ShardEngine {
     this(loop, new Resources(memoryBudgetBytes, Tuning.DEFAULT), new ReportGatherer(loop));
   }
 
-  ShardEngine(EventLoop loop, Resources resources, ReportGatherer gatherer) {
+  /** Creates an engine with the sizes of {@code resources} and {@code gatherer}. */
+  public ShardEngine(EventLoop loop, Resources resources, ReportGatherer gatherer) {
     this.loop = loop;
     int threadCount = loop.getParallelism(WorkerPool.QUERY);
     scheduler = new MorselScheduler(loop, WorkerPool.QUERY, threadCount);
@@ -97,19 +98,38 @@ public final class ShardEngine {
         plan.mayReadArchive
             ? archiveScheduler.createJob(cancellation)
             : createJob(plan.query, cancellation, priority);
-    int parallelism = loop.getParallelism(WorkerPool.QUERY);
-    ReportQuery query = adaptQuery(plan.query, selection);
+
+    return completeOnLoop(
+        plan.prefetcher
+            .findGroups(selection, job)
+            .thenCompose(
+                prefetched ->
+                    prefetched
+                        .map(CompletableFuture::completedFuture)
+                        .orElseGet(() -> computeGroups(plan, selection, job))));
+  }
+
+  private CompletableFuture<PartialResult> computeGroups(
+      ShardPlan plan, GroupSelection selection, Job job) {
+    ReportQuery query = selection.adaptQuery(plan.query);
     MemoryQuota.Account memory = resources.openAccount();
-    Execution execution = new Execution(plan.planner, job, resources, parallelism, memory);
+    Execution execution =
+        new Execution(
+            plan.planner,
+            job,
+            resources,
+            loop.getParallelism(WorkerPool.QUERY),
+            selection.scope().nonZeroSums(),
+            memory);
     Function<ReportQuery, CompletableFuture<PartialResult>> aggregator =
         part -> execution.computeGroups(part, selection, plan.scanSet, plan.prefetcher);
     CompletableFuture<PartialResult> groups =
         query.groupBy().isEmpty()
             ? aggregator
-                .apply(keepSumsWithoutHaving(query).build())
+                .apply(query.toBuilder().having(List.of()).build())
                 .thenApply(total -> finishTotal(query, total))
             : aggregator.apply(query);
-    return completeOnLoop(groups.whenComplete((_, _) -> memory.close()));
+    return groups.whenComplete((_, _) -> memory.close());
   }
 
   /**
@@ -117,19 +137,19 @@ public final class ShardEngine {
    * {@code limit} applied. Fails with {@code result_too_large} beyond {@code maxRowCount} rows.
    */
   public CompletableFuture<PartialResult> gatherReport(
-      ReportQuery query,
+      Subquery report,
       int maxRowCount,
       int shardCount,
       ShardFetcher fetcher,
       Cancellation cancellation,
       Priority priority) {
-    CompletableFuture<PartialResult> report =
-        shardCount == 1 && !query.options().rowCount()
-            ? CompletableFuture.completedFuture(GroupSelection.ofReport(maxRowCount))
-                .thenComposeAsync(selection -> fetcher.fetchGroups(0, selection), loop)
-            : gatherer.gatherReport(
-                query, maxRowCount, shardCount, fetcher, createJob(query, cancellation, priority));
-    return completeOnLoop(report);
+    return completeOnLoop(
+        gatherer.gatherReport(
+            report,
+            maxRowCount,
+            shardCount,
+            fetcher,
+            createJob(report.query(), cancellation, priority)));
   }
 
   /** Returns the memory that running queries have reserved. */
@@ -141,19 +161,6 @@ public final class ShardEngine {
   private static PartialResult finishTotal(ReportQuery query, PartialResult total) {
     return ResultFinisher.finishReport(
         query, total.getRowCount() == 0 ? PartialResult.createEmpty(query) : total);
-  }
-
-  /** Returns the query whose report is {@code selection}, apart from its hash restriction. */
-  private static ReportQuery adaptQuery(ReportQuery query, GroupSelection selection) {
-    return switch (selection.kind()) {
-      case REPORT -> query;
-      case LEADING -> keepSumsWithoutHaving(query).limit(selection.maxRowCount()).build();
-      case UNORDERED -> keepSumsWithoutHaving(query).limit(ReportQuery.NO_LIMIT).build();
-    };
-  }
-
-  private static ReportQueryBuilder keepSumsWithoutHaving(ReportQuery query) {
-    return query.toBuilder().metrics(List.copyOf(query.getRequiredSums())).having(List.of());
   }
 
   /**

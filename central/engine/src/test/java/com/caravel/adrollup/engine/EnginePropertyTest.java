@@ -1,28 +1,22 @@
 package com.caravel.adrollup.engine;
 
+import static com.caravel.adrollup.engine.TestReports.formatRows;
+import static com.caravel.adrollup.engine.TestReports.gatherReport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.caravel.adrollup.engine.aggregate.Resources;
 import com.caravel.adrollup.engine.aggregate.Tuning;
 import com.caravel.adrollup.engine.gather.ReportGatherer;
-import com.caravel.adrollup.engine.gather.ShardFetcher;
-import com.caravel.adrollup.engine.result.KeyColumn;
 import com.caravel.adrollup.engine.result.PartialResult;
-import com.caravel.adrollup.engine.result.PartialResultCodec;
-import com.caravel.adrollup.engine.result.TextColumn;
-import com.caravel.adrollup.engine.schedule.Cancellation;
-import com.caravel.adrollup.engine.schedule.Priority;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.query.DimensionKey;
-import com.caravel.adrollup.model.query.GroupKey;
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.ReportQueryParser;
-import com.caravel.adrollup.model.query.TimeGrain;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.Futures;
@@ -36,7 +30,6 @@ import com.caravel.adrollup.workload.reference.ReferenceReport;
 import com.caravel.adrollup.workload.reference.RowComparison;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -319,56 +312,5 @@ class EnginePropertyTest {
       default -> {}
     }
     return random.nextInt(4) == 0 ? request.put("source", "raw") : request;
-  }
-
-  private static CompletableFuture<PartialResult> gatherReport(
-      ShardEngine engine, TestShards shards, ReportQuery query, int maxRowCount) {
-    Cancellation cancellation = new Cancellation();
-    List<CompletableFuture<ShardPlan>> plans =
-        shards.snapshots.stream().map(snapshot -> engine.planQuery(query, snapshot)).toList();
-    ShardFetcher fetcher =
-        (shardIndex, selection) ->
-            plans
-                .get(shardIndex)
-                .thenCompose(plan -> engine.execute(plan, selection, cancellation))
-                .thenApply(
-                    result ->
-                        PartialResultCodec.decodeResult(PartialResultCodec.encodeResult(result)));
-    return engine
-        .gatherReport(
-            query, maxRowCount, shards.snapshots.size(), fetcher, cancellation, Priority.LOW)
-        .whenComplete((_, _) -> plans.forEach(plan -> plan.resultNow().close()));
-  }
-
-  private static ArrayNode formatRows(ReportQuery query, PartialResult report) {
-    ArrayNode rows = Json.MAPPER.createArrayNode();
-    for (int row = 0; row < report.getRowCount(); row++) {
-      ObjectNode target = rows.addObject();
-      for (int keyIndex = 0; keyIndex < query.groupBy().size(); keyIndex++) {
-        GroupKey key = query.groupBy().get(keyIndex);
-        KeyColumn column = report.getKeyColumn(keyIndex);
-        switch (key) {
-          case TimeGrain grain when !grain.isCyclic() ->
-              target.put(
-                  key.getFieldName(),
-                  query.timeZone().toOffsetTime(report.getLongKey(keyIndex, row)).toString());
-          case GroupKey _ when column instanceof TextColumn ->
-              target.put(
-                  key.getFieldName(),
-                  new String(report.getTextKey(keyIndex, row), StandardCharsets.UTF_8));
-          default -> target.put(key.getFieldName(), report.getLongKey(keyIndex, row));
-        }
-      }
-      for (Metric metric : query.metrics()) {
-        if (!metric.isRatio()) {
-          target.put(metric.getFieldName(), report.getSums(metric).getBigInteger(row));
-        } else if (Double.isNaN(report.getRatio(metric, row))) {
-          target.putNull(metric.getFieldName());
-        } else {
-          target.put(metric.getFieldName(), report.getRatio(metric, row));
-        }
-      }
-    }
-    return rows;
   }
 }

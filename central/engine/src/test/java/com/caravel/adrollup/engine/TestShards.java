@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -36,6 +37,17 @@ final class TestShards {
       int shardCount,
       Settings settings,
       boolean hasExtremeAmounts) {
+    this(seed, generator, shardCount, settings, hasExtremeAmounts, event -> event);
+  }
+
+  /** Passes each event and correction through {@code transform}, which must be idempotent. */
+  TestShards(
+      long seed,
+      EventGenerator generator,
+      int shardCount,
+      Settings settings,
+      boolean hasExtremeAmounts,
+      UnaryOperator<Event> transform) {
     simulation =
         new Simulation(seed, Simulation.createTopology(List.of("us-east"), shardCount, settings));
     List<ShardStore> stores =
@@ -56,6 +68,7 @@ final class TestShards {
             changeEvent(
                 sentEvents.get(random.nextInt(sentEvents.size())), random, hasExtremeAmounts));
       }
+      events.replaceAll(transform);
       sentEvents.addAll(events);
       for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
         long remainder = shardIndex;

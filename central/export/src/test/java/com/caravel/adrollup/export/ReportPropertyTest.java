@@ -2,6 +2,7 @@ package com.caravel.adrollup.export;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.caravel.adrollup.engine.gather.ReportGatherer;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
@@ -90,7 +91,9 @@ class ReportPropertyTest {
         new StoreCluster(
             1 + Math.floorMod(seed, 3),
             Settings.DEFAULTS.with("max_fan_out", "2").with("store_rollup_min_rows", "1"),
-            events);
+            events,
+            // Small rounds make the merge use its shortcuts.
+            loop -> seed % 2 == 0 ? new ReportGatherer(loop) : new ReportGatherer(loop, 1_200, 1));
     for (int index = 0; index < QUERY_COUNT; index++) {
       ObjectNode request =
           generateRequest(random)

@@ -1,5 +1,9 @@
 package com.caravel.adrollup.export;
 
+import com.caravel.adrollup.engine.ShardEngine;
+import com.caravel.adrollup.engine.aggregate.Resources;
+import com.caravel.adrollup.engine.aggregate.Tuning;
+import com.caravel.adrollup.engine.gather.ReportGatherer;
 import com.caravel.adrollup.model.batch.BatchSplitter;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
@@ -23,6 +27,7 @@ import com.caravel.adrollup.query.result.ReportSummary;
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.store.FoldResult;
 import com.caravel.adrollup.store.ShardStore;
+import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.ByteArrayOutputStream;
@@ -37,6 +42,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** Simulated central nodes with real stores, into which a test folds events directly. */
@@ -51,7 +57,18 @@ public final class StoreCluster {
   public final Simulation simulation;
   private final Map<String, Node> nodes = new TreeMap<>();
 
+  private final Function<EventLoop, ReportGatherer> gathererFactory;
+
   public StoreCluster(int shardCount, Settings settings, List<Event> events) {
+    this(shardCount, settings, events, ReportGatherer::new);
+  }
+
+  public StoreCluster(
+      int shardCount,
+      Settings settings,
+      List<Event> events,
+      Function<EventLoop, ReportGatherer> gathererFactory) {
+    this.gathererFactory = gathererFactory;
     simulation =
         new Simulation(1, Simulation.createTopology(List.of("east"), shardCount, settings));
     simulation.getTopology().getCentralNodes().forEach(node -> startNode(node.name()));
@@ -122,8 +139,14 @@ public final class StoreCluster {
   public Node startNode(String nodeName) {
     NodeEnvironment environment = simulation.getMachine(nodeName).start();
     ShardStore store = simulation.await(ShardStore.open(environment));
+    ShardEngine engine =
+        new ShardEngine(
+            environment.loop(),
+            new Resources(Runtime.getRuntime().maxMemory() / 4, Tuning.DEFAULT),
+            gathererFactory.apply(environment.loop()));
     nodes.put(
-        nodeName, new Node(environment, store, new QueryService(environment, store::pinSnapshot)));
+        nodeName,
+        new Node(environment, store, new QueryService(environment, store::pinSnapshot, engine)));
     return getNode(nodeName);
   }
 

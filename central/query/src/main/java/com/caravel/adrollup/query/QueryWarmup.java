@@ -4,6 +4,7 @@ import com.caravel.adrollup.engine.ShardEngine;
 import com.caravel.adrollup.engine.ShardPlan;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.PartialResultCodec;
+import com.caravel.adrollup.engine.result.Subquery;
 import com.caravel.adrollup.engine.schedule.Cancellation;
 import com.caravel.adrollup.engine.schedule.Priority;
 import com.caravel.adrollup.model.query.ReportQuery;
@@ -125,7 +126,7 @@ final class QueryWarmup {
   private CompletableFuture<PartialResult> gatherRows(ReportQuery query, ShardPlan plan) {
     Cancellation cancellation = new Cancellation();
     return engine.gatherReport(
-        query,
+        new Subquery(query),
         ROW_LIMITS.getLast(),
         Math.min(2, environment.topology().getActiveShards().size()),
         (_, selection) ->

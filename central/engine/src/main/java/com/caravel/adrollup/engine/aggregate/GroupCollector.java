@@ -32,6 +32,7 @@ final class GroupCollector {
 
   private final ReportQuery query;
   private final GroupSelection selection;
+  private final Metric[] nonZeroSums;
   private final SumLayout layout;
   private final KeyEncoder encoder;
   private final Worker[] workers;
@@ -58,6 +59,7 @@ final class GroupCollector {
     this.memory = memory;
     this.query = query;
     this.selection = selection;
+    nonZeroSums = selection.scope().nonZeroSums().toArray(Metric[]::new);
     this.layout = layout;
     this.encoder = encoder;
     workers =
@@ -171,6 +173,12 @@ final class GroupCollector {
     return chunks;
   }
 
+  /** Returns the number of groups of a result that is not a top-N. No worker may be running. */
+  long countGroups() {
+    Arrays.stream(workers).forEach(Worker::compactGroups);
+    return acceptedGroupCount.get();
+  }
+
   /** Returns whether there are more groups than the selection allows, so that some were dropped. */
   boolean hasOverflowed() {
     return acceptedGroupCount.get() > selection.maxRowCount();
@@ -200,10 +208,14 @@ final class GroupCollector {
         : ResultFinisher.sortRows(query, result, query.limit());
   }
 
-  /** When rows are selected by one sum, their counts can cancel although that sum does not. */
+  /** When rows are selected by their sums, their counts can cancel although those sums do not. */
   private boolean isPresent(long[] sums, int offset) {
-    return SumLayout.hasEvents(sums, offset)
-        || (selection.nonZeroSum() != null && layout.hasAmounts(sums, offset));
+    for (Metric sum : nonZeroSums) {
+      if (layout.isNonZero(sum, sums, offset)) {
+        return true;
+      }
+    }
+    return nonZeroSums.length == 0 && SumLayout.hasEvents(sums, offset);
   }
 
   private boolean satisfiesConditions(long[] sums, int offset) {

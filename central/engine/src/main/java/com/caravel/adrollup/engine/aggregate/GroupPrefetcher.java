@@ -3,6 +3,8 @@ package com.caravel.adrollup.engine.aggregate;
 import com.caravel.adrollup.engine.result.GroupHash;
 import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.PartialResult;
+import com.caravel.adrollup.engine.schedule.Job;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * ranges as fit in memory. Thread-safe.
  */
 public final class GroupPrefetcher {
-  /** The key, the index entry and five sums. */
+  /** The key, the hash and five sums. */
   private static final int BYTES_PER_GROUP = 7 * Long.BYTES;
 
   /** A window is expected to be this full, so that random variation rarely overflows it. */
@@ -21,56 +23,131 @@ public final class GroupPrefetcher {
 
   private static final int MIN_RANGES_PER_WINDOW = 2;
 
+  /** The number of groups in all ranges of the current merge, or 0 if it is unknown. */
   private long estimatedGroupCount;
-  private int windowStart;
-  private int windowEnd;
-  private CompletableFuture<Optional<GroupWindow>> window =
-      CompletableFuture.completedFuture(Optional.empty());
-  private Resources.@Nullable Lease lease;
 
-  /** Returns the result of {@link Aggregation#run}. All calls must have the same scans and keys. */
+  private @Nullable Window window;
+
+  /** The groups of {@code range}, or none if they exceeded the lease. */
+  private record Window(
+      GroupSelection range,
+      Resources.Lease lease,
+      CompletableFuture<Optional<GroupWindow>> groups) {
+    boolean containsSelection(GroupSelection selection) {
+      return selection.kind() == GroupSelection.Kind.UNORDERED
+          && selection.hashStart() >= range.hashStart()
+          && selection.hashEnd() <= range.hashEnd()
+          && sharesGroupsWith(selection);
+    }
+
+    boolean sharesGroupsWith(GroupSelection selection) {
+      return Objects.equals(selection.shape(), range.shape())
+          && selection.scope().equals(range.scope());
+    }
+  }
+
+  /** Returns {@code selection} if an earlier scan has aggregated its groups. */
+  public synchronized CompletableFuture<Optional<PartialResult>> findGroups(
+      GroupSelection selection, Job job) {
+    return window == null || !window.containsSelection(selection)
+        ? CompletableFuture.completedFuture(Optional.empty())
+        : window
+            .groups()
+            .thenCompose(
+                groups -> job.runTask(() -> groups.map(found -> found.selectGroups(selection))));
+  }
+
+  /**
+   * Computes the selection of {@code aggregation}. All calls must have the same range, filter and
+   * keys.
+   */
   public CompletableFuture<PartialResult> runAggregation(Aggregation aggregation) {
     GroupSelection selection = aggregation.selection();
-    if (selection.hashEnd() - selection.hashStart() == GroupHash.LIMIT) {
-      return aggregation.run().thenApply(this::startMerge);
+    if (selection.kind() != GroupSelection.Kind.UNORDERED || !selection.hashes().isEmpty()) {
+      return aggregation.run();
     }
-    return findWindow(aggregation)
+    if (selection.hashEnd() - selection.hashStart() == GroupHash.LIMIT) {
+      return startMerge(aggregation).thenApply(this::recordGroupCount);
+    }
+    return prefetchGroups(aggregation)
         .thenCompose(
             groups ->
-                groups.isPresent()
-                    ? aggregation.job().runTask(() -> groups.get().selectGroups(selection))
-                    : aggregation.run());
+                groups
+                    .map(CompletableFuture::completedFuture)
+                    .orElseGet(() -> aggregation.run().thenApply(selection::formatGroups)));
   }
 
   /** Frees the prefetched groups. */
   public synchronized void releaseMemory() {
-    window = CompletableFuture.completedFuture(Optional.empty());
-    if (lease != null) {
-      lease.close();
+    if (window != null) {
+      window.lease().close();
+      window = null;
     }
   }
 
-  /** The merge first asks for all groups, and so learns how many there are. */
-  private synchronized PartialResult startMerge(PartialResult result) {
-    if (windowStart > 0) {
-      // The ranges that follow start at 0 again.
-      releaseMemory();
-      windowStart = 0;
-      windowEnd = 0;
+  /**
+   * A merge first asks for all groups. If they exceed its maximum, they are kept for its ranges.
+   */
+  private CompletableFuture<PartialResult> startMerge(Aggregation aggregation) {
+    releaseMemory();
+    GroupSelection selection = aggregation.selection();
+    long rowCount = aggregation.scans().getRowCount();
+    if (rowCount <= selection.maxRowCount() || aggregation.query().getGroupDimensions().isEmpty()) {
+      return aggregation.run().thenApply(selection::formatGroups);
     }
-    estimatedGroupCount = Math.max(estimatedGroupCount, result.getOmittedGroupCount());
+    Resources.Lease lease = leaseMemory(aggregation, rowCount * BYTES_PER_GROUP);
+    GroupSelection range =
+        selection.selectRange(0, GroupHash.LIMIT, countFittingGroups(lease, selection));
+    return aggregation
+        .withSelection(range)
+        .run(
+            context -> {
+              long groupCount = context.collector.countGroups();
+              if (groupCount <= selection.maxRowCount() || groupCount > range.maxRowCount()) {
+                return context.job.runTask(
+                    () -> selection.formatGroups(context.collector.buildResult()));
+              }
+              return GroupWindow.indexGroups(context)
+                  .thenApply(
+                      groups -> {
+                        lease.close();
+                        retainWindow(
+                            new Window(
+                                range,
+                                leaseMemory(aggregation, groupCount * BYTES_PER_GROUP),
+                                CompletableFuture.completedFuture(groups)),
+                            groupCount);
+                        return selection
+                            .formatGroups(PartialResult.createEmpty(aggregation.query()))
+                            .withOmittedGroupCount(groupCount);
+                      });
+            })
+        .whenComplete((_, _) -> lease.close());
+  }
+
+  private synchronized void retainWindow(Window filled, long groupCount) {
+    releaseMemory();
+    window = filled;
+    if (filled.lease().byteCount() < groupCount * BYTES_PER_GROUP) {
+      releaseMemory();
+    }
+  }
+
+  private synchronized PartialResult recordGroupCount(PartialResult result) {
+    estimatedGroupCount = result.getRowCount() + result.getOmittedGroupCount();
     return result;
   }
 
-  private synchronized CompletableFuture<Optional<GroupWindow>> findWindow(
+  private synchronized CompletableFuture<Optional<PartialResult>> prefetchGroups(
       Aggregation aggregation) {
     GroupSelection selection = aggregation.selection();
-    if (selection.hashEnd() > windowEnd && estimatedGroupCount > 1) {
+    if (estimatedGroupCount > 0
+        && (window == null
+            || !window.sharesGroupsWith(selection)
+            || selection.hashEnd() > window.range().hashEnd())) {
       advanceWindow(aggregation);
     }
-    return selection.hashStart() >= windowStart && selection.hashEnd() <= windowEnd
-        ? window
-        : CompletableFuture.completedFuture(Optional.empty());
+    return findGroups(selection, aggregation.job());
   }
 
   private void advanceWindow(Aggregation aggregation) {
@@ -79,27 +156,29 @@ public final class GroupPrefetcher {
     int remainingWidth = GroupHash.LIMIT - selection.hashStart();
     double bytesPerHash =
         (double) estimatedGroupCount * BYTES_PER_GROUP / FILL_FACTOR / GroupHash.LIMIT;
-    Resources.Lease granted =
-        aggregation
-            .resources()
-            .leaseMemory(
-                (long) (bytesPerHash * remainingWidth) + BYTES_PER_GROUP,
-                aggregation.job().getPriority());
-    long width = Math.min(remainingWidth, (long) (granted.byteCount() / bytesPerHash));
+    Resources.Lease lease =
+        leaseMemory(aggregation, (long) (bytesPerHash * remainingWidth) + BYTES_PER_GROUP);
+    long width = Math.min(remainingWidth, (long) (lease.byteCount() / bytesPerHash));
     if (width / MIN_RANGES_PER_WINDOW < selection.hashEnd() - selection.hashStart()) {
-      granted.close();
+      lease.close();
       return;
     }
-    lease = granted;
-    windowStart = selection.hashStart();
-    windowEnd = windowStart + (int) width;
+    GroupSelection range =
+        selection.selectRange(
+            selection.hashStart(),
+            selection.hashStart() + (int) width,
+            countFittingGroups(lease, selection));
     window =
-        aggregation
-            .withSelection(
-                GroupSelection.ofHashRange(
-                    windowStart,
-                    windowEnd,
-                    Math.clamp(granted.byteCount() / BYTES_PER_GROUP, 1, Integer.MAX_VALUE)))
-            .run(GroupWindow::indexGroups);
+        new Window(range, lease, aggregation.withSelection(range).run(GroupWindow::indexGroups));
+  }
+
+  private static Resources.Lease leaseMemory(Aggregation aggregation, long maxBytes) {
+    return aggregation.resources().leaseMemory(maxBytes, aggregation.job().getPriority());
+  }
+
+  /** The groups of one round need no lease. */
+  private static int countFittingGroups(Resources.Lease lease, GroupSelection selection) {
+    return Math.clamp(
+        lease.byteCount() / BYTES_PER_GROUP, selection.maxRowCount(), Integer.MAX_VALUE);
   }
 }

@@ -1,87 +1,180 @@
 package com.caravel.adrollup.engine.aggregate;
 
-import com.caravel.adrollup.engine.result.GroupHash;
 import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.HashPredicate;
+import com.caravel.adrollup.engine.result.LongColumn;
 import com.caravel.adrollup.engine.result.PartialResult;
+import com.caravel.adrollup.engine.result.RowScope;
 import com.caravel.adrollup.engine.scan.KeyHasher;
-import com.caravel.adrollup.model.query.Metric;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 
 /**
  * All of a query's groups in one range of {@link GroupHash}, packed and indexed by hash.
  * Thread-safe.
  */
 final class GroupWindow {
+  /**
+   * A block is sorted within the CPU caches, and still has many groups in each range of a merge.
+   */
+  private static final int CHUNKS_PER_BLOCK = 16;
+
+  private static final int GROUPS_PER_BUCKET = 8;
+
   private final QueryContext context;
-  private final List<GroupBuffer> chunks;
+  private final Block[] blocks;
+  private final KeyFingerprinter fingerprinter;
 
-  /** For each chunk, its groups as {@code hash << 32 | row}, ascending. */
-  private final long[][] entriesByChunk;
+  /** Groups in the order of their buckets, which divide the window's hashes evenly. */
+  private record Block(GroupBuffer groups, HashBuckets buckets) {}
 
-  private GroupWindow(QueryContext context) {
+  private GroupWindow(QueryContext context, List<GroupBuffer> chunks) {
     this.context = context;
-    chunks = context.collector.takeChunks();
-    entriesByChunk = new long[chunks.size()][];
+    blocks = new Block[Math.ceilDiv(chunks.size(), CHUNKS_PER_BLOCK)];
+    fingerprinter =
+        new KeyFingerprinter(context.encoder, chunks.stream().mapToLong(chunk -> chunk.size).sum());
   }
 
   /** Indexes the groups that {@code context} has collected, unless they were too many. */
   static CompletableFuture<Optional<GroupWindow>> indexGroups(QueryContext context) {
-    GroupWindow window = new GroupWindow(context);
+    List<GroupBuffer> chunks = context.collector.takeChunks();
     if (context.collector.hasOverflowed()) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
+    GroupWindow window = new GroupWindow(context, chunks);
     KeyHasher hasher = new KeyHasher(context.encoder.getFields(), context.scans);
     return context
         .job
         .runStage(
-            window.chunks.size(),
+            window.blocks.length,
             context.workerCount,
-            (_, chunkIndex) -> window.indexChunk(chunkIndex, hasher))
+            (_, index) ->
+                window.blocks[index] =
+                    window.sortChunks(
+                        chunks.subList(
+                            index * CHUNKS_PER_BLOCK,
+                            Math.min(chunks.size(), (index + 1) * CHUNKS_PER_BLOCK)),
+                        hasher))
         .thenApply(_ -> Optional.of(window));
   }
 
   /** Evaluates an {@code UNORDERED} selection whose range is inside this window's. */
   PartialResult selectGroups(GroupSelection selection) {
-    HashPredicate predicate = new HashPredicate(selection);
-    Metric nonZeroSum = selection.nonZeroSum();
+    // The window's groups have already passed the scope's filter.
+    HashPredicate predicate = new HashPredicate(selection.withScope(RowScope.ALL));
     GroupBuffer selected = new GroupBuffer(context.layout, context.encoder);
-    for (int chunkIndex = 0; chunkIndex < chunks.size(); chunkIndex++) {
-      GroupBuffer chunk = chunks.get(chunkIndex);
-      long[] entries = entriesByChunk[chunkIndex];
-      selected.addGroups(
-          chunk,
-          Arrays.stream(
-                  entries,
-                  findEntry(entries, selection.hashStart()),
-                  findEntry(entries, selection.hashEnd()))
-              .filter(entry -> predicate.acceptsHash((int) (entry >>> Integer.SIZE)))
-              .mapToInt(entry -> (int) entry)
-              .filter(
-                  row ->
-                      nonZeroSum == null
-                          || context.layout.mayBeNonZero(
-                              nonZeroSum, chunk.sums, row * context.layout.stride)));
+    int start = selection.hashStart();
+    int end = selection.hashEnd();
+    if (selection.hashes().isEmpty()) {
+      selected.ensureCapacity(
+          (int)
+              Math.min(
+                  selection.maxRowCount(),
+                  Arrays.stream(blocks)
+                      .mapToLong(
+                          block ->
+                              block.buckets.findEndRow(end) - block.buckets.findStartRow(start))
+                      .sum()));
     }
-    int omittedCount = selected.size > selection.maxRowCount() ? selected.size : 0;
-    selected.size -= omittedCount;
-    return selected.materializeGroups().withOmittedGroupCount(omittedCount);
+    LongStream.Builder hashes = LongStream.builder();
+    long groupCount = 0;
+    for (Block block : blocks) {
+      int endRow = block.buckets.findEndRow(end);
+      for (int row = block.buckets.findStartRow(start); row < endRow; row++) {
+        int hash = block.buckets.hashes[row];
+        if (predicate.acceptsHash(hash) && ++groupCount <= selection.maxRowCount()) {
+          selected.addGroup(block.groups.keys[row], block.groups.sums, row * context.layout.stride);
+          hashes.add(hash);
+        }
+      }
+    }
+    if (groupCount > selection.maxRowCount()) {
+      return selection
+          .formatGroups(PartialResult.createEmpty(context.query))
+          .withOmittedGroupCount(groupCount);
+    }
+    if (selection.fingerprintSums().isEmpty()) {
+      return selected.materializeGroups();
+    }
+    PartialResult sums = selected.materializeSums();
+    return sums.withSums(selection.fingerprintSums(), sums::getSums)
+        .withKeys(
+            List.of(
+                new LongColumn(hashes.build().toArray()),
+                new LongColumn(fingerprinter.hashKeys(selected.keys, selected.size))));
   }
 
-  private void indexChunk(int chunkIndex, KeyHasher hasher) {
-    int[] hashes = chunks.get(chunkIndex).hashGroups(hasher);
-    long[] entries = new long[hashes.length];
-    Arrays.setAll(entries, row -> ((long) hashes[row] << Integer.SIZE) | row);
-    Arrays.sort(entries);
-    entriesByChunk[chunkIndex] = entries;
+  /** Moves {@code chunks} to a block, and frees them. */
+  private Block sortChunks(List<GroupBuffer> chunks, KeyHasher hasher) {
+    int[] positions = new int[chunks.stream().mapToInt(chunk -> chunk.size).sum()];
+    int index = 0;
+    for (GroupBuffer chunk : chunks) {
+      System.arraycopy(chunk.hashGroups(hasher), 0, positions, index, chunk.size);
+      index += chunk.size;
+    }
+    HashBuckets buckets = new HashBuckets(positions);
+    GroupBuffer groups = new GroupBuffer(context.layout, context.encoder);
+    groups.ensureCapacity(positions.length);
+    int stride = context.layout.stride;
+    for (GroupBuffer chunk : chunks) {
+      for (int row = 0; row < chunk.size; row++) {
+        int position = positions[groups.size++];
+        groups.keys[position] = chunk.keys[row];
+        System.arraycopy(chunk.sums, row * stride, groups.sums, position * stride, stride);
+      }
+    }
+    Collections.fill(chunks, new GroupBuffer(context.layout, context.encoder));
+    return new Block(groups, buckets);
   }
 
-  /** Returns the index of the first entry whose hash is at least {@code hash}. */
-  private static int findEntry(long[] entries, int hash) {
-    int position = Arrays.binarySearch(entries, (long) hash << Integer.SIZE);
-    return position >= 0 ? position : -position - 1;
+  /** A counting sort of hashes into buckets of equal width. */
+  private static final class HashBuckets {
+    final int[] hashes;
+    private final int minHash;
+    private final int maxHash;
+
+    /** A fixed-point number with 32 fractional bits. */
+    private final long bucketsPerHash;
+
+    private final int[] startRows;
+
+    /** Sorts the hashes in {@code entries}, and replaces each with its row. */
+    HashBuckets(int[] entries) {
+      minHash = Arrays.stream(entries).min().orElse(0);
+      maxHash = Arrays.stream(entries).max().orElse(0);
+      int bucketCount = entries.length / GROUPS_PER_BUCKET + 1;
+      bucketsPerHash = ((long) bucketCount << Integer.SIZE) / (maxHash - minHash + 1L);
+      startRows = new int[bucketCount + 1];
+      for (int hash : entries) {
+        startRows[getBucket(hash)]++;
+      }
+      for (int bucket = 0; bucket < bucketCount; bucket++) {
+        startRows[bucket + 1] += startRows[bucket];
+      }
+      hashes = new int[entries.length];
+      for (int index = 0; index < entries.length; index++) {
+        int hash = entries[index];
+        entries[index] = --startRows[getBucket(hash)];
+        hashes[entries[index]] = hash;
+      }
+    }
+
+    /** Returns a row before which all hashes are below {@code hashStart}. */
+    int findStartRow(int hashStart) {
+      return startRows[getBucket(Math.clamp(hashStart, minHash, maxHash))];
+    }
+
+    /** Returns a row from which no hash is below {@code hashEnd}. */
+    int findEndRow(int hashEnd) {
+      return startRows[getBucket(Math.clamp(hashEnd, minHash, maxHash)) + 1];
+    }
+
+    private int getBucket(int hash) {
+      return (int) (((hash - minHash) * bucketsPerHash) >>> Integer.SIZE);
+    }
   }
 }

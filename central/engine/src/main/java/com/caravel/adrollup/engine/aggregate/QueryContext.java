@@ -58,9 +58,9 @@ final class QueryContext {
     sampleDivisor = aggregation.sampleDivisor();
     conditionPredicates =
         scans.getCondition().getConjuncts().stream().map(RowPredicate::compileCondition).toList();
-    Metric nonZeroSum = aggregation.selection().nonZeroSum();
-    if (nonZeroSum != null) {
-      predicates.addFirst(RowPredicate.matchNonZero(nonZeroSum));
+    List<Metric> nonZeroSums = aggregation.selection().scope().nonZeroSums();
+    if (!nonZeroSums.isEmpty()) {
+      predicates.addFirst(RowPredicate.matchAnyNonZero(nonZeroSums));
     }
     if (aggregation.selection().restrictsHashes()) {
       predicates.add(

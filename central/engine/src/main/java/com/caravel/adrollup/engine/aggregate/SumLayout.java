@@ -66,11 +66,15 @@ final class SumLayout {
             + Arrays.binarySearch(amountSumIndexes, sumIndex) * (wide ? LIMB_COUNT : 1);
   }
 
-  /** Returns false only if {@code sum} is 0 in the group at {@code offset}. */
-  boolean mayBeNonZero(Metric sum, long[] sums, int offset) {
+  /** Returns whether {@code sum} is not 0 in the group at {@code offset}. */
+  boolean isNonZero(Metric sum, long[] sums, int offset) {
     int column = getColumn(sum);
     int limbCount = wide && column >= FIRST_AMOUNT_COLUMN ? LIMB_COUNT : 1;
-    return !Arrays.equals(sums, offset + column, offset + column + limbCount, ZEROS, 0, limbCount);
+    long value = sums[offset + column];
+    for (int limb = 1; limb < limbCount && Long.numberOfTrailingZeros(value) >= LIMB_BITS; limb++) {
+      value = (value >> LIMB_BITS) + sums[offset + column + limb];
+    }
+    return value != 0;
   }
 
   int getAmountCount() {
@@ -101,11 +105,6 @@ final class SumLayout {
   static int findNonZero(long[] values, int startRow, int count) {
     int distance = Arrays.mismatch(values, startRow, count, ZEROS, startRow, count);
     return distance < 0 ? count : startRow + distance;
-  }
-
-  boolean hasAmounts(long[] sums, int offset) {
-    return !Arrays.equals(
-        sums, offset + FIRST_AMOUNT_COLUMN, offset + stride, ZEROS, FIRST_AMOUNT_COLUMN, stride);
   }
 
   static boolean hasEvents(long[] sums, int offset) {

@@ -1,86 +1,174 @@
 package com.caravel.adrollup.engine.gather;
 
-import com.caravel.adrollup.engine.result.GroupHash;
+import com.caravel.adrollup.engine.result.Fingerprints;
 import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.ResultFinisher;
 import com.caravel.adrollup.engine.result.ResultMerger;
-import com.caravel.adrollup.engine.schedule.Job;
+import com.caravel.adrollup.engine.result.Subquery;
+import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.ReportQuery;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Merges all groups of all shards, one range of {@link GroupHash} at a time. A group's parts are
- * all in one range, so {@code having} and {@code limit} apply to each range as it arrives, and
- * memory does not depend on the number of groups. A range that is too large for a shard is split.
+ * Merges all groups of all shards, in {@link HashRanges} if they exceed one round. {@code having}
+ * and {@code limit} apply to each range as it arrives, so memory does not depend on the number of
+ * groups. Where the sums alone reject most groups, the shards send {@link Fingerprints}, and only
+ * the keys of the remaining groups are looked up.
  */
 final class PartitionedMerge {
   /**
-   * The hashes of a semi-join travel in a request, so there are fewer of them than rows in a
-   * result.
+   * Above this share of a round's groups, fingerprints save more time than their two further rounds
+   * take.
    */
-  private static final int ROWS_PER_SEMI_JOIN_HASH = 8;
+  private static final int FINGERPRINT_DIVISOR = 8;
 
+  private final Subquery subquery;
   private final ReportQuery query;
   private final ShardRounds rounds;
   private final int maxRowCount;
-  private final int maxFetchRowCount;
-  private final int concurrentRangeCount;
-  private final ArrayDeque<GroupSelection> pendingRanges = new ArrayDeque<>();
+
+  /**
+   * The part of the query that needs no keys: {@code having}, and the order up to its first key.
+   */
+  private final ReportQuery ranking;
+
   private final List<PartialResult> finishedRanges = new ArrayList<>();
   private long retainedRowCount;
   private long acceptedGroupCount;
 
-  PartitionedMerge(
-      ReportQuery query,
-      ShardRounds rounds,
-      int maxRowCount,
-      int maxFetchRowCount,
-      int concurrentRangeCount) {
-    this.concurrentRangeCount = concurrentRangeCount;
-    this.query = query;
+  /** The fingerprints of the groups that can be in the report. */
+  private @Nullable PartialResult candidates;
+
+  private volatile boolean usesFingerprints;
+
+  PartitionedMerge(Subquery subquery, ShardRounds rounds, int maxRowCount) {
+    this.subquery = subquery;
+    this.query = subquery.query();
     this.rounds = rounds;
     this.maxRowCount = maxRowCount;
-    this.maxFetchRowCount = maxFetchRowCount;
+    boolean hasSmallLimit =
+        query.limit() > 0 && query.limit() <= rounds.maxFetchRowCount / FINGERPRINT_DIVISOR;
+    ranking =
+        query.toBuilder()
+            .groupBy(List.of())
+            .metrics(List.of())
+            .orderBy(
+                query.orderBy().stream()
+                    .takeWhile(sortKey -> hasSmallLimit && sortKey.field() instanceof Metric)
+                    .toList())
+            .build();
+    usesFingerprints = !ranking.getRequiredSums().isEmpty();
   }
 
-  /** Returns the report. {@code semiJoin} is tried if the groups do not fit in one small round. */
-  CompletableFuture<PartialResult> mergeReport(Optional<SemiJoin> semiJoin, Job job) {
-    GroupSelection allGroups = GroupSelection.ofHashRange(0, GroupHash.LIMIT, maxFetchRowCount);
-    if (semiJoin.isEmpty()) {
-      return mergeSelection(allGroups, job);
-    }
-    GroupSelection fewGroups =
-        GroupSelection.ofHashRange(0, GroupHash.LIMIT, maxFetchRowCount / ROWS_PER_SEMI_JOIN_HASH);
+  CompletableFuture<PartialResult> mergeReport() {
+    GroupSelection allGroups =
+        subquery.selectAllGroups(
+            rounds.maxFetchRowCount / (usesFingerprints ? FINGERPRINT_DIVISOR : 1), List.of());
     return rounds.runRound(
-        fewGroups,
+        allGroups,
         results -> {
           if (results.stream().noneMatch(PartialResult::isTruncated)) {
-            addResults(results);
+            addGroups(ResultMerger.mergeResults(results));
             return CompletableFuture.completedFuture(buildReport());
           }
-          return mergeSelection(fewGroups.withNonZeroSum(semiJoin.get().sum()), job)
-              .thenCompose(
-                  report ->
-                      semiJoin.get().provesReport(report)
-                          ? CompletableFuture.completedFuture(report)
-                          : mergeSelection(allGroups, job));
+          checkRowCount(query.having().isEmpty() ? HashRanges.findMaxGroupCount(results) : 0);
+          HashRanges ranges = new HashRanges(rounds, allGroups, results);
+          return rounds
+              .continueOnPool(
+                  ranges.forEachRange(range -> mergeRange(ranges, range)), _ -> lookUpCandidates())
+              .thenApply(
+                  groups -> {
+                    retainGroups(ResultFinisher.applyHaving(query, groups));
+                    return buildReport();
+                  });
         });
   }
 
-  private CompletableFuture<PartialResult> mergeSelection(GroupSelection selection, Job job) {
-    synchronized (this) {
-      finishedRanges.clear();
-      retainedRowCount = 0;
-      acceptedGroupCount = 0;
+  private CompletableFuture<Boolean> mergeRange(HashRanges ranges, GroupSelection range) {
+    if (usesFingerprints) {
+      return ranges.mergeRange(
+          range.withFingerprintSums(List.copyOf(ranking.getRequiredSums())),
+          groups -> {
+            PartialResult accepted = ResultFinisher.applyHaving(ranking, groups);
+            return addCandidates(selectCandidates(accepted), accepted.getRowCount())
+                ? CompletableFuture.completedFuture(true)
+                : mergeRange(ranges, range);
+          });
     }
-    return mergeRange(selection, concurrentRangeCount)
-        .thenCompose(_ -> job.runTask(this::buildReport));
+    return ranges.mergeRange(
+        range,
+        groups -> {
+          addGroups(groups);
+          return CompletableFuture.completedFuture(true);
+        });
+  }
+
+  private PartialResult selectCandidates(PartialResult groups) {
+    return ranking.orderBy().isEmpty()
+        ? groups
+        : groups.selectRows(
+            ResultFinisher.findLeadingRowsWithTies(
+                ranking, groups, ranking.orderBy(), ranking.limit()));
+  }
+
+  /**
+   * Returns false, and ends the use of fingerprints, if too many groups tie for the sums to decide.
+   */
+  private synchronized boolean addCandidates(PartialResult added, long acceptedCount) {
+    PartialResult combined =
+        candidates == null || added.getRowCount() > rounds.maxFetchRowCount
+            ? added
+            : selectCandidates(ResultMerger.mergeResults(List.of(candidates, added)));
+    boolean fits = combined.getRowCount() <= rounds.maxFetchRowCount;
+    rounds.limits.listener().recordOutcome(Shortcut.FINGERPRINTS, fits);
+    if (fits) {
+      candidates = combined;
+      countAcceptedGroups(acceptedCount);
+    } else {
+      usesFingerprints = false;
+    }
+    return fits;
+  }
+
+  private synchronized CompletableFuture<PartialResult> lookUpCandidates() {
+    PartialResult winners = candidates;
+    return winners == null || winners.getRowCount() == 0
+        ? CompletableFuture.completedFuture(PartialResult.createEmpty(query))
+        : rounds.lookUpGroups(
+            subquery.selectHashes(
+                IntStream.range(0, winners.getRowCount())
+                    .mapToObj(row -> Fingerprints.getGroupHash(winners, row))
+                    .toList()));
+  }
+
+  private void addGroups(PartialResult groups) {
+    PartialResult accepted = ResultFinisher.applyHaving(query, groups);
+    countAcceptedGroups(accepted.getRowCount());
+    retainGroups(
+        accepted.getRowCount() > query.limit()
+            ? ResultFinisher.sortRows(query, accepted, query.limit())
+            : accepted);
+  }
+
+  private synchronized void countAcceptedGroups(long groupCount) {
+    acceptedGroupCount += groupCount;
+    checkRowCount(acceptedGroupCount);
+  }
+
+  private synchronized void retainGroups(PartialResult groups) {
+    finishedRanges.add(groups);
+    retainedRowCount += groups.getRowCount();
+    if (retainedRowCount > 2L * query.limit()) {
+      PartialResult leadingRows = buildReport();
+      finishedRanges.clear();
+      finishedRanges.add(leadingRows);
+      retainedRowCount = leadingRows.getRowCount();
+    }
   }
 
   private synchronized PartialResult buildReport() {
@@ -92,90 +180,8 @@ final class PartitionedMerge {
     return report.withOmittedGroupCount(acceptedGroupCount - report.getRowCount());
   }
 
-  /**
-   * Merges or splits {@code range}, then continues with up to {@code successorCount} pending
-   * ranges.
-   */
-  private CompletableFuture<Void> mergeRange(GroupSelection range, int successorCount) {
-    return fetchRange(range, range)
-        .thenCompose(
-            _ ->
-                CompletableFuture.allOf(
-                    takePendingRanges(successorCount).stream()
-                        .map(next -> mergeRange(next, 1))
-                        .toArray(CompletableFuture<?>[]::new)));
-  }
-
-  /**
-   * Fetches {@code selection}, which is {@code range} or its semi-join's groups. Returns false
-   * after a split.
-   */
-  private CompletableFuture<Boolean> fetchRange(GroupSelection range, GroupSelection selection) {
-    return rounds.runRound(
-        selection,
-        results -> {
-          long maxGroupCount =
-              results.stream().mapToLong(PartialResult::getOmittedGroupCount).max().orElseThrow();
-          if (maxGroupCount > 0) {
-            splitRange(range, maxGroupCount);
-            return CompletableFuture.completedFuture(false);
-          }
-          if (selection.nonZeroSum() == null
-              || results.stream().allMatch(result -> result.getRowCount() == 0)) {
-            addResults(results);
-            return CompletableFuture.completedFuture(true);
-          }
-          List<Integer> hashes =
-              results.stream()
-                  .flatMapToInt(
-                      result ->
-                          IntStream.range(0, result.getRowCount())
-                              .map(row -> GroupHash.hashRow(result, row)))
-                  .boxed()
-                  .toList();
-          return fetchRange(range, range.selectHashes(hashes, hashes.size() + maxFetchRowCount));
-        });
-  }
-
-  private void addResults(List<PartialResult> results) {
-    PartialResult accepted = ResultFinisher.applyHaving(query, ResultMerger.mergeResults(results));
-    addRange(
-        accepted.getRowCount() > query.limit()
-            ? ResultFinisher.sortRows(query, accepted, query.limit())
-            : accepted);
-  }
-
-  private synchronized List<GroupSelection> takePendingRanges(int maxCount) {
-    List<GroupSelection> ranges = new ArrayList<>();
-    while (ranges.size() < maxCount && !pendingRanges.isEmpty()) {
-      ranges.add(pendingRanges.remove());
-    }
-    return ranges;
-  }
-
-  private synchronized void splitRange(GroupSelection range, long groupCount) {
-    if (query.having().isEmpty() && range.nonZeroSum() == null) {
-      checkRowCount(groupCount);
-    }
-    pendingRanges.addAll(range.splitRange(groupCount));
-  }
-
-  private synchronized void addRange(PartialResult groups) {
-    acceptedGroupCount += groups.getRowCount() + groups.getOmittedGroupCount();
-    checkRowCount(acceptedGroupCount);
-    finishedRanges.add(groups);
-    retainedRowCount += groups.getRowCount();
-    if (retainedRowCount > 2L * query.limit()) {
-      PartialResult leadingRows = buildReport();
-      finishedRanges.clear();
-      finishedRanges.add(leadingRows);
-      retainedRowCount = leadingRows.getRowCount();
-    }
-  }
-
   private void checkRowCount(long groupCount) {
     if (Math.min(groupCount, query.limit()) > maxRowCount) {
-      pendingRanges.clear();
       throw ResultFinisher.createTooLargeError(maxRowCount);
     }
   }

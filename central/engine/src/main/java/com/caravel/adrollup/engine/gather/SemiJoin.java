@@ -1,17 +1,21 @@
 package com.caravel.adrollup.engine.gather;
 
 import com.caravel.adrollup.engine.result.PartialResult;
+import com.caravel.adrollup.engine.result.Subquery;
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.MetricCondition;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.SortKey;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
- * A sum that is 0 for most events, and that every row of a report is expected to have. The shards
- * first name the groups with such an event, and only those groups are merged.
+ * A sum that is 0 for most events, and that every row of a report is expected to have. Such
+ * <i>sparse</i> sums are stored in small tables, from which the shards name the groups that can be
+ * in the report.
  *
  * @param isCertain whether {@code having} rejects all other groups. Otherwise they sort last unless
  *     the report shows the opposite, which {@link #provesReport} checks.
@@ -21,7 +25,10 @@ record SemiJoin(ReportQuery query, Metric sum, boolean isCertain) {
   private static final List<Metric> SPARSE_SUMS =
       List.of(Metric.CONVERSIONS, Metric.REVENUE_MICROS, Metric.CLICKS);
 
-  static Optional<SemiJoin> findFor(ReportQuery query) {
+  /** Returns a semi-join that reads fewer rows than {@code subquery} does. */
+  static Optional<SemiJoin> findFor(Subquery subquery) {
+    ReportQuery query = subquery.query();
+    List<Metric> scopeSums = subquery.scope().nonZeroSums();
     return SPARSE_SUMS.stream()
         .map(
             sum ->
@@ -33,36 +40,96 @@ record SemiJoin(ReportQuery query, Metric sum, boolean isCertain) {
             join ->
                 join.isCertain
                     || (query.hasLimit()
-                        && !query.orderBy().isEmpty()
-                        && sortsZeroLast(query.orderBy().getFirst(), join.sum)))
-        .min(Comparator.comparing(join -> !join.isCertain));
+                        && query.limit() > 0
+                        && !query.options().rowCount()
+                        && join.findDecidingPosition() >= 0))
+        .filter(
+            join ->
+                scopeSums.isEmpty()
+                    || (scopeSums.containsAll(join.getSums())
+                        && scopeSums.size() > join.getSums().size()))
+        .min(
+            Comparator.comparingInt(
+                (SemiJoin join) -> join.isCertain ? -1 : join.findDecidingPosition()));
+  }
+
+  static boolean isSparse(Metric metric) {
+    return SPARSE_SUMS.contains(metric.getNumerator())
+        && (!metric.isRatio() || SPARSE_SUMS.contains(metric.getDenominator()));
+  }
+
+  /** Returns the conditions on sparse sums that {@code having} has or implies. */
+  List<MetricCondition> getSparseConditions() {
+    List<MetricCondition> conditions = new ArrayList<>();
+    for (MetricCondition condition : query.having()) {
+      if (isSparse(condition.metric())) {
+        conditions.add(condition);
+      } else if (condition.metric() == Metric.CTR && PartConditions.findMinimum(condition) > 1) {
+        // The denominator is at least 1.
+        conditions.add(
+            PartConditions.requireMinimum(Metric.CLICKS, PartConditions.findMinimum(condition)));
+      }
+    }
+    return conditions;
+  }
+
+  /** Returns {@link #sum} and the sums of {@link #getSparseConditions}. */
+  Set<Metric> getSums() {
+    return query.toBuilder()
+        .metrics(List.of(sum))
+        .having(getSparseConditions())
+        .orderBy(List.of())
+        .build()
+        .getRequiredSums();
   }
 
   /** Returns true if no group whose {@link #sum} is 0 could change {@code report}. */
-  boolean provesReport(PartialResult report) {
-    if (isCertain || !report.isTruncated() || report.getRowCount() == 0) {
+  boolean provesReport(PartialResult report, ShardRounds rounds) {
+    if (isCertain || !report.isTruncated()) {
       return isCertain;
     }
-    Metric metric = (Metric) query.orderBy().getFirst().field();
     int lastRow = report.getRowCount() - 1;
-    if (!metric.isRatio()) {
-      return report.getSums(metric).getDouble(lastRow) > 0;
+    int position = findDecidingPosition();
+    for (SortKey earlier : query.orderBy().subList(0, position)) {
+      Metric metric = (Metric) earlier.field();
+      if (getValue(report, lastRow, metric) != 0 || !rounds.isNonNegative(metric)) {
+        return false;
+      }
     }
-    double ratio = report.getRatio(metric, lastRow);
-    return metric.getDenominator() == sum ? !Double.isNaN(ratio) : ratio > 0;
+    Metric metric = (Metric) query.orderBy().get(position).field();
+    double value = getValue(report, lastRow, metric);
+    return metric.getNumerator() == sum ? value > 0 : !Double.isNaN(value);
+  }
+
+  /**
+   * Returns the position of the sort key that puts the groups without {@link #sum} last, or -1.
+   * Only ascending metrics may precede it, since their best value, 0, is frequent.
+   */
+  private int findDecidingPosition() {
+    for (int position = 0;
+        position < query.orderBy().size()
+            && query.orderBy().get(position).field() instanceof Metric metric;
+        position++) {
+      boolean isDescending = query.orderBy().get(position).descending();
+      if ((isDescending && metric.getNumerator() == sum)
+          || (metric.isRatio() && metric.getDenominator() == sum)) {
+        return position;
+      }
+      if (isDescending || metric.getNumerator() == sum) {
+        break;
+      }
+    }
+    return -1;
+  }
+
+  private static double getValue(PartialResult groups, int row, Metric metric) {
+    return metric.isRatio() ? groups.getRatio(metric, row) : groups.getSums(metric).getDouble(row);
   }
 
   private static boolean rejectsZero(MetricCondition condition, Metric sum) {
     Metric metric = condition.metric();
-    if (metric.getNumerator() == sum) {
-      return metric.isRatio() ? !condition.acceptsRatio(0) : !condition.acceptsSum(0);
-    }
-    return metric.isRatio() && metric.getDenominator() == sum;
-  }
-
-  private static boolean sortsZeroLast(SortKey sortKey, Metric sum) {
-    return sortKey.field() instanceof Metric metric
-        && ((sortKey.descending() && metric.getNumerator() == sum)
-            || (metric.isRatio() && metric.getDenominator() == sum));
+    return metric.getNumerator() == sum
+        ? !PartConditions.acceptsZero(condition)
+        : metric.isRatio() && metric.getDenominator() == sum;
   }
 }

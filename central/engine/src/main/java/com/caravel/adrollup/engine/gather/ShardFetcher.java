@@ -13,4 +13,10 @@ public interface ShardFetcher {
    * and must use the same snapshot as the first.
    */
   CompletableFuture<PartialResult> fetchGroups(int shardIndex, GroupSelection selection);
+
+  /**
+   * Called on the event loop as soon as a large merge knows its size, and after each of its ranges.
+   * An exception fails the merge.
+   */
+  default void reportProgress(MergeProgress progress) {}
 }

@@ -1,12 +1,15 @@
 package com.caravel.adrollup.engine.gather;
 
-import com.caravel.adrollup.engine.result.GroupHash;
 import com.caravel.adrollup.engine.result.GroupSelection;
-import com.caravel.adrollup.engine.result.HashPredicate;
 import com.caravel.adrollup.engine.result.PartialResult;
+import com.caravel.adrollup.engine.result.PlanProfile;
+import com.caravel.adrollup.engine.result.ResultFinisher;
+import com.caravel.adrollup.engine.result.ResultMerger;
 import com.caravel.adrollup.engine.result.ScanStats;
+import com.caravel.adrollup.engine.result.Subquery;
 import com.caravel.adrollup.engine.schedule.Job;
-import com.caravel.adrollup.transport.EventLoop;
+import com.caravel.adrollup.model.query.Metric;
+import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.transport.Futures;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,29 +17,44 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
- * Sends selections to all shards. A shard whose first result held all its groups is not asked
- * again: later selections are evaluated on that result. Thread-safe.
+ * Sends selections of one query's groups to all shards. A shard whose first result held all its
+ * groups is not asked again: later selections are evaluated on that result. Thread-safe.
  */
 final class ShardRounds {
-  private final EventLoop loop;
-  private final Job job;
-  private final int shardCount;
+  /**
+   * Below this many rows per row of a round, repeating a scan costs less than a merge of one round.
+   */
+  private static final int MIN_COSTLY_SCAN_FACTOR = 16;
+
+  private static final int MAX_SHARE_DIVISOR = 64;
+
+  final Job job;
+  final int shardCount;
+  final ReportGatherer limits;
+
+  /** The number of rows that one shard returns in one round. */
+  final int maxFetchRowCount;
+
+  private final ReportQuery query;
   private final ShardFetcher fetcher;
   private volatile List<PartialResult> firstResults = List.of();
+  private ScanStats stats = ScanStats.NONE;
 
-  ShardRounds(EventLoop loop, Job job, int shardCount, ShardFetcher fetcher) {
-    this.loop = loop;
+  ShardRounds(
+      ReportGatherer limits, ReportQuery query, Job job, int shardCount, ShardFetcher fetcher) {
+    this.limits = limits;
+    this.query = query;
     this.job = job;
     this.shardCount = shardCount;
     this.fetcher = fetcher;
+    maxFetchRowCount = limits.maxRoundRowCount() / Math.min(shardCount, MAX_SHARE_DIVISOR);
   }
 
   /**
-   * Fetches {@code selection} from every shard, and passes the results to {@code continuation} on a
-   * pool thread. The first round must not restrict hashes, and must end before another starts.
+   * Fetches {@code selection} from every shard. The first round must have all sums, no condition
+   * and the report's own scope, and must end before another starts.
    */
-  <T> CompletableFuture<T> runRound(
-      GroupSelection selection, Function<List<PartialResult>, CompletableFuture<T>> continuation) {
+  CompletableFuture<List<PartialResult>> fetchRound(GroupSelection selection) {
     return CompletableFuture.completedFuture(selection)
         .thenComposeAsync(
             _ ->
@@ -44,36 +62,91 @@ final class ShardRounds {
                     IntStream.range(0, shardCount)
                         .mapToObj(shardIndex -> fetchGroups(shardIndex, selection))
                         .toList()),
-            loop)
-        .thenCompose(
-            results -> {
-              if (firstResults.isEmpty()) {
-                firstResults = results;
-              }
-              return job.composeTask(() -> continuation.apply(results));
-            });
+            limits.loop())
+        .thenApply(this::recordResults);
   }
 
-  /** Returns the rows that the shards' plans read. Later rounds read the same rows again. */
-  ScanStats getStats() {
-    return firstResults.stream()
-        .map(PartialResult::getStats)
-        .reduce(ScanStats.NONE, ScanStats::plus);
+  /** Passes the results of {@link #fetchRound} to {@code continuation} on a pool thread. */
+  <T> CompletableFuture<T> runRound(
+      GroupSelection selection, Function<List<PartialResult>, CompletableFuture<T>> continuation) {
+    return continueOnPool(fetchRound(selection), continuation);
+  }
+
+  <S, T> CompletableFuture<T> continueOnPool(
+      CompletableFuture<S> future, Function<S, CompletableFuture<T>> continuation) {
+    return future.thenCompose(value -> job.composeTask(() -> continuation.apply(value)));
+  }
+
+  /**
+   * Returns the completely merged groups of {@code subquery} that have the keys of {@code
+   * candidates}.
+   */
+  CompletableFuture<PartialResult> lookUpGroups(Subquery subquery, PartialResult candidates) {
+    return candidates.getRowCount() == 0
+        ? CompletableFuture.completedFuture(PartialResult.createEmpty(subquery.query()))
+        : lookUpGroups(subquery.selectLookup(candidates))
+            .thenApply(found -> found.filterRows(ResultMerger.matchGroups(found, candidates)));
+  }
+
+  CompletableFuture<PartialResult> lookUpGroups(GroupSelection lookup) {
+    return runRound(
+        lookup,
+        results -> {
+          if (results.stream().anyMatch(PartialResult::isTruncated)) {
+            throw ResultFinisher.createTooLargeError(lookup.maxRowCount());
+          }
+          return CompletableFuture.completedFuture(ResultMerger.mergeResults(results));
+        });
+  }
+
+  CompletableFuture<Void> reportProgress(MergeProgress progress) {
+    return CompletableFuture.runAsync(() -> fetcher.reportProgress(progress), limits.loop());
+  }
+
+  /** Returns true only if no event lowers {@code metric}, or one of the sums of a ratio. */
+  boolean isNonNegative(Metric metric) {
+    boolean hasAmount =
+        metric.getNumerator().isAmount()
+            || (metric.isRatio() && metric.getDenominator().isAmount());
+    return !hasAmount
+        || (!firstResults.isEmpty() && PlanProfile.combineProfiles(firstResults).nonNegative());
+  }
+
+  /**
+   * Returns false once the guesses so far have read as many rows as a merge of all groups would.
+   */
+  boolean mayGuessAgain() {
+    return getStats().getTotalRowCount()
+        < Math.max(
+            PlanProfile.combineProfiles(firstResults).rowCount(),
+            (long) MIN_COSTLY_SCAN_FACTOR * limits.maxRoundRowCount());
+  }
+
+  /** Returns the number of groups with which a guess at a top-{@code limit} starts. */
+  int getFirstFetchRowCount(int limit) {
+    return Math.clamp(2L * limit + limits.extraLeadingRowCount(), 0, Integer.MAX_VALUE);
+  }
+
+  /** Returns the rows that the shards have read in all rounds. */
+  synchronized ScanStats getStats() {
+    return stats;
+  }
+
+  private synchronized List<PartialResult> recordResults(List<PartialResult> results) {
+    if (firstResults.isEmpty()) {
+      firstResults = results;
+    }
+    results.forEach(result -> stats = stats.plus(result.getStats()));
+    return results;
   }
 
   private CompletableFuture<PartialResult> fetchGroups(int shardIndex, GroupSelection selection) {
-    if (firstResults.isEmpty() || firstResults.get(shardIndex).isTruncated()) {
-      return fetcher.fetchGroups(shardIndex, selection);
-    }
-    PartialResult groups = firstResults.get(shardIndex);
-    return job.runTask(
-        () -> {
-          HashPredicate predicate = new HashPredicate(selection);
-          return groups.filterRows(
-              row ->
-                  (selection.nonZeroSum() == null
-                          || groups.getSums(selection.nonZeroSum()).getDouble(row) != 0)
-                      && predicate.acceptsHash(GroupHash.hashRow(groups, row)));
-        });
+    return firstResults.isEmpty() || firstResults.get(shardIndex).isTruncated()
+        ? fetcher.fetchGroups(shardIndex, selection)
+        : job.runTask(
+            () ->
+                selection
+                    .filterGroups(query, firstResults.get(shardIndex))
+                    .withStats(ScanStats.NONE));
   }
 }

@@ -1,20 +1,19 @@
 package com.caravel.adrollup.engine.gather;
 
-import com.caravel.adrollup.engine.result.GroupHash;
-import com.caravel.adrollup.engine.result.GroupSelection;
-import com.caravel.adrollup.engine.result.HashPredicate;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.ResultFinisher;
 import com.caravel.adrollup.engine.result.ResultMerger;
+import com.caravel.adrollup.engine.result.Subquery;
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.model.query.SortKey;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import java.util.function.IntPredicate;
 
 /**
  * Finds an exact top-N over several shards with the threshold algorithm. Every shard returns its
@@ -22,68 +21,66 @@ import java.util.stream.IntStream;
  * unless they cannot reach the top. The report stands once its last row provably precedes every
  * group that no shard returned; otherwise the search repeats with more groups per shard.
  */
-final class ThresholdTopN {
-  private static final int GROWTH_FACTOR = 16;
+record ThresholdTopN(Subquery subquery, ShardRounds rounds) {
+  private static final int GROWTH_FACTOR = 8;
 
-  /** Room for other groups that have the hash of a candidate. */
-  private static final int EXTRA_LOOKUP_ROW_COUNT = 1024;
-
-  private final ReportQuery query;
-  private final ShardRounds rounds;
-  private final int maxFetchRowCount;
-
-  ThresholdTopN(ReportQuery query, ShardRounds rounds, int maxFetchRowCount) {
-    this.query = query;
-    this.rounds = rounds;
-    this.maxFetchRowCount = maxFetchRowCount;
-  }
+  /**
+   * Every shard may have a part of each candidate, so one shard names at most this share of a
+   * round's groups.
+   */
+  private static final int MAX_FETCH_DIVISOR = 4;
 
   /** Returns the report, or nothing if no proof was found within the maximum fetch size. */
-  CompletableFuture<Optional<PartialResult>> findReport(int fetchRowCount) {
-    return rounds
-        .runRound(GroupSelection.ofLeadingGroups(fetchRowCount), this::evaluateCandidates)
-        .thenCompose(
-            report ->
-                report.isPresent() || (long) fetchRowCount * GROWTH_FACTOR > maxFetchRowCount
-                    ? CompletableFuture.completedFuture(report)
-                    : findReport(fetchRowCount * GROWTH_FACTOR));
+  CompletableFuture<Optional<PartialResult>> findReport() {
+    return searchLeadingGroups(rounds.getFirstFetchRowCount(subquery.query().limit()));
   }
 
-  private CompletableFuture<Optional<PartialResult>> evaluateCandidates(
-      List<PartialResult> results) {
+  private CompletableFuture<Optional<PartialResult>> searchLeadingGroups(int fetchRowCount) {
+    return rounds.runRound(
+        subquery.selectLeadingGroups(fetchRowCount, List.of()),
+        results ->
+            rankCandidates(results)
+                .thenCompose(
+                    report -> {
+                      boolean isProven =
+                          results.stream().noneMatch(PartialResult::isTruncated)
+                              || (report.isTruncated()
+                                  && new OmittedGroupBounds(subquery.query(), results)
+                                      .precedesUnseenGroups(report, report.getRowCount() - 1));
+                      rounds.limits.listener().recordOutcome(Shortcut.THRESHOLD, isProven);
+                      if (isProven) {
+                        return CompletableFuture.completedFuture(Optional.of(report));
+                      }
+                      return report.getRowCount() > 0
+                              && (long) fetchRowCount * GROWTH_FACTOR
+                                  <= rounds.maxFetchRowCount / MAX_FETCH_DIVISOR
+                              && rounds.mayGuessAgain()
+                          ? searchLeadingGroups(fetchRowCount * GROWTH_FACTOR)
+                          : CompletableFuture.completedFuture(Optional.empty());
+                    }));
+  }
+
+  /** Returns the report over the groups that some shard returned. */
+  private CompletableFuture<PartialResult> rankCandidates(List<PartialResult> results) {
+    ReportQuery query = subquery.query();
     ResultMerger merger = new ResultMerger(results);
     PartialResult candidates = merger.buildResult();
-    if (results.stream().noneMatch(PartialResult::isTruncated)) {
-      return CompletableFuture.completedFuture(
-          Optional.of(ResultFinisher.finishReport(query, candidates)));
-    }
-    OmittedGroupBounds bounds = new OmittedGroupBounds(query, results);
     List<BitSet> omittedRows = findOmittedRows(results, merger, candidates.getRowCount());
     BitSet inexactRows = new BitSet();
     omittedRows.forEach(inexactRows::or);
-    // A shard would have returned a group whose keys precede its last row, so it has no such group.
-    IntStream.range(0, candidates.getRowCount())
-        .filter(row -> bounds.precedesLastRowsByKeys(candidates, row, 0))
-        .forEach(inexactRows::clear);
-
-    Optional<PartialResult> report =
-        proveReport(candidates.filterRows(row -> !inexactRows.get(row)), bounds);
-    if (inexactRows.isEmpty()
-        || (report.isPresent()
-            && excludesInexactRows(report.get(), candidates, results, omittedRows, inexactRows))) {
-      return CompletableFuture.completedFuture(report);
-    }
-    List<Integer> hashes =
-        inexactRows.stream().mapToObj(row -> GroupHash.hashRow(candidates, row)).toList();
-    GroupSelection lookup =
-        GroupSelection.ofHashes(hashes, 2 * hashes.size() + EXTRA_LOOKUP_ROW_COUNT);
-    return rounds.runRound(
-        lookup,
-        found ->
-            CompletableFuture.completedFuture(
-                found.stream().anyMatch(PartialResult::isTruncated)
-                    ? Optional.empty()
-                    : proveReport(replaceGroups(candidates, lookup, found), bounds)));
+    PartialResult exactGroups = candidates.filterRows(row -> !inexactRows.get(row));
+    PartialResult report = ResultFinisher.finishReport(query, exactGroups);
+    IntPredicate mayEnterReport = createBoundPredicate(report, candidates, results, omittedRows);
+    PartialResult incompleteGroups =
+        candidates.filterRows(row -> inexactRows.get(row) && mayEnterReport.test(row));
+    return incompleteGroups.getRowCount() == 0
+        ? CompletableFuture.completedFuture(report)
+        : rounds
+            .lookUpGroups(subquery, incompleteGroups)
+            .thenApply(
+                found ->
+                    ResultFinisher.finishReport(
+                        query, ResultMerger.mergeResults(List.of(exactGroups, found))));
   }
 
   /** Returns, for each shard, the candidates that it may hold but did not return. */
@@ -103,57 +100,36 @@ final class ThresholdTopN {
   }
 
   /**
-   * Returns true if no candidate with an incomplete sum can reach the last row of {@code report}.
+   * Tests whether the parts that shards omitted can lift a candidate to the last row of {@code
+   * report}.
    */
-  private boolean excludesInexactRows(
+  private IntPredicate createBoundPredicate(
       PartialResult report,
       PartialResult candidates,
       List<PartialResult> results,
-      List<BitSet> omittedRows,
-      BitSet inexactRows) {
-    if (!(query.getTotalOrder().getFirst().field() instanceof Metric metric)) {
-      // The report's keys precede every shard's last row, and an inexact candidate's do not.
-      return true;
+      List<BitSet> omittedRows) {
+    SortKey first = subquery.query().orderBy().getFirst();
+    if (!report.isTruncated() || ((Metric) first.field()).isRatio()) {
+      return _ -> true;
     }
-    if (metric.isRatio()) {
-      return false;
-    }
-    OmittedGroupBounds bounds = new OmittedGroupBounds(query, results);
-    BigInteger requiredScore = bounds.getScore(report, report.getRowCount() - 1, metric);
-    return inexactRows.stream()
-        .allMatch(
-            row -> {
-              BigInteger maxScore = bounds.getScore(candidates, row, metric);
-              for (int shardIndex = 0; shardIndex < results.size(); shardIndex++) {
-                if (omittedRows.get(shardIndex).get(row)) {
-                  PartialResult result = results.get(shardIndex);
-                  maxScore =
-                      maxScore.add(
-                          bounds
-                              .getScore(result, result.getRowCount() - 1, metric)
-                              .max(BigInteger.ZERO));
-                }
-              }
-              return maxScore.compareTo(requiredScore) < 0;
-            });
-  }
-
-  /** Replaces the candidates that {@code lookup} selects with the groups that it {@code found}. */
-  private static PartialResult replaceGroups(
-      PartialResult candidates, GroupSelection lookup, List<PartialResult> found) {
-    HashPredicate predicate = new HashPredicate(lookup);
-    List<PartialResult> parts = new ArrayList<>(found);
-    parts.add(
-        candidates.filterRows(row -> !predicate.acceptsHash(GroupHash.hashRow(candidates, row))));
-    return ResultMerger.mergeResults(parts);
-  }
-
-  private Optional<PartialResult> proveReport(
-      PartialResult exactGroups, OmittedGroupBounds bounds) {
-    return Optional.of(ResultFinisher.finishReport(query, exactGroups))
-        .filter(
-            report ->
-                report.isTruncated()
-                    && bounds.precedesUnseenGroups(report, report.getRowCount() - 1));
+    BigInteger requiredScore = OmittedGroupBounds.getScore(report, report.getRowCount() - 1, first);
+    List<BigInteger> maxPartScores =
+        results.stream()
+            .map(
+                result ->
+                    result.isTruncated()
+                        ? OmittedGroupBounds.getScore(result, result.getRowCount() - 1, first)
+                            .max(BigInteger.ZERO)
+                        : BigInteger.ZERO)
+            .toList();
+    return row -> {
+      BigInteger maxScore = OmittedGroupBounds.getScore(candidates, row, first);
+      for (int shardIndex = 0; shardIndex < results.size(); shardIndex++) {
+        if (omittedRows.get(shardIndex).get(row)) {
+          maxScore = maxScore.add(maxPartScores.get(shardIndex));
+        }
+      }
+      return maxScore.compareTo(requiredScore) >= 0;
+    };
   }
 }

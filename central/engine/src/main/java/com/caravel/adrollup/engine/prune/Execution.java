@@ -4,8 +4,11 @@ import com.caravel.adrollup.engine.aggregate.Aggregation;
 import com.caravel.adrollup.engine.aggregate.GroupPrefetcher;
 import com.caravel.adrollup.engine.aggregate.Resources;
 import com.caravel.adrollup.engine.aggregate.Tuning;
+import com.caravel.adrollup.engine.result.GroupHash;
 import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.PartialResult;
+import com.caravel.adrollup.engine.result.PlanProfile;
+import com.caravel.adrollup.engine.result.RowScope;
 import com.caravel.adrollup.engine.result.ScanStats;
 import com.caravel.adrollup.engine.scan.ConditionFactory;
 import com.caravel.adrollup.engine.scan.KeyEncoder;
@@ -32,6 +35,10 @@ public final class Execution {
   private final RowPlanner planner;
   private final Resources resources;
   private final int maxParallelism;
+
+  /** See {@link RowScope#nonZeroSums}. They apply to every plan and pass of this execution. */
+  private final List<Metric> nonZeroSums;
+
   private ScanStats stats = ScanStats.NONE;
 
   public Execution(
@@ -39,7 +46,9 @@ public final class Execution {
       Job job,
       Resources resources,
       int maxParallelism,
+      List<Metric> nonZeroSums,
       MemoryQuota.Account memory) {
+    this.nonZeroSums = nonZeroSums;
     this.planner = planner;
     this.job = job;
     this.resources = resources;
@@ -51,25 +60,73 @@ public final class Execution {
   /** Computes {@code selection} of the groups of {@code query}, whose plan is {@code rows}. */
   public CompletableFuture<PartialResult> computeGroups(
       ReportQuery query, GroupSelection selection, ScanSet rows, GroupPrefetcher prefetcher) {
-    return job.composeTask(() -> chooseMethod(query, selection, rows, prefetcher))
+    return planScope(query, selection.scope(), rows)
+        .thenCompose(
+            scopeRows ->
+                (selection.kind() == GroupSelection.Kind.PROBE
+                    ? probeGroups(query, selection, scopeRows)
+                    : job.composeTask(() -> chooseMethod(query, selection, scopeRows, prefetcher))
+                        .thenApply(
+                            result ->
+                                result.withProfile(
+                                    new PlanProfile(scopeRows.getRowCount(), false)))))
         .thenApply(result -> result.withStats(addStats(ScanStats.NONE)));
+  }
+
+  private CompletableFuture<ScanSet> planScope(ReportQuery query, RowScope scope, ScanSet rows) {
+    if (scope.restrictions().isEmpty() && nonZeroSums.isEmpty()) {
+      return CompletableFuture.completedFuture(rows);
+    }
+    return job.composeTask(
+        () ->
+            planRows(
+                query,
+                rows.getCondition()
+                    .and(
+                        RowCondition.allOf(
+                            scope.restrictions().stream()
+                                .map(restriction -> restriction.createCondition(query, conditions))
+                                .toList()))));
+  }
+
+  private CompletableFuture<PartialResult> probeGroups(
+      ReportQuery query, GroupSelection probe, ScanSet rows) {
+    return job.composeTask(
+            () ->
+                probe.scope().equals(RowScope.ALL)
+                    ? checkNonNegative(query.metrics(), rows)
+                    : CompletableFuture.completedFuture(false))
+        .thenCompose(
+            isNonNegative ->
+                job.composeTask(
+                        () ->
+                            rows.getRowCount() <= probe.maxRowCount()
+                                    || getKeySpace(query, rows) <= probe.maxRowCount()
+                                ? aggregateRows(
+                                    query,
+                                    probe.selectRange(0, GroupHash.LIMIT, probe.maxRowCount()),
+                                    rows)
+                                : CompletableFuture.completedFuture(
+                                    PartialResult.createEmpty(query).withOmittedGroupCount(1)))
+                    .thenApply(
+                        result ->
+                            result.withProfile(
+                                new PlanProfile(rows.getRowCount(), isNonNegative))));
+  }
+
+  private long getKeySpace(ReportQuery query, ScanSet rows) {
+    return new KeyEncoder(query, rows.withMemory(conditions.memory()), tuning.maxKeySpace(), 0)
+        .getKeySpace();
   }
 
   private CompletableFuture<PartialResult> chooseMethod(
       ReportQuery query, GroupSelection selection, ScanSet rows, GroupPrefetcher prefetcher) {
-    Metric nonZeroSum = selection.nonZeroSum();
-    if (nonZeroSum != null && !selection.restrictsHashes()) {
-      return planner
-          .planRows(query, rows.getCondition(), Set.of(nonZeroSum), job, conditions.memory())
-          .thenCompose(sparseRows -> aggregateRows(query, selection, sparseRows));
-    }
+
     if (query.hasLimit()
         && query.limit() <= selection.maxRowCount()
         && !query.groupBy().isEmpty()
         && rows.getRowCount() >= tuning.minPruningRowCount()) {
-      long keySpace =
-          new KeyEncoder(query, rows.withMemory(conditions.memory()), tuning.maxKeySpace(), 0)
-              .getKeySpace();
+      long keySpace = getKeySpace(query, rows);
       // Unlike raw rows, a cube's rows are worth skipping even if their groups are cheap to sum.
       boolean paysToSkip =
           rows.getStats().rollupRowCount() >= 16L * tuning.minPruningRowCount()
@@ -85,12 +142,13 @@ public final class Execution {
     }
     addStats(rows.getStats());
     return rows.getRowCount() == 0
-        ? CompletableFuture.completedFuture(PartialResult.createEmpty(query))
+        ? CompletableFuture.completedFuture(
+            selection.formatGroups(PartialResult.createEmpty(query)))
         : prefetcher.runAggregation(createAggregation(query, selection, rows, 1));
   }
 
   CompletableFuture<ScanSet> planRows(ReportQuery query, RowCondition condition) {
-    return planner.planRows(query, condition, Set.of(), job, conditions.memory());
+    return planner.planRows(query, condition, Set.copyOf(nonZeroSums), job, conditions.memory());
   }
 
   CompletableFuture<PartialResult> aggregateRows(
@@ -137,7 +195,17 @@ public final class Execution {
 
   private Aggregation createAggregation(
       ReportQuery query, GroupSelection selection, ScanSet rows, long divisor) {
-    return new Aggregation(query, selection, rows, job, resources, maxParallelism, divisor);
+    // The nonZeroSums decide whether a group is present, so every pass computes them.
+    List<Metric> metrics =
+        Stream.concat(query.metrics().stream(), nonZeroSums.stream()).distinct().toList();
+    return new Aggregation(
+        query.toBuilder().metrics(metrics).build(),
+        selection.withNonZeroSums(nonZeroSums),
+        rows,
+        job,
+        resources,
+        maxParallelism,
+        divisor);
   }
 
   private synchronized ScanStats addStats(ScanStats added) {

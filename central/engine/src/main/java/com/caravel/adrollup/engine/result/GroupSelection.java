@@ -1,7 +1,9 @@
 package com.caravel.adrollup.engine.result;
 
 import com.caravel.adrollup.model.query.Metric;
+import com.caravel.adrollup.model.query.ReportQuery;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -11,8 +13,10 @@ import org.jspecify.annotations.Nullable;
  * @param maxRowCount the maximum size of the result; {@link Kind} says what happens beyond it
  * @param hashStart only groups whose {@link GroupHash} is in [hashStart, hashEnd) are selected
  * @param hashes if not empty, only groups with one of these hashes are selected
- * @param nonZeroSum if set, only the rows in which this sum is not 0 are read. The result then has
- *     the keys of at least all groups whose sum is not 0, and its other sums are incomplete.
+ * @param shape replaces fields of the query. Its {@code having} applies to the shard's part of a
+ *     group.
+ * @param fingerprintSums if not empty, the result has only these sums, and {@link Fingerprints} in
+ *     place of the keys
  */
 public record GroupSelection(
     Kind kind,
@@ -20,7 +24,10 @@ public record GroupSelection(
     int hashStart,
     int hashEnd,
     List<Integer> hashes,
-    @Nullable Metric nonZeroSum) {
+    @Nullable QueryShape shape,
+    RowScope scope,
+    List<Metric> fingerprintSums) {
+
   /** What a shard does with the selected groups. */
   public enum Kind {
     /**
@@ -28,46 +35,117 @@ public record GroupSelection(
      * with {@code result_too_large} beyond {@code maxRowCount}.
      */
     REPORT,
-    /** The first {@code maxRowCount} groups in the query's order, ignoring {@code having}. */
+    /** The first {@code maxRowCount} groups in the query's order. */
     LEADING,
     /**
      * All groups, unordered. Beyond {@code maxRowCount} it returns none, and counts them as
      * omitted.
      */
-    UNORDERED
+    UNORDERED,
+    /**
+     * Like {@link #UNORDERED}, but a shard whose plan allows more than {@code maxRowCount} groups
+     * omits them without a scan. Over {@link RowScope#ALL} it also determines {@link
+     * PlanProfile#nonNegative}.
+     */
+    PROBE
   }
 
   public GroupSelection {
     hashes = List.copyOf(hashes);
-  }
-
-  public static GroupSelection ofReport(int maxRowCount) {
-    return new GroupSelection(Kind.REPORT, maxRowCount, 0, GroupHash.LIMIT, List.of(), null);
+    fingerprintSums = List.copyOf(fingerprintSums);
   }
 
   public static GroupSelection ofLeadingGroups(int groupCount) {
-    return new GroupSelection(Kind.LEADING, groupCount, 0, GroupHash.LIMIT, List.of(), null);
+    return new GroupSelection(
+        Kind.LEADING, groupCount, 0, GroupHash.LIMIT, List.of(), null, RowScope.ALL, List.of());
   }
 
   public static GroupSelection ofHashRange(int hashStart, int hashEnd, int maxRowCount) {
-    return new GroupSelection(Kind.UNORDERED, maxRowCount, hashStart, hashEnd, List.of(), null);
+    return new GroupSelection(
+        Kind.UNORDERED, maxRowCount, hashStart, hashEnd, List.of(), null, RowScope.ALL, List.of());
   }
 
-  public static GroupSelection ofHashes(List<Integer> hashes, int maxRowCount) {
-    return new GroupSelection(Kind.UNORDERED, maxRowCount, 0, GroupHash.LIMIT, hashes, null);
+  /** Returns the query that a shard computes for this selection of the groups of {@code query}. */
+  public ReportQuery adaptQuery(ReportQuery query) {
+    return shape != null
+        ? shape.applyTo(query)
+        : new Subquery(query)
+            .changeQuery(
+                builder ->
+                    builder
+                        .having(List.of())
+                        .limit(kind == Kind.LEADING ? maxRowCount : ReportQuery.NO_LIMIT))
+            .query();
   }
 
-  /** Selects the complete groups that have one of {@code newHashes}, which are in this range. */
-  public GroupSelection selectHashes(List<Integer> newHashes, int newMaxRowCount) {
-    return new GroupSelection(kind, newMaxRowCount, hashStart, hashEnd, newHashes, null);
+  /** Returns an {@link Kind#UNORDERED} selection of all groups with a hash in [start, end). */
+  public GroupSelection selectRange(int start, int end, int newMaxRowCount) {
+    return new GroupSelection(
+        Kind.UNORDERED, newMaxRowCount, start, end, List.of(), shape, scope, fingerprintSums);
   }
 
-  public GroupSelection withNonZeroSum(Metric sum) {
-    return new GroupSelection(kind, maxRowCount, hashStart, hashEnd, hashes, sum);
+  public GroupSelection withShapeOf(ReportQuery query) {
+    return new GroupSelection(
+        kind,
+        maxRowCount,
+        hashStart,
+        hashEnd,
+        hashes,
+        QueryShape.of(query),
+        scope,
+        fingerprintSums);
+  }
+
+  public GroupSelection withScope(RowScope newScope) {
+    return new GroupSelection(
+        kind, maxRowCount, hashStart, hashEnd, hashes, shape, newScope, fingerprintSums);
+  }
+
+  public GroupSelection withNonZeroSums(List<Metric> sums) {
+    return withScope(new RowScope(scope.restrictions(), sums, scope.hashFilter()));
+  }
+
+  public GroupSelection withFingerprintSums(List<Metric> sums) {
+    return new GroupSelection(kind, maxRowCount, hashStart, hashEnd, hashes, shape, scope, sums);
   }
 
   public boolean restrictsHashes() {
-    return hashStart > 0 || hashEnd < GroupHash.LIMIT || !hashes.isEmpty();
+    return hashStart > 0
+        || hashEnd < GroupHash.LIMIT
+        || !hashes.isEmpty()
+        || !scope.hashFilter().isEmpty();
+  }
+
+  /**
+   * Evaluates this selection on {@code groups}, which are all of one shard's groups of {@code
+   * query}. The result is neither ordered nor limited.
+   */
+  public PartialResult filterGroups(ReportQuery query, PartialResult groups) {
+    ReportQuery adapted = adaptQuery(query);
+    IntPredicate predicate = ResultFinisher.createHavingPredicate(adapted, groups);
+    for (KeyRestriction restriction : scope.restrictions()) {
+      predicate = predicate.and(restriction.createPredicate(adapted, groups));
+    }
+    if (!scope.nonZeroSums().isEmpty()) {
+      predicate =
+          predicate.and(
+              row ->
+                  scope.nonZeroSums().stream()
+                      .anyMatch(sum -> groups.getSums(sum).getDouble(row) != 0));
+    }
+    if (restrictsHashes()) {
+      HashPredicate hashPredicate = new HashPredicate(this);
+      predicate = predicate.and(row -> hashPredicate.acceptsHash(GroupHash.hashRow(groups, row)));
+    }
+    PartialResult selected = groups.filterRows(predicate);
+    return formatGroups(selected.withSums(adapted.getRequiredSums(), selected::getSums));
+  }
+
+  /** Replaces the keys of {@code groups} if this selection asks for fingerprints. */
+  public PartialResult formatGroups(PartialResult groups) {
+    return fingerprintSums.isEmpty()
+        ? groups
+        : Fingerprints.replaceKeys(groups).withSums(fingerprintSums, groups::getSums);
   }
 
   /**
@@ -83,13 +161,10 @@ public record GroupSelection(
     return LongStream.range(0, partCount)
         .mapToObj(
             part ->
-                new GroupSelection(
-                    kind,
-                    maxRowCount,
+                selectRange(
                     hashStart + (int) (width * part / partCount),
                     hashStart + (int) (width * (part + 1) / partCount),
-                    hashes,
-                    nonZeroSum))
+                    maxRowCount))
         .toList();
   }
 }

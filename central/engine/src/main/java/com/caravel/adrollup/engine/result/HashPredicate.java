@@ -1,6 +1,7 @@
 package com.caravel.adrollup.engine.result;
 
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /** Tests a {@link GroupHash} against a {@link GroupSelection}. Immutable. */
 public final class HashPredicate {
@@ -14,8 +15,11 @@ public final class HashPredicate {
   private final BitSet filter = new BitSet();
 
   private final int filterMask;
+  private final @Nullable HashFilter scopeFilter;
 
   public HashPredicate(GroupSelection selection) {
+    String encodedFilter = selection.scope().hashFilter();
+    scopeFilter = encodedFilter.isEmpty() ? null : new HashFilter(encodedFilter);
     hashStart = selection.hashStart();
     hashCount = selection.hashEnd() - hashStart;
     filterMask = Integer.highestOneBit(selection.hashes().size() + 1) * FILTER_BITS_PER_HASH - 1;
@@ -29,6 +33,7 @@ public final class HashPredicate {
     if (hashes.size() > 0 && (!filter.get(hash & filterMask) || !hashes.containsKey(hash))) {
       return false;
     }
-    return Integer.compareUnsigned(hash - hashStart, hashCount) < 0;
+    return Integer.compareUnsigned(hash - hashStart, hashCount) < 0
+        && (scopeFilter == null || scopeFilter.mayContainHash(hash));
   }
 }

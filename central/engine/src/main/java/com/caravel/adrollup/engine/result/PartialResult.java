@@ -7,10 +7,13 @@ import com.caravel.adrollup.model.query.GroupKey;
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.ReportQuery;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -25,6 +28,7 @@ public final class PartialResult {
   private final int rowCount;
   private final long omittedGroupCount;
   private final ScanStats stats;
+  private final PlanProfile profile;
 
   /**
    * Creates a result that is not truncated.
@@ -33,7 +37,7 @@ public final class PartialResult {
    * @param sums one column for each of {@link ReportQuery#getRequiredSums}
    */
   public PartialResult(int rowCount, List<KeyColumn> keys, Map<Metric, SumColumn> sums) {
-    this(rowCount, keys, sums, 0, ScanStats.NONE);
+    this(rowCount, keys, sums, 0, ScanStats.NONE, PlanProfile.UNKNOWN);
   }
 
   private PartialResult(
@@ -41,13 +45,15 @@ public final class PartialResult {
       List<KeyColumn> keys,
       Map<Metric, SumColumn> sums,
       long omittedGroupCount,
-      ScanStats stats) {
+      ScanStats stats,
+      PlanProfile profile) {
     this.rowCount = rowCount;
     this.keys = List.copyOf(keys);
     this.sums = new EnumMap<>(Metric.class);
     this.sums.putAll(sums);
     this.omittedGroupCount = omittedGroupCount;
     this.stats = stats;
+    this.profile = profile;
   }
 
   /** Returns the groups of no events: none, or one row of zeros if there is no {@code group_by}. */
@@ -81,6 +87,10 @@ public final class PartialResult {
 
   public ScanStats getStats() {
     return stats;
+  }
+
+  public PlanProfile getProfile() {
+    return profile;
   }
 
   public KeyColumn getKeyColumn(int keyIndex) {
@@ -130,7 +140,8 @@ public final class PartialResult {
     Map<Metric, SumColumn> selectedSums = new EnumMap<>(Metric.class);
     sums.forEach((metric, column) -> selectedSums.put(metric, column.selectRows(rows)));
     List<KeyColumn> selectedKeys = keys.stream().map(key -> key.selectRows(rows)).toList();
-    return new PartialResult(rows.length, selectedKeys, selectedSums, omittedGroupCount, stats);
+    return new PartialResult(
+        rows.length, selectedKeys, selectedSums, omittedGroupCount, stats, profile);
   }
 
   /** Returns the rows that satisfy {@code predicate}. */
@@ -139,10 +150,31 @@ public final class PartialResult {
   }
 
   public PartialResult withOmittedGroupCount(long count) {
-    return new PartialResult(rowCount, keys, sums, count, stats);
+    return new PartialResult(rowCount, keys, sums, count, stats, profile);
   }
 
   public PartialResult withStats(ScanStats newStats) {
-    return new PartialResult(rowCount, keys, sums, omittedGroupCount, newStats);
+    return new PartialResult(rowCount, keys, sums, omittedGroupCount, newStats, profile);
+  }
+
+  public PartialResult withProfile(PlanProfile newProfile) {
+    return new PartialResult(rowCount, keys, sums, omittedGroupCount, stats, newProfile);
+  }
+
+  public PartialResult withKeys(List<KeyColumn> newKeys) {
+    return new PartialResult(rowCount, newKeys, sums, omittedGroupCount, stats, profile);
+  }
+
+  /**
+   * Returns these groups with only the sums of {@code metrics}, which come from {@code columns}.
+   */
+  public PartialResult withSums(Collection<Metric> metrics, Function<Metric, SumColumn> columns) {
+    return new PartialResult(
+        rowCount,
+        keys,
+        metrics.stream().collect(Collectors.toMap(metric -> metric, columns)),
+        omittedGroupCount,
+        stats,
+        profile);
   }
 }

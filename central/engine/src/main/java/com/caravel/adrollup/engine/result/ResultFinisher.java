@@ -59,15 +59,25 @@ public final class ResultFinisher {
       return sortByAllKeys(query, groups, limit);
     }
     // Only the rows that reach the limit-th value of the first metric need their strings ranked.
-    List<IntUnaryOperator> digits = createDigits(query, groups, order.subList(0, 1));
-    int lastRow = DigitSorter.sortItems(groups.getRowCount(), digits, limit)[limit - 1];
-    int[] candidates =
-        IntStream.range(0, groups.getRowCount())
-            .filter(row -> DigitSorter.compareItems(digits, row, lastRow) <= 0)
-            .toArray();
+    int[] candidates = findLeadingRowsWithTies(query, groups, order.subList(0, 1), limit);
     return Arrays.stream(sortByAllKeys(query, groups.selectRows(candidates), limit))
         .map(index -> candidates[index])
         .toArray();
+  }
+
+  /**
+   * Returns, ascending, the rows that do not follow the {@code limit}-th in {@code order}. {@code
+   * limit} is positive.
+   */
+  public static int[] findLeadingRowsWithTies(
+      ReportQuery query, PartialResult groups, List<SortKey> order, int limit) {
+    IntStream rows = IntStream.range(0, groups.getRowCount());
+    if (groups.getRowCount() <= limit) {
+      return rows.toArray();
+    }
+    List<IntUnaryOperator> digits = createDigits(query, groups, order);
+    int lastRow = DigitSorter.sortItems(groups.getRowCount(), digits, limit)[limit - 1];
+    return rows.filter(row -> DigitSorter.compareItems(digits, row, lastRow) <= 0).toArray();
   }
 
   private static int[] sortByAllKeys(ReportQuery query, PartialResult groups, int limit) {

@@ -8,6 +8,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 
 /** Adds up results of one query by key value. The inputs' rows are numbered consecutively. */
 public final class ResultMerger {
@@ -39,6 +40,13 @@ public final class ResultMerger {
     return new ResultMerger(inputs).buildResult();
   }
 
+  /** Returns a test of whether a row of {@code groups} has the keys of a row of {@code members}. */
+  public static IntPredicate matchGroups(PartialResult groups, PartialResult members) {
+    // Merged rows are numbered in order of first occurrence.
+    ResultMerger merger = new ResultMerger(List.of(members, groups));
+    return row -> merger.getMergedRow(members.getRowCount() + row) < members.getRowCount();
+  }
+
   /** Returns the row of {@link #buildResult} to which {@code inputRow} contributes. */
   public int getMergedRow(int inputRow) {
     return mergedRows[inputRow];
@@ -50,12 +58,11 @@ public final class ResultMerger {
     for (int row = 0; row < inputRowCount; row++) {
       representativeRows[mergedRows[row]] = row;
     }
-    Map<Metric, SumColumn> sums = new EnumMap<>(Metric.class);
-    inputs.getFirst().sums.keySet().forEach(metric -> sums.put(metric, addSums(metric)));
+
     return new PartialResult(
         mergedRowCount,
         concatenatedKeys.stream().map(key -> key.selectRows(representativeRows)).toList(),
-        sums);
+        addSums(inputs, mergedRows, mergedRowCount));
   }
 
   /**
@@ -84,16 +91,22 @@ public final class ResultMerger {
     mergedRowCount = LongIndex.numberKeys(packedKeys, mergedRows).size();
   }
 
-  private SumColumn addSums(Metric metric) {
-    SumColumn total = new SumColumn(new long[mergedRowCount]);
-    int inputRow = 0;
-    for (PartialResult input : inputs) {
-      SumColumn column = input.getSums(metric);
-      for (int row = 0; row < input.getRowCount(); row++) {
-        total.addValue(mergedRows[inputRow++], column.getLong(row), column.getCarry(row));
+  /** Adds each row of {@code inputs} to the row that {@code mergedRows} has for it. */
+  static Map<Metric, SumColumn> addSums(
+      List<PartialResult> inputs, int[] mergedRows, int mergedRowCount) {
+    Map<Metric, SumColumn> sums = new EnumMap<>(Metric.class);
+    for (Metric metric : inputs.getFirst().sums.keySet()) {
+      SumColumn total = new SumColumn(new long[mergedRowCount]);
+      int inputRow = 0;
+      for (PartialResult input : inputs) {
+        SumColumn column = input.getSums(metric);
+        for (int row = 0; row < input.getRowCount(); row++) {
+          total.addValue(mergedRows[inputRow++], column.getLong(row), column.getCarry(row));
+        }
       }
+      sums.put(metric, total);
     }
-    return total;
+    return sums;
   }
 
   private LongColumn concatenateLongs(int keyIndex) {

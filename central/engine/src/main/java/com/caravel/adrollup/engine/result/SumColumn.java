@@ -61,6 +61,11 @@ public final class SumColumn {
     return fitsInLong(row) ? (double) lows[row] : getBigInteger(row).doubleValue();
   }
 
+  int compareValues(int row, SumColumn other, int otherRow) {
+    int comparison = Long.compare(getCarry(row), other.getCarry(otherRow));
+    return comparison != 0 ? comparison : Long.compare(lows[row], other.lows[otherRow]);
+  }
+
   SumColumn selectRows(int[] rows) {
     SumColumn selected = new SumColumn(LongColumn.gatherValues(lows, rows));
     selected.carries = carries == null ? null : LongColumn.gatherValues(carries, rows);

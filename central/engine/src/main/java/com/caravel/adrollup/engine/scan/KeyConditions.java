@@ -58,7 +58,10 @@ public record KeyConditions(ConditionFactory factory, ReportQuery query) {
             .toList());
   }
 
-  private RowCondition matchValues(PartialResult groups, int keyIndex) {
+  /**
+   * Matches the groups whose key at {@code keyIndex} has a value of that column of {@code groups}.
+   */
+  public RowCondition matchValues(PartialResult groups, int keyIndex) {
     GroupKey key = query.groupBy().get(keyIndex);
     if (groups.getKeyColumn(keyIndex) instanceof TextColumn texts) {
       return factory.compileFilter(

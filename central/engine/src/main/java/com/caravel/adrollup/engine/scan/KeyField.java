@@ -1,5 +1,6 @@
 package com.caravel.adrollup.engine.scan;
 
+import com.caravel.adrollup.engine.result.Fingerprints;
 import com.caravel.adrollup.engine.result.GroupHash;
 import com.caravel.adrollup.engine.result.KeyColumn;
 import com.caravel.adrollup.engine.result.LongColumn;
@@ -40,6 +41,9 @@ public sealed interface KeyField {
 
   /** Returns the value's term of {@link GroupHash}. */
   int hashValue(int code);
+
+  /** Returns the value's term of {@link Fingerprints}. */
+  long fingerprintValue(int code);
 
   /** Returns {@link #hashValue} with a cache. */
   default IntUnaryOperator createHasher(ScanSet scans) {
@@ -113,6 +117,11 @@ public sealed interface KeyField {
       return GroupHash.hashText(getUtf8(code));
     }
 
+    @Override
+    public long fingerprintValue(int code) {
+      return Fingerprints.hashText(getUtf8(code));
+    }
+
     private byte[] getUtf8(int code) {
       return values.get(code).getBytes(StandardCharsets.UTF_8);
     }
@@ -145,6 +154,11 @@ public sealed interface KeyField {
     @Override
     public int hashValue(int code) {
       return GroupHash.hashLong(values.applyAsLong(code));
+    }
+
+    @Override
+    public long fingerprintValue(int code) {
+      return Fingerprints.hashLong(values.applyAsLong(code));
     }
   }
 
@@ -179,6 +193,11 @@ public sealed interface KeyField {
     @Override
     public int hashValue(int code) {
       return GroupHash.hashText(dictionary.getUtf8(dimension, code));
+    }
+
+    @Override
+    public long fingerprintValue(int code) {
+      return Fingerprints.hashText(dictionary.getUtf8(dimension, code));
     }
 
     @Override

@@ -33,7 +33,12 @@ public interface RowPredicate {
     };
   }
 
-  static RowPredicate matchNonZero(Metric sum) {
+  /** Matches the rows in which one of {@code sums} is not 0. */
+  static RowPredicate matchAnyNonZero(List<Metric> sums) {
+    return requireMatches(sums.stream().map(RowPredicate::matchNonZero).toList(), 1);
+  }
+
+  private static RowPredicate matchNonZero(Metric sum) {
     int sumIndex = Metric.SUMS.indexOf(sum);
     return (batch, matches) -> {
       long[] values = batch.readMeasure(sumIndex);

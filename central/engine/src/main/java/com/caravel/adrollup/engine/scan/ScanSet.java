@@ -152,6 +152,8 @@ public final class ScanSet {
   /**
    * Returns false only if no counted event has a negative amount, in the scans that start in
    * [startUnit, endUnit). A subtracted row repeats events of other scans, so it cannot add one.
+   * Rows that add up several event types always give true, on which the lower bound of a cost per
+   * click relies.
    */
   public boolean mayHaveNegativeAmounts(long startUnit, long endUnit) {
     List<Scan> selected = new ArrayList<>();
@@ -159,7 +161,7 @@ public final class ScanSet {
         startUnit,
         endUnit,
         (scan, startRow, _) -> {
-          if (startRow == 0 && !scan.isRetraction()) {
+          if (startRow == 0 && (!scan.isRetraction() || (scan.isRollup() && !scan.isClustered()))) {
             selected.add(scan);
           }
         });

@@ -1,14 +1,19 @@
 package com.caravel.adrollup.query.report;
 
 import com.caravel.adrollup.engine.ShardEngine;
-import com.caravel.adrollup.engine.result.GroupHash;
+import com.caravel.adrollup.engine.gather.MergeProgress;
+import com.caravel.adrollup.engine.gather.ShardFetcher;
 import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.PartialResult;
+import com.caravel.adrollup.engine.result.PlanProfile;
 import com.caravel.adrollup.engine.result.ResultFinisher;
 import com.caravel.adrollup.engine.result.ResultMerger;
+import com.caravel.adrollup.engine.result.RowScope;
+import com.caravel.adrollup.engine.result.Subquery;
 import com.caravel.adrollup.model.query.GroupKey;
 import com.caravel.adrollup.model.query.ReportOptions;
 import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.model.query.ReportQueryBuilder;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.model.query.TimeShift;
 import com.caravel.adrollup.query.session.ClusterSession;
@@ -26,11 +31,8 @@ import java.util.stream.IntStream;
  * further shards whose sums are zero, so {@code having}, order and {@code limit} apply to the
  * groups of both ranges. Their real sums are then attached to the rows that remain.
  */
-public final class ComparisonJoin {
-  private static final int MAX_HASHES_PER_ROUND = 100_000;
-
-  /** Leaves room for other groups whose hashes collide with the requested ones. */
-  private static final int MAX_ROWS_PER_ROUND = 4 * MAX_HASHES_PER_ROUND;
+public final class ComparisonJoin implements ShardFetcher {
+  private static final int MAX_LOOKUP_ROW_COUNT = 100_000;
 
   private final ShardEngine engine;
   private final GroupOperation operation;
@@ -56,19 +58,13 @@ public final class ComparisonJoin {
    */
   public static ReportQuery createPreviousQuery(ReportQuery query) {
     TimeRange range = Objects.requireNonNull(query.options().comparisonRange());
-    return query.toBuilder()
+    return orderByKeys(query)
         .range(range.fromMs(), range.toMs())
         .shift(
             query.getTimeGrains().isEmpty()
                 ? null
                 : TimeShift.between(
                     range, new TimeRange(query.fromMs(), query.toMs()), query.timeZone()))
-        .metrics(List.copyOf(query.getRequiredSums()))
-        .having(List.of())
-        .orderBy(
-            query.orderBy().stream()
-                .filter(sortKey -> sortKey.field() instanceof GroupKey)
-                .toList())
         .options(ReportOptions.DEFAULT)
         .build();
   }
@@ -77,21 +73,14 @@ public final class ComparisonJoin {
   public static PartialResult joinGroups(
       ReportQuery query, PartialResult groups, PartialResult previousGroups) {
     PartialResult union =
-        ResultMerger.mergeResults(List.of(groups, PreviousSums.clearSums(query, previousGroups)));
+        ResultMerger.mergeResults(
+            List.of(groups, PreviousSums.clearSums(query.getRequiredSums(), previousGroups)));
     return PreviousSums.attachSums(query, union, List.of(previousGroups));
   }
 
   CompletableFuture<PartialResult> gatherRows() {
-    int targetCount = session.getTargetCount();
     return operation
-        .gatherRows(
-            query,
-            2 * targetCount,
-            (index, selection) ->
-                index < targetCount
-                    ? session.callTarget(index, operation, new ShardRequest<>(query, selection))
-                    : fetchPreviousKeys(index - targetCount, selection),
-            session)
+        .gatherRows(query, 2 * session.getTargetCount(), this, session)
         .thenCompose(
             rows ->
                 findPreviousGroups(rows)
@@ -100,20 +89,60 @@ public final class ComparisonJoin {
                             engine.runTask(() -> PreviousSums.attachSums(query, rows, groups))));
   }
 
+  @Override
+  public CompletableFuture<PartialResult> fetchGroups(int index, GroupSelection selection) {
+    return index < session.getTargetCount()
+        ? session.callTarget(index, operation, new ShardRequest<>(query, selection))
+        : fetchPreviousKeys(index - session.getTargetCount(), selection);
+  }
+
+  @Override
+  public void reportProgress(MergeProgress progress) {
+    session.reportProgress(progress);
+  }
+
   private CompletableFuture<PartialResult> fetchPreviousKeys(
       int targetIndex, GroupSelection selection) {
-    if (selection.nonZeroSum() != null) {
-      return CompletableFuture.completedFuture(PartialResult.createEmpty(query));
+    ReportQuery selected = selection.adaptQuery(query);
+    boolean acceptsZeros =
+        selected.having().stream()
+            .allMatch(condition -> !condition.metric().isRatio() && condition.acceptsSum(0));
+    if (!acceptsZeros || !selection.scope().nonZeroSums().isEmpty()) {
+      return CompletableFuture.completedFuture(
+          selection.formatGroups(PartialResult.createEmpty(selected)));
     }
+    GroupSelection keySelection = selection.withShapeOf(orderByKeys(selected).build());
     return session
-        .callTarget(targetIndex, operation, new ShardRequest<>(previousQuery, selection))
+        .callTarget(targetIndex, operation, new ShardRequest<>(previousQuery, keySelection))
         .thenApply(
             groups -> {
-              if (!selection.restrictsHashes() && !groups.isTruncated()) {
+              if (!selection.restrictsHashes()
+                  && selection.scope().equals(RowScope.ALL)
+                  && selection.fingerprintSums().isEmpty()
+                  && selected.getRequiredSums().equals(query.getRequiredSums())
+                  && !groups.isTruncated()) {
                 previousGroupsByTarget.put(targetIndex, groups);
               }
-              return PreviousSums.clearSums(query, groups);
+              return PreviousSums.clearSums(
+                      selection.fingerprintSums().isEmpty()
+                          ? selected.getRequiredSums()
+                          : selection.fingerprintSums(),
+                      groups)
+                  .withProfile(new PlanProfile(groups.getProfile().rowCount(), true));
             });
+  }
+
+  /**
+   * Starts a query with the sums of {@code query}, and the order that it gives to rows of zeros.
+   */
+  private static ReportQueryBuilder orderByKeys(ReportQuery query) {
+    return query.toBuilder()
+        .metrics(List.copyOf(query.getRequiredSums()))
+        .having(List.of())
+        .orderBy(
+            query.orderBy().stream()
+                .filter(sortKey -> sortKey.field() instanceof GroupKey)
+                .toList());
   }
 
   /**
@@ -123,35 +152,43 @@ public final class ComparisonJoin {
     if (previousGroupsByTarget.size() == session.getTargetCount()) {
       return CompletableFuture.completedFuture(List.copyOf(previousGroupsByTarget.values()));
     }
-    return engine
-        .runTask(
-            () ->
-                IntStream.range(0, rows.getRowCount())
-                    .map(row -> GroupHash.hashRow(rows, row))
-                    .distinct()
-                    .boxed()
-                    .toList())
-        .thenCompose(hashes -> fetchGroups(hashes, new ArrayList<>()));
+    return lookUpPreviousGroups(rows, 0, new ArrayList<>());
   }
 
-  private CompletableFuture<List<PartialResult>> fetchGroups(
-      List<Integer> hashes, List<PartialResult> fetchedGroups) {
-    if (hashes.isEmpty()) {
+  private CompletableFuture<List<PartialResult>> lookUpPreviousGroups(
+      PartialResult rows, int startRow, List<PartialResult> fetchedGroups) {
+    if (startRow == rows.getRowCount()) {
       return CompletableFuture.completedFuture(fetchedGroups);
     }
-    int hashCount = Math.min(hashes.size(), MAX_HASHES_PER_ROUND);
-    return operation
-        .gatherGroups(
-            previousQuery,
-            GroupSelection.ofHashes(hashes.subList(0, hashCount), MAX_ROWS_PER_ROUND),
-            session)
+    int endRow = Math.min(rows.getRowCount(), startRow + MAX_LOOKUP_ROW_COUNT);
+    return engine
+        .runTask(() -> rows.selectRows(IntStream.range(startRow, endRow).toArray()))
+        .thenCompose(this::lookUpKeys)
         .thenCompose(
             groups -> {
-              if (groups.isTruncated()) {
-                throw ResultFinisher.createTooLargeError(MAX_ROWS_PER_ROUND);
-              }
               fetchedGroups.add(groups);
-              return fetchGroups(hashes.subList(hashCount, hashes.size()), fetchedGroups);
+              return lookUpPreviousGroups(rows, endRow, fetchedGroups);
             });
+  }
+
+  /**
+   * Drops the groups that only share a hash with {@code keys}, since another lookup may return them
+   * too.
+   */
+  private CompletableFuture<PartialResult> lookUpKeys(PartialResult keys) {
+    return engine
+        .runTask(() -> new Subquery(previousQuery).selectLookup(keys))
+        .thenCompose(
+            lookup ->
+                operation
+                    .gatherGroups(previousQuery, lookup, session)
+                    .thenCompose(
+                        groups -> {
+                          if (groups.isTruncated()) {
+                            throw ResultFinisher.createTooLargeError(lookup.maxRowCount());
+                          }
+                          return engine.runTask(
+                              () -> groups.filterRows(ResultMerger.matchGroups(groups, keys)));
+                        }));
   }
 }

@@ -6,8 +6,11 @@ import com.caravel.adrollup.engine.gather.ShardFetcher;
 import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.PartialResultCodec;
+import com.caravel.adrollup.engine.result.PlanProfile;
+import com.caravel.adrollup.engine.result.ResultFinisher;
 import com.caravel.adrollup.engine.result.ResultMerger;
 import com.caravel.adrollup.engine.result.ScanStats;
+import com.caravel.adrollup.engine.result.Subquery;
 import com.caravel.adrollup.engine.schedule.Cancellation;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.query.QuerySettings;
@@ -50,7 +53,8 @@ public final class GroupOperation extends ShardOperation<GroupSelection, Partial
 
   /** Returns the rows of {@code query}, with {@code having}, order and {@code limit} applied. */
   public CompletableFuture<PartialResult> gatherRows(ReportQuery query, ClusterSession session) {
-    return gatherRows(query, environment.settings().get(QuerySettings.MAX_RESULT_ROWS), session);
+    return gatherRows(
+        query, session.getTargetCount(), new SessionFetcher(this, session, query), session);
   }
 
   /**
@@ -60,22 +64,10 @@ public final class GroupOperation extends ShardOperation<GroupSelection, Partial
   CompletableFuture<PartialResult> gatherRows(
       ReportQuery query, int sourceCount, ShardFetcher fetcher, ClusterSession session) {
     return engine.gatherReport(
-        query,
+        new Subquery(query),
         environment.settings().get(QuerySettings.MAX_RESULT_ROWS),
         sourceCount,
         fetcher,
-        session.getCancellation(),
-        admission.selectPriority(query.advertiser()));
-  }
-
-  private CompletableFuture<PartialResult> gatherRows(
-      ReportQuery query, int maxRowCount, ClusterSession session) {
-    return engine.gatherReport(
-        query,
-        maxRowCount,
-        session.getTargetCount(),
-        (targetIndex, selection) ->
-            session.callTarget(targetIndex, this, new ShardRequest<>(query, selection)),
         session.getCancellation(),
         admission.selectPriority(query.advertiser()));
   }
@@ -134,18 +126,26 @@ public final class GroupOperation extends ShardOperation<GroupSelection, Partial
   public CompletableFuture<PartialResult> gatherResult(
       ShardRequest<GroupSelection> request, ClusterSession subtree) {
     GroupSelection selection = request.parameters();
+    ReportQuery query = selection.adaptQuery(request.query());
     return switch (selection.kind()) {
-      case REPORT -> gatherRows(request.query(), selection.maxRowCount(), subtree);
-      case LEADING ->
-          gatherRows(
-              request.query().toBuilder()
-                  .metrics(List.copyOf(request.query().getRequiredSums()))
-                  .having(List.of())
-                  .limit(selection.maxRowCount())
-                  .build(),
+      case REPORT, LEADING ->
+          engine.gatherReport(
+              new Subquery(query, selection.scope()),
               selection.maxRowCount(),
-              subtree);
-      case UNORDERED -> gatherGroups(request.query(), selection, subtree);
+              subtree.getTargetCount(),
+              new SessionFetcher(this, subtree, request.query()),
+              subtree.getCancellation(),
+              admission.selectPriority(query.advertiser()));
+      // A condition applies to the whole subtree's part of a group.
+      case UNORDERED, PROBE ->
+          query.having().isEmpty()
+              ? gatherGroups(request.query(), selection, subtree)
+              : gatherGroups(
+                      request.query(),
+                      selection.withShapeOf(query.toBuilder().having(List.of()).build()),
+                      subtree)
+                  .thenCompose(
+                      groups -> engine.runTask(() -> ResultFinisher.applyHaving(query, groups)));
     };
   }
 
@@ -165,7 +165,9 @@ public final class GroupOperation extends ShardOperation<GroupSelection, Partial
               .selectRows(new int[0])
               .withOmittedGroupCount(Math.max(omittedCount, groups.getRowCount()));
     }
-    return groups.withStats(
-        results.stream().map(PartialResult::getStats).reduce(ScanStats.NONE, ScanStats::plus));
+    return groups
+        .withStats(
+            results.stream().map(PartialResult::getStats).reduce(ScanStats.NONE, ScanStats::plus))
+        .withProfile(PlanProfile.combineProfiles(results));
   }
 }

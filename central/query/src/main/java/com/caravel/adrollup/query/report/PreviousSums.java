@@ -9,9 +9,8 @@ import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.query.result.Sums;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
-import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -28,7 +27,9 @@ record PreviousSums(PartialResult result, int rowIndex, int keyCount, List<Metri
       ReportQuery query, PartialResult rows, List<PartialResult> previousGroups) {
     ResultMerger merger =
         new ResultMerger(
-            Stream.concat(Stream.of(clearSums(query, rows)), previousGroups.stream()).toList());
+            Stream.concat(
+                    Stream.of(clearSums(query.getRequiredSums(), rows)), previousGroups.stream())
+                .toList());
     PartialResult previous = merger.buildResult();
     List<KeyColumn> keys = new ArrayList<>(listKeyColumns(query, rows));
     for (Metric sum : query.getRequiredSums()) {
@@ -42,13 +43,13 @@ record PreviousSums(PartialResult result, int rowIndex, int keyCount, List<Metri
       keys.add(new LongColumn(lowBits));
       keys.add(new LongColumn(highBits));
     }
-    return replaceColumns(query, rows, keys, rows::getSums);
+    return rows.withKeys(keys);
   }
 
-  /** Returns {@code groups} with every sum at zero. */
-  static PartialResult clearSums(ReportQuery query, PartialResult groups) {
+  /** Returns {@code groups} with only {@code sums}, all at zero. */
+  static PartialResult clearSums(Collection<Metric> sums, PartialResult groups) {
     SumColumn zeros = new SumColumn(new long[groups.getRowCount()]);
-    return replaceColumns(query, groups, listKeyColumns(query, groups), _ -> zeros);
+    return groups.withSums(sums, _ -> zeros);
   }
 
   @Override
@@ -63,18 +64,5 @@ record PreviousSums(PartialResult result, int rowIndex, int keyCount, List<Metri
 
   private static List<KeyColumn> listKeyColumns(ReportQuery query, PartialResult groups) {
     return IntStream.range(0, query.groupBy().size()).mapToObj(groups::getKeyColumn).toList();
-  }
-
-  private static PartialResult replaceColumns(
-      ReportQuery query,
-      PartialResult groups,
-      List<KeyColumn> keys,
-      Function<Metric, SumColumn> sumColumns) {
-    return new PartialResult(
-            groups.getRowCount(),
-            keys,
-            query.getRequiredSums().stream().collect(Collectors.toMap(sum -> sum, sumColumns)))
-        .withOmittedGroupCount(groups.getOmittedGroupCount())
-        .withStats(groups.getStats());
   }
 }

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.query.session;
 
+import com.caravel.adrollup.engine.gather.MergeProgress;
 import com.caravel.adrollup.engine.schedule.Cancellation;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.query.QuerySettings;
@@ -8,6 +9,7 @@ import com.caravel.adrollup.transport.Futures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,7 @@ public final class ClusterSession {
   private final int shardCount;
   private @Nullable Throwable closeCause;
   private int pendingCallCount;
+  private Consumer<MergeProgress> mergeListener = _ -> {};
 
   ClusterSession(SessionManager manager, List<Shard> shards, SessionOptions options) {
     resultMemory = manager.getResultMemory();
@@ -58,6 +61,15 @@ public final class ClusterSession {
   /** Returns the flag that is set when the session closes. */
   public Cancellation getCancellation() {
     return cancellation;
+  }
+
+  /** Sets the observer of this session's large merges. An exception from it fails the merge. */
+  public void setMergeListener(Consumer<MergeProgress> listener) {
+    mergeListener = listener;
+  }
+
+  public void reportProgress(MergeProgress progress) {
+    mergeListener.accept(progress);
   }
 
   public <P, R> CompletableFuture<R> callTarget(

@@ -5,6 +5,7 @@ import com.caravel.adrollup.engine.ShardPlan;
 import com.caravel.adrollup.engine.gather.ShardFetcher;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.PartialResultCodec;
+import com.caravel.adrollup.engine.result.Subquery;
 import com.caravel.adrollup.engine.schedule.Cancellation;
 import com.caravel.adrollup.engine.schedule.Priority;
 import com.caravel.adrollup.model.query.ReportQuery;
@@ -45,7 +46,8 @@ public record LocalGatherer(ShardEngine engine, List<? extends ScanSource> store
           return result;
         };
     return mergeEngine
-        .gatherReport(query, MAX_ROW_COUNT, shardCount, fetcher, cancellation, Priority.NORMAL)
+        .gatherReport(
+            new Subquery(query), MAX_ROW_COUNT, shardCount, fetcher, cancellation, Priority.NORMAL)
         .whenComplete(
             (_, _) ->
                 plans.forEach(

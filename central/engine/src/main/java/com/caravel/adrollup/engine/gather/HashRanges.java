@@ -1,0 +1,105 @@
+package com.caravel.adrollup.engine.gather;
+
+import com.caravel.adrollup.engine.result.Fingerprints;
+import com.caravel.adrollup.engine.result.GroupHash;
+import com.caravel.adrollup.engine.result.GroupSelection;
+import com.caravel.adrollup.engine.result.PartialResult;
+import com.caravel.adrollup.engine.result.ResultMerger;
+import com.caravel.adrollup.transport.WorkerPool;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Divides a selection that is too large for one round into ranges of {@link GroupHash}, and visits
+ * a few at a time in ascending order. All parts of a group are in one range. Thread-safe.
+ */
+final class HashRanges {
+  private final ShardRounds rounds;
+  private final long totalGroupCount;
+  private final ArrayDeque<GroupSelection> pendingRanges = new ArrayDeque<>();
+  private boolean isStopped;
+
+  /** Divides {@code selection}, some of whose {@code results} were truncated. */
+  HashRanges(ShardRounds rounds, GroupSelection selection, List<PartialResult> results) {
+    this.rounds = rounds;
+    totalGroupCount = results.stream().mapToLong(HashRanges::countGroups).sum();
+    pendingRanges.addAll(
+        selection
+            .selectRange(0, GroupHash.LIMIT, rounds.maxFetchRowCount)
+            .splitRange(findMaxGroupCount(results)));
+  }
+
+  static long findMaxGroupCount(List<PartialResult> results) {
+    return results.stream().mapToLong(HashRanges::countGroups).max().orElseThrow();
+  }
+
+  /** Calls {@code action} for each range. The result completes when all its futures have. */
+  CompletableFuture<Void> forEachRange(
+      Function<GroupSelection, CompletableFuture<Boolean>> action) {
+    int concurrency = Math.clamp(rounds.limits.loop().getParallelism(WorkerPool.QUERY) / 4, 1, 8);
+    return CompletableFuture.allOf(
+        IntStream.range(0, concurrency)
+            .mapToObj(_ -> visitRanges(action))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /**
+   * Passes the merged groups of {@code range} to {@code continuation}. If they are too many for a
+   * shard, it completes with false, and the range's parts are visited instead.
+   */
+  CompletableFuture<Boolean> mergeRange(
+      GroupSelection range, Function<PartialResult, CompletableFuture<Boolean>> continuation) {
+    return rounds.runRound(
+        range,
+        results -> {
+          if (results.stream().anyMatch(PartialResult::isTruncated)) {
+            addRanges(range.withFingerprintSums(List.of()).splitRange(findMaxGroupCount(results)));
+            return CompletableFuture.completedFuture(false);
+          }
+          return continuation.apply(
+              range.fingerprintSums().isEmpty()
+                  ? ResultMerger.mergeResults(results)
+                  : Fingerprints.mergeResults(results, range));
+        });
+  }
+
+  synchronized void skipRemainingRanges() {
+    isStopped = true;
+  }
+
+  private CompletableFuture<Boolean> visitRanges(
+      Function<GroupSelection, CompletableFuture<Boolean>> action) {
+    GroupSelection range = takeRange();
+    if (range == null) {
+      return CompletableFuture.completedFuture(true);
+    }
+    double completedShare = (double) range.hashStart() / GroupHash.LIMIT;
+    return rounds
+        .reportProgress(
+            new MergeProgress(completedShare, (long) (totalGroupCount * (1 - completedShare))))
+        .thenCompose(_ -> action.apply(range))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                skipRemainingRanges();
+              }
+            })
+        .thenCompose(_ -> visitRanges(action));
+  }
+
+  private synchronized @Nullable GroupSelection takeRange() {
+    return isStopped ? null : pendingRanges.poll();
+  }
+
+  private synchronized void addRanges(List<GroupSelection> ranges) {
+    ranges.reversed().forEach(pendingRanges::addFirst);
+  }
+
+  private static long countGroups(PartialResult result) {
+    return result.getRowCount() + result.getOmittedGroupCount();
+  }
+}

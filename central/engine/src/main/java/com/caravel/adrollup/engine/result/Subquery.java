@@ -1,0 +1,123 @@
+package com.caravel.adrollup.engine.result;
+
+import com.caravel.adrollup.engine.scan.KeyConditions;
+import com.caravel.adrollup.model.query.Metric;
+import com.caravel.adrollup.model.query.MetricCondition;
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.model.query.ReportQueryBuilder;
+import com.caravel.adrollup.model.query.SortKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A query with the range, filter and keys of a report, over the rows of {@code scope}. */
+public record Subquery(ReportQuery query, RowScope scope) {
+  /** Room for other groups that have the hash of a requested one. */
+  private static final int MAX_COLLISION_COUNT = 1 << 19;
+
+  public Subquery(ReportQuery query) {
+    this(query, RowScope.ALL);
+  }
+
+  /**
+   * Returns a copy whose query computes the same sums, unless {@code change} sets {@code metrics}.
+   */
+  public Subquery changeQuery(UnaryOperator<ReportQueryBuilder> change) {
+    return new Subquery(
+        change.apply(query.toBuilder().metrics(List.copyOf(query.getRequiredSums()))).build(),
+        scope);
+  }
+
+  public Subquery addRestrictions(List<KeyRestriction> restrictions) {
+    return new Subquery(
+        query,
+        new RowScope(
+            Stream.concat(scope.restrictions().stream(), restrictions.stream()).distinct().toList(),
+            scope.nonZeroSums(),
+            scope.hashFilter()));
+  }
+
+  public Subquery withNonZeroSums(Set<Metric> sums) {
+    return new Subquery(
+        query,
+        new RowScope(scope.restrictions(), sums.stream().sorted().toList(), scope.hashFilter()));
+  }
+
+  public Subquery withHashFilter(HashFilter filter) {
+    return new Subquery(
+        query, new RowScope(scope.restrictions(), scope.nonZeroSums(), filter.encodeWords()));
+  }
+
+  public GroupSelection selectReport(int maxRowCount) {
+    return createSelection(GroupSelection.Kind.REPORT, maxRowCount, List.of());
+  }
+
+  /**
+   * Selects a shard's first {@code groupCount} groups whose part satisfies {@code partConditions}.
+   */
+  public GroupSelection selectLeadingGroups(int groupCount, List<MetricCondition> partConditions) {
+    return changeQuery(builder -> builder.having(partConditions).limit(groupCount))
+        .createSelection(GroupSelection.Kind.LEADING, groupCount, List.of());
+  }
+
+  /** Selects all groups whose part satisfies {@code partConditions}. */
+  public GroupSelection selectAllGroups(int maxRowCount, List<MetricCondition> partConditions) {
+    return removeOrder(partConditions)
+        .createSelection(GroupSelection.Kind.UNORDERED, maxRowCount, List.of());
+  }
+
+  public GroupSelection selectProbe(int maxRowCount) {
+    return removeOrder(List.of())
+        .createSelection(GroupSelection.Kind.PROBE, maxRowCount, List.of());
+  }
+
+  /** Selects at least the groups with the keys of {@code groups}, which is not empty. */
+  public GroupSelection selectLookup(PartialResult groups) {
+    List<KeyRestriction> restrictions = new ArrayList<>();
+    // Groups that keys have ranked lie in a range that is narrower than the product of their
+    // values.
+    List<SortKey> keyOrder =
+        query.getTotalOrder().stream()
+            .dropWhile(sortKey -> sortKey.field() instanceof Metric && !sortKey.descending())
+            .takeWhile(sortKey -> KeyConditions.supportsKey(sortKey.field()))
+            .toList();
+    if (!keyOrder.isEmpty()) {
+      RowOrder order = new RowOrder(query.groupBy(), keyOrder);
+      int lastRow =
+          IntStream.range(0, groups.getRowCount())
+              .reduce((last, row) -> order.compareRows(groups, row, groups, last) > 0 ? row : last)
+              .orElseThrow();
+      restrictions.add(KeyRestriction.matchKeysUpTo(query, keyOrder, groups, lastRow));
+    }
+    restrictions.addAll(KeyRestriction.matchValues(query, query.groupBy(), groups));
+    List<Integer> hashes =
+        IntStream.range(0, groups.getRowCount())
+            .mapToObj(row -> GroupHash.hashRow(groups, row))
+            .toList();
+    return removeOrder(List.of())
+        .addRestrictions(restrictions)
+        .createSelection(
+            GroupSelection.Kind.UNORDERED, hashes.size() + MAX_COLLISION_COUNT, hashes);
+  }
+
+  /** Selects the groups that have one of {@code hashes}, which is not empty. */
+  public GroupSelection selectHashes(List<Integer> hashes) {
+    return removeOrder(List.of())
+        .createSelection(
+            GroupSelection.Kind.UNORDERED, hashes.size() + MAX_COLLISION_COUNT, hashes);
+  }
+
+  private Subquery removeOrder(List<MetricCondition> partConditions) {
+    return changeQuery(
+        builder -> builder.having(partConditions).orderBy(List.of()).limit(ReportQuery.NO_LIMIT));
+  }
+
+  private GroupSelection createSelection(
+      GroupSelection.Kind kind, int maxRowCount, List<Integer> hashes) {
+    return new GroupSelection(
+        kind, maxRowCount, 0, GroupHash.LIMIT, hashes, QueryShape.of(query), scope, List.of());
+  }
+}
