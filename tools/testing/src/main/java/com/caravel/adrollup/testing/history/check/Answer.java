@@ -4,11 +4,13 @@ import com.caravel.adrollup.testing.history.record.HistoryEntry;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
  * A successful read, parsed.
  *
+ * @param rows in the order of the response
  * @param rowCount exceeds the size of rows if a key is repeated
  * @param watermarks epoch milliseconds by site; 0 for a null watermark
  */
@@ -23,7 +25,7 @@ record Answer(
   static Answer parseRead(HistoryEntry.Read read) {
     JsonNode body = read.response().parseBody();
     String keyField = read.query().grouping().getFieldName();
-    Map<String, Sums> rows = new HashMap<>();
+    Map<String, Sums> rows = new LinkedHashMap<>();
     for (JsonNode row : body.required("rows")) {
       rows.put(row.required(keyField).asText(), Sums.parseRow(row));
     }

@@ -3,6 +3,7 @@ package com.caravel.adrollup.testing.history.check;
 import com.caravel.adrollup.testing.history.check.Findings.Violation;
 import com.caravel.adrollup.testing.history.record.Grouping;
 import com.caravel.adrollup.testing.history.record.HistoryEntry;
+import com.caravel.adrollup.testing.history.record.Ranking;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,6 +20,7 @@ final class FinalStateChecker {
   private final Map<Grouping, Map<String, Sums>> recounts = new EnumMap<>(Grouping.class);
   private final Set<ReplicaReport> checkedReports = new HashSet<>();
   private final Set<String> countedReplicas = new HashSet<>();
+  private final Set<String> rankedReplicas = new HashSet<>();
 
   FinalStateChecker(WriteIndex writes, Findings findings) {
     this.writes = writes;
@@ -28,8 +30,16 @@ final class FinalStateChecker {
   void checkAnswer(Answer answer) {
     HistoryEntry.Read read = answer.read();
     Map<String, Sums> expected = getRecount(read.query().grouping());
-    Set<String> keys = new HashSet<>(expected.keySet());
-    keys.addAll(answer.rows().keySet());
+    Set<String> keys = new HashSet<>(answer.rows().keySet());
+    Ranking ranking = read.query().ranking();
+    if (ranking == null) {
+      keys.addAll(expected.keySet());
+      checkedReports.add(
+          new ReplicaReport(read.node(), read.query().grouping(), read.query().rawSource()));
+    } else {
+      new RankingChecker(answer, ranking, findings).checkRanking(expected);
+      rankedReplicas.add(read.node());
+    }
     for (String key : keys) {
       if (!Objects.equals(answer.rows().get(key), expected.get(key))) {
         findings.addViolation(
@@ -38,8 +48,6 @@ final class FinalStateChecker {
                 .formatted(answer.describeRead(), key, answer.rows().get(key), expected.get(key)));
       }
     }
-    checkedReports.add(
-        new ReplicaReport(read.node(), read.query().grouping(), read.query().rawSource()));
     findings.addCount("final reports compared with the recount", 1);
   }
 
@@ -56,7 +64,9 @@ final class FinalStateChecker {
     findings.addCount("distinct events in the final reports", countEvents());
     for (String node : replicas) {
       long reportCount = checkedReports.stream().filter(report -> report.node.equals(node)).count();
-      if (reportCount < 2L * Grouping.values().length || !countedReplicas.contains(node)) {
+      if (reportCount < 2L * Grouping.values().length
+          || !countedReplicas.contains(node)
+          || !rankedReplicas.contains(node)) {
         findings.addViolation(Violation.INCOMPLETE_HISTORY, "final reads are missing for " + node);
       }
     }

@@ -13,13 +13,19 @@ public final class Findings {
 
   /** The ways in which a history can break a promise. */
   public enum Violation {
-    /** An answer lacks events that were acknowledged before its watermarks. */
+    /** An answer lacks events that were acknowledged before its watermarks or position. */
     MISSING_EVENTS,
     /** An answer has more events than were sent, or a body that had been displaced. */
     EXCESS_EVENTS,
     /** The counts are possible, but the sums are not those of the events. */
     WRONG_SUMS,
     WRONG_COMPLETENESS,
+    /**
+     * A top-N report has a wrong order or size, or omits a group that ranks before its last row.
+     */
+    WRONG_RANKING,
+    /** An event's listed bodies, their times of saving or their order differ from what was sent. */
+    WRONG_REVISIONS,
     /** An unexpected status or acknowledgement, or a refusal without a retry hint. */
     INVALID_RESPONSE,
     /** A replica's final rollups, raw rows or event count differ from the recount. */

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class HistoryChecker {
   static final String REQUIRED_ROWS = "rows that a watermark required during the load";
 
+  static final String POSITION_ROWS = "rows that only a log position required";
   static final String UNEXPLAINED_REFUSALS =
       "reads refused with shard_unavailable while no whole shard was down";
 
@@ -23,12 +24,14 @@ public final class HistoryChecker {
   private final Findings findings = new Findings();
   private final WriteIndex writes;
   private final FinalStateChecker finalState;
+  private final RevisionChecker revisions;
   private HistoryEntry.@Nullable Header header;
   private List<String> finalReplicas = List.of();
 
   private HistoryChecker(WriteIndex writes) {
     this.writes = writes;
     this.finalState = new FinalStateChecker(writes, findings);
+    this.revisions = new RevisionChecker(writes, findings);
   }
 
   public static Findings checkHistory(Path historyPath) throws IOException {
@@ -54,6 +57,9 @@ public final class HistoryChecker {
         outages.recordAction(action);
       }
       case HistoryEntry.ReplicaCount count -> finalState.checkCount(count);
+      case HistoryEntry.RevisionPage page when page.response().isSuccessful() ->
+          revisions.checkPage(page);
+      case HistoryEntry.RevisionPage page -> checkFailure("reads", page.response());
       case HistoryEntry.End end -> finalReplicas = end.replicas();
     }
   }
@@ -65,9 +71,12 @@ public final class HistoryChecker {
     }
     findings.addCount("writes acknowledged", 1);
     int eventCount = writes.getAttempt(result.writeId()).eventCount;
-    if (result.response().parseBody().path("accepted").asInt(-1) != eventCount) {
+    findings.addCount("writes acknowledged with under 8 events", eventCount < 8 ? 1 : 0);
+    JsonNode body = result.response().parseBody();
+    if (body.path("accepted").asInt(-1) != eventCount || !body.path("min_watermark").isTextual()) {
       findings.addViolation(
-          Violation.INVALID_RESPONSE, "%s, expected accepted=%d".formatted(result, eventCount));
+          Violation.INVALID_RESPONSE,
+          "%s, expected accepted=%d and min_watermark".formatted(result, eventCount));
     }
   }
 
@@ -85,7 +94,8 @@ public final class HistoryChecker {
     }
     HistoryEntry.Header currentHeader = Objects.requireNonNull(header, "The history has no header");
     new CompletenessChecker(answer, findings).checkCompleteness(currentHeader);
-    if (read.query().grouping() == Grouping.CREATIVE) {
+    boolean isFinalRanking = read.isolated() && read.query().ranking() != null;
+    if (read.query().grouping() == Grouping.CREATIVE && !isFinalRanking) {
       new RowChecker(answer, currentHeader.maxClockOffsetMs(), findings).checkRows(writes);
     }
 
@@ -120,9 +130,12 @@ public final class HistoryChecker {
       findings.addViolation(Violation.INCOMPLETE_HISTORY, "the run did not reach its end");
     } else {
       finalState.checkReplicasWereRead(finalReplicas);
+      revisions.checkReplicasWereRead(finalReplicas);
     }
-    if (findings.getCount(REQUIRED_ROWS) == 0) {
-      findings.addViolation(Violation.INCOMPLETE_HISTORY, "there are no " + REQUIRED_ROWS);
+    for (String name : List.of(REQUIRED_ROWS, POSITION_ROWS)) {
+      if (findings.getCount(name) == 0) {
+        findings.addViolation(Violation.INCOMPLETE_HISTORY, "there are no " + name);
+      }
     }
   }
 }

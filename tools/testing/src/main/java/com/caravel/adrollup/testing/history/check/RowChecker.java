@@ -2,15 +2,21 @@ package com.caravel.adrollup.testing.history.check;
 
 import com.caravel.adrollup.testing.history.check.Findings.Violation;
 import com.caravel.adrollup.testing.history.record.Block;
+import com.caravel.adrollup.testing.history.record.LogPosition;
+import com.caravel.adrollup.testing.history.record.Query;
 import com.caravel.adrollup.testing.history.record.Variant;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that each row of a report by creative has at least what was acknowledged before the
- * answer's watermarks, at most what was sent before the answer arrived, and nothing twice.
+ * answer's watermarks or at the query's log position, at most what was sent before the answer
+ * arrived, and nothing twice.
  */
 final class RowChecker {
   /** The limits of one block's row. Sums are those of the original bodies. */
@@ -19,6 +25,21 @@ final class RowChecker {
     final long[] maxCounts = new long[Variant.ALL.size()];
     Sums required = Sums.ZERO;
     Sums possible = Sums.ZERO;
+
+    /** Returns the only row that these limits allow, or null if they allow several. */
+    @Nullable Sums findExactRow() {
+      if (!Arrays.equals(minCounts, maxCounts)) {
+        return null;
+      }
+      long cost = required.cost();
+      long revenue = 0;
+      for (Variant variant : Variant.ALL) {
+        cost += minCounts[variant.getRank()] * variant.getCostOffset();
+        revenue += minCounts[variant.getRank()] * variant.getRevenue();
+      }
+      return new Sums(
+          required.impressions(), required.clicks(), required.conversions(), cost, revenue);
+    }
   }
 
   private final Answer answer;
@@ -34,27 +55,67 @@ final class RowChecker {
   }
 
   void checkRows(WriteIndex writes) {
+    Query query = answer.read().query();
     Map<String, Sums> remainingRows = new HashMap<>(answer.rows());
+    Map<String, Sums> omittedRows = new HashMap<>();
     for (List<SliceHistory> slices : writes.getBlocks()) {
       Block block = slices.getFirst().block;
-      if (answer.read().query().selectsBlock(block)) {
-        String key = Integer.toString(block.id());
-        Sums row = remainingRows.remove(key);
-        if (Sums.ZERO.equals(row)) {
-          reportRow(Violation.EXCESS_EVENTS, key, "the row has no events");
-        }
-        checkRow(key, Objects.requireNonNullElse(row, Sums.ZERO), computeBounds(slices));
+      if (!query.selectsBlock(block)) {
+        continue;
       }
+      String key = Integer.toString(block.id());
+      Sums row = remainingRows.remove(key);
+      if (Sums.ZERO.equals(row)) {
+        reportRow(Violation.EXCESS_EVENTS, key, "the row has no events");
+      }
+      Bounds bounds =
+          computeBounds(slices, attempt -> isBeforeWatermark(attempt) || isInPosition(attempt));
+      if (row != null || query.ranking() == null) {
+        checkRow(key, Objects.requireNonNullElse(row, Sums.ZERO), bounds);
+        countRequiredRow(slices, bounds);
+      } else {
+        Sums exactRow = bounds.findExactRow();
+        if (exactRow != null && exactRow.getEventCount() > 0) {
+          omittedRows.put(key, exactRow);
+        }
+      }
+    }
+    if (query.ranking() != null) {
+      new RankingChecker(answer, query.ranking(), findings).checkRanking(omittedRows);
     }
     remainingRows.forEach(
         (key, row) -> reportRow(Violation.EXCESS_EVENTS, key, "no such event was sent: " + row));
   }
 
-  private Bounds computeBounds(List<SliceHistory> slices) {
+  private boolean isBeforeWatermark(SliceHistory.Attempt attempt) {
+    return attempt.acknowledgedTimeMs < clientWatermarksMs.getOrDefault(attempt.site, 0L);
+  }
+
+  private boolean isInPosition(SliceHistory.Attempt attempt) {
+    LogPosition position = answer.read().query().position();
+    return position != null
+        && (attempt.acknowledgedTimeMs < position.acknowledgedBeforeMs()
+            || position.writeIds().contains(attempt.writeId));
+  }
+
+  /** Counts the rows that could have revealed a loss, because a pass requires some. */
+  private void countRequiredRow(List<SliceHistory> slices, Bounds bounds) {
+    long minCount = bounds.required.getEventCount();
+    if (answer.read().query().position() != null) {
+      if (minCount > computeBounds(slices, this::isBeforeWatermark).required.getEventCount()) {
+        findings.addCount(HistoryChecker.POSITION_ROWS, 1);
+      }
+    } else if (minCount > 0 && !answer.read().isolated()) {
+      findings.addCount(HistoryChecker.REQUIRED_ROWS, 1);
+    }
+  }
+
+  private Bounds computeBounds(
+      List<SliceHistory> slices, Predicate<SliceHistory.Attempt> isRequired) {
     Bounds bounds = new Bounds();
     for (SliceHistory slice : slices) {
       SliceHistory.Outcomes outcomes =
-          slice.getOutcomes(clientWatermarksMs, answer.read().response().timeMs());
+          slice.getOutcomes(isRequired, answer.read().response().timeMs());
       if (outcomes.variants().isEmpty()
           || !answer.read().query().selectsTime(slice.block.getSliceTimeMs(slice.index))) {
         continue;
@@ -109,9 +170,6 @@ final class RowChecker {
     }
     if (maxCount > 0) {
       findings.addCount(exact ? "rows checked exactly" : "rows checked against limits", 1);
-    }
-    if (minCount > 0 && !answer.read().isolated()) {
-      findings.addCount(HistoryChecker.REQUIRED_ROWS, 1);
     }
   }
 

@@ -6,21 +6,23 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Every attempt to send one slice of a block. */
 final class SliceHistory {
   /** One request. The client sees an acknowledgement no earlier than the site gives it. */
   static final class Attempt {
+    final long writeId;
     final String site;
     final long sentTimeMs;
     final int eventCount;
     final long maxClockOffsetMs;
     long acknowledgedTimeMs = Long.MAX_VALUE;
 
-    Attempt(String site, long sentTimeMs, int eventCount, long maxClockOffsetMs) {
+    Attempt(long writeId, String site, long sentTimeMs, int eventCount, long maxClockOffsetMs) {
+      this.writeId = writeId;
       this.maxClockOffsetMs = maxClockOffsetMs;
       this.site = site;
       this.sentTimeMs = sentTimeMs;
@@ -64,15 +66,11 @@ final class SliceHistory {
     copies.add(new Copy(variant, attempt));
   }
 
-  /** Returns the outcomes for an answer that has watermarks and arrived at answerTimeMs. */
-  Outcomes getOutcomes(Map<String, Long> watermarks, long answerTimeMs) {
-    List<Copy> required =
-        copies.stream()
-            .filter(
-                copy ->
-                    copy.attempt.acknowledgedTimeMs
-                        < watermarks.getOrDefault(copy.attempt.site, 0L))
-            .toList();
+  /**
+   * Returns the outcomes for an answer that must include isRequired and arrived at answerTimeMs.
+   */
+  Outcomes getOutcomes(Predicate<Attempt> isRequired, long answerTimeMs) {
+    List<Copy> required = copies.stream().filter(copy -> isRequired.test(copy.attempt)).toList();
     Set<Variant> variants = findPossibleWinners(required, answerTimeMs);
     boolean mayBeVoid = variants.remove(Variant.VOID);
     return new Outcomes(variants, mayBeVoid || required.isEmpty());
@@ -116,10 +114,27 @@ final class SliceHistory {
     return variants;
   }
 
-  /** Returns the variants that were sent but never acknowledged. */
-  Set<Variant> findUnacknowledgedVariants() {
+  Set<Variant> getSentVariants() {
     Set<Variant> variants = EnumSet.noneOf(Variant.class);
     copies.forEach(copy -> variants.add(copy.variant));
+    return variants;
+  }
+
+  /**
+   * Returns whether timeMs is between the first request and the first acknowledgement of variant.
+   */
+  boolean mayBeFirstSavedAt(Variant variant, long timeMs) {
+    List<Attempt> attempts =
+        copies.stream().filter(copy -> copy.variant == variant).map(Copy::attempt).toList();
+    return attempts.stream()
+            .anyMatch(attempt -> attempt.sentTimeMs <= timeMs + attempt.maxClockOffsetMs)
+        && attempts.stream()
+            .allMatch(attempt -> timeMs - attempt.maxClockOffsetMs <= attempt.acknowledgedTimeMs);
+  }
+
+  /** Returns the variants that were sent but never acknowledged. */
+  Set<Variant> findUnacknowledgedVariants() {
+    Set<Variant> variants = getSentVariants();
     copies.stream()
         .filter(copy -> copy.attempt.acknowledgedTimeMs != Long.MAX_VALUE)
         .forEach(copy -> variants.remove(copy.variant));

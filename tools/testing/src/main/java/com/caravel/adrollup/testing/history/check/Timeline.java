@@ -38,8 +38,10 @@ public final class Timeline {
     this.writes = writes;
     this.intervalMs = intervalMs;
     for (List<SliceHistory> slices : writes.getBlocks()) {
-      // A block that was sent several times has no single site and acknowledgement.
-      if (slices.stream().allMatch(slice -> slice.findOnlyAttempt() != null)) {
+      // A block that was sent in several requests has no single site and acknowledgement.
+      SliceHistory.Attempt attempt = slices.getFirst().findOnlyAttempt();
+      if (attempt != null
+          && slices.stream().allMatch(slice -> slice.findOnlyAttempt() == attempt)) {
         invisibleBlocksByKey.put(Integer.toString(slices.getFirst().block.id()), slices);
       }
     }
@@ -76,7 +78,9 @@ public final class Timeline {
     Interval interval = getInterval(read.timeMs());
     long answerTimeMs = read.response().timeMs();
     boolean awaitsWatermark =
-        read.query().requireComplete() || read.query().minWatermarkMs() != null;
+        read.query().requireComplete()
+            || read.query().minWatermarkMs() != null
+            || read.query().position() != null;
     if (!read.response().isSuccessful()) {
       interval.failedReportCount += awaitsWatermark ? 0 : 1;
       return;

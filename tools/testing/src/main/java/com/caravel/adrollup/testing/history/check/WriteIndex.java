@@ -62,6 +62,20 @@ public final class WriteIndex {
     return parts;
   }
 
+  /** Returns the identity of the first event of each slice that was sent with several bodies. */
+  public List<Map<String, Object>> listRevisedIdentities() {
+    return listRevisedSlices().stream()
+        .map(slice -> slice.block.getFirstIdentity(slice.index))
+        .toList();
+  }
+
+  List<SliceHistory> listRevisedSlices() {
+    return getBlocks().stream()
+        .flatMap(List::stream)
+        .filter(slice -> slice.getSentVariants().size() > 1)
+        .toList();
+  }
+
   /** Returns the slices of each block. */
   Collection<List<SliceHistory>> getBlocks() {
     return slicesByBlock.values();
@@ -109,7 +123,8 @@ public final class WriteIndex {
   private void addWrite(HistoryEntry.Write write) {
     int eventCount = write.parts().stream().mapToInt(Part::getEventCount).sum();
     var attempt =
-        new SliceHistory.Attempt(write.site(), write.timeMs(), eventCount, maxClockOffsetMs);
+        new SliceHistory.Attempt(
+            write.id(), write.site(), write.timeMs(), eventCount, maxClockOffsetMs);
     attempts.put(write.id(), attempt);
     for (Part part : write.parts()) {
       List<SliceHistory> slices =

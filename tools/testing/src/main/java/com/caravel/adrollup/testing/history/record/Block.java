@@ -1,6 +1,7 @@
 package com.caravel.adrollup.testing.history.record;
 
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 
 /**
@@ -57,16 +58,29 @@ public record Block(int id, long seed, int sliceSize, long timeMs, long timeStep
     return (int) (hashEvent(eventIndex) % 5 + variant.getRank()) % 5;
   }
 
+  public int getCampaign() {
+    return id / BLOCKS_PER_CAMPAIGN;
+  }
+
+  /** Returns the identity of the first event of slice, as a raw event query names it. */
+  public Map<String, Object> getFirstIdentity(int slice) {
+    return Map.of(
+        "advertiser",
+        getAdvertiser(),
+        "type",
+        TYPES.get(getTypeIndex(slice * sliceSize)),
+        "event_time",
+        getSliceTimeMs(slice),
+        "event_id",
+        getEventId(slice * sliceSize));
+  }
+
   /** Appends the events of slice as NDJSON. */
   public void appendSlice(int slice, Variant variant, StringBuilder output) {
     String sharedFields =
         "\",\"event_time\":%s,\"advertiser\":%s,\"campaign\":%s,\"creative\":%s,\"revenue_micros\":%s"
             .formatted(
-                getSliceTimeMs(slice),
-                getAdvertiser(),
-                id / BLOCKS_PER_CAMPAIGN,
-                id,
-                variant.getRevenue());
+                getSliceTimeMs(slice), getAdvertiser(), getCampaign(), id, variant.getRevenue());
     for (int index = slice * sliceSize; index < (slice + 1) * sliceSize; index++) {
       long hash = hashEvent(index);
       int publisher = getPublisher(index);

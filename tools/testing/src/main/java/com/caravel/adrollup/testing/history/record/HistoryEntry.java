@@ -13,6 +13,7 @@ import java.util.List;
   @JsonSubTypes.Type(value = HistoryEntry.Read.class, name = "read"),
   @JsonSubTypes.Type(value = HistoryEntry.Action.class, name = "action"),
   @JsonSubTypes.Type(value = HistoryEntry.ReplicaCount.class, name = "replica_count"),
+  @JsonSubTypes.Type(value = HistoryEntry.RevisionPage.class, name = "revision_page"),
   @JsonSubTypes.Type(value = HistoryEntry.End.class, name = "end"),
 })
 public sealed interface HistoryEntry {
@@ -43,6 +44,9 @@ public sealed interface HistoryEntry {
 
   /** The final sum of {@code adrollup_stored_events} over nodes, one replica of each shard. */
   record ReplicaCount(List<String> nodes, long storedEventCount) implements HistoryEntry {}
+
+  /** A final page of {@code /v1/raw/revisions} from nodes, one replica of each shard. */
+  record RevisionPage(List<String> nodes, Response response) implements HistoryEntry {}
 
   /** The last entry, with the central nodes that the cluster then had. */
   record End(List<String> replicas) implements HistoryEntry {}

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * A report request. It selects whole slices.
  *
  * @param campaigns the campaigns to select, or an empty list for all
+ * @param position sent as {@code min_watermark}, which excludes minWatermarkMs
+ * @param ranking null for all groups
  */
 public record Query(
     Grouping grouping,
@@ -20,18 +22,60 @@ public record Query(
     List<Integer> campaigns,
     boolean rawSource,
     boolean requireComplete,
-    @Nullable Long minWatermarkMs) {
+    @Nullable Long minWatermarkMs,
+    @Nullable LogPosition position,
+    @Nullable Ranking ranking) {
   public static final long MIN_TIME_MS = Instant.parse("2020-01-01T00:00:00Z").toEpochMilli();
   public static final long MAX_TIME_MS = Instant.parse("2100-01-01T00:00:00Z").toEpochMilli();
 
   /** Returns a query of all events. */
   public static Query selectAll(Grouping grouping, boolean rawSource, long minWatermarkMs) {
     return new Query(
-        grouping, MIN_TIME_MS, MAX_TIME_MS, null, List.of(), rawSource, false, minWatermarkMs);
+        grouping,
+        MIN_TIME_MS,
+        MAX_TIME_MS,
+        null,
+        List.of(),
+        rawSource,
+        false,
+        minWatermarkMs,
+        null,
+        null);
+  }
+
+  /** Returns a top-N query of all events. */
+  public static Query selectRanked(
+      Grouping grouping, Ranking ranking, @Nullable Long minWatermarkMs) {
+    return new Query(
+        grouping,
+        MIN_TIME_MS,
+        MAX_TIME_MS,
+        null,
+        List.of(),
+        false,
+        false,
+        minWatermarkMs,
+        null,
+        ranking);
+  }
+
+  /** Returns a query of campaigns by creative, which must include the writes of position. */
+  public static Query selectAtPosition(List<Integer> campaigns, LogPosition position) {
+    return new Query(
+        Grouping.CREATIVE,
+        MIN_TIME_MS,
+        MAX_TIME_MS,
+        null,
+        campaigns,
+        false,
+        false,
+        null,
+        position,
+        null);
   }
 
   public boolean selectsBlock(Block block) {
-    return (campaigns.isEmpty() || campaigns.contains(block.id() / Block.BLOCKS_PER_CAMPAIGN))
+    return (campaigns.isEmpty() || campaigns.contains(block.getCampaign()))
         && (advertiser == null || advertiser == block.getAdvertiser());
   }
 
@@ -56,6 +100,12 @@ public record Query(
     }
     if (minWatermarkMs != null) {
       body.put("min_watermark", Instant.ofEpochMilli(minWatermarkMs).toString());
+    }
+    if (position != null) {
+      body.put("min_watermark", position.value());
+    }
+    if (ranking != null) {
+      ranking.addToRequest(body);
     }
     return body.toString();
   }

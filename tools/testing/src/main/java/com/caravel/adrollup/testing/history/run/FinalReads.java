@@ -1,19 +1,26 @@
 package com.caravel.adrollup.testing.history.run;
 
 import com.caravel.adrollup.cli.local.ClusterFile;
+import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.testing.history.record.Grouping;
 import com.caravel.adrollup.testing.history.record.HistoryEntry;
 import com.caravel.adrollup.testing.history.record.HistoryFile;
 import com.caravel.adrollup.testing.history.record.Query;
+import com.caravel.adrollup.testing.history.record.Ranking;
+import com.caravel.adrollup.testing.history.record.Response;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Random;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 
 /**
  * Reads the final state of every replica. A client cannot choose a replica, so the other two of
@@ -22,6 +29,8 @@ import java.util.stream.Collectors;
 final class FinalReads {
   private static final int REPLICAS_PER_SHARD = 3;
   private static final int MAX_CONCURRENT_READS = 4;
+  private static final int RANKINGS_PER_GROUPING = 4;
+  private static final int IDENTITIES_PER_REQUEST = 5000;
   private static final Pattern STORED_EVENTS =
       Pattern.compile("^adrollup_stored_events(?:[{].*[}])? (.+)$", Pattern.MULTILINE);
   private static final Pattern WATERMARK_LAG =
@@ -30,15 +39,20 @@ final class FinalReads {
   private final TargetCluster cluster;
   private final RecordingClient client;
   private final HistoryFile history;
+  private final Random random;
 
-  FinalReads(TargetCluster cluster, RecordingClient client, HistoryFile history) {
+  FinalReads(TargetCluster cluster, RecordingClient client, HistoryFile history, long seed) {
+    this.random = new Random(seed);
     this.cluster = cluster;
     this.client = client;
     this.history = history;
   }
 
-  /** Must be called after the last write has been acknowledged. */
-  void readAllReplicas() throws IOException, InterruptedException {
+  /**
+   * Reads reports, and the bodies of revisedIdentities. Every write must have been acknowledged.
+   */
+  void readAllReplicas(List<Map<String, Object>> revisedIdentities)
+      throws IOException, InterruptedException {
     long minWatermarkMs = System.currentTimeMillis() + 1;
     List<ClusterFile.Node> nodes = cluster.listCentralNodes();
     Collection<List<ClusterFile.Node>> shards =
@@ -60,6 +74,12 @@ final class FinalReads {
         try (TaskGroup reads = new TaskGroup(MAX_CONCURRENT_READS)) {
           for (ClusterFile.Node node : running) {
             reads.startTask(() -> readReplica(node, minWatermarkMs));
+          }
+          for (var identities :
+              revisedIdentities.stream()
+                  .gather(Gatherers.windowFixed(IDENTITIES_PER_REQUEST))
+                  .toList()) {
+            reads.startTask(() -> readRevisions(running, identities, minWatermarkMs));
           }
         }
         long storedEventCount = 0;
@@ -92,12 +112,42 @@ final class FinalReads {
     history.appendAction("read one replica", node.name());
     for (Grouping grouping : Grouping.values()) {
       for (boolean rawSource : new boolean[] {false, true}) {
-        Query query = Query.selectAll(grouping, rawSource, minWatermarkMs);
-        Polling.waitUntil(
-            node.name() + " answers " + query,
-            () -> client.readReport(node, query, true).isSuccessful());
+        readReport(node, Query.selectAll(grouping, rawSource, minWatermarkMs));
+      }
+      for (int count = 0; count < RANKINGS_PER_GROUPING; count++) {
+        readReport(node, Query.selectRanked(grouping, Ranking.drawRanking(random), minWatermarkMs));
       }
     }
+  }
+
+  private void readReport(ClusterFile.Node node, Query query)
+      throws IOException, InterruptedException {
+    Polling.waitUntil(
+        node.name() + " answers " + query,
+        () -> client.readReport(node, query, true).isSuccessful());
+  }
+
+  private void readRevisions(
+      List<ClusterFile.Node> nodes, List<Map<String, Object>> identities, long minWatermarkMs)
+      throws IOException, InterruptedException {
+    ObjectNode request =
+        Json.MAPPER
+            .createObjectNode()
+            .put("from", Query.MIN_TIME_MS)
+            .put("to", Query.MAX_TIME_MS)
+            .put("min_watermark", minWatermarkMs)
+            .put("include_void", true)
+            .put("limit", IDENTITIES_PER_REQUEST);
+    request.set("identities", Json.MAPPER.valueToTree(identities));
+    Polling.waitUntil(
+        "the last page of revisions is read",
+        () -> {
+          Response response = client.readRevisions(nodes, request.toString());
+          if (response.isSuccessful()) {
+            request.set("cursor", response.parseBody().required("next_cursor"));
+          }
+          return response.isSuccessful() && !request.hasNonNull("cursor");
+        });
   }
 
   private long fetchStoredEventCount(ClusterFile.Node node)

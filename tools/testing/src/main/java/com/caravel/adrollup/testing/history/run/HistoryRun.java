@@ -98,7 +98,8 @@ public final class HistoryRun {
       // Acknowledged events are not sent again, because that would conceal their loss.
       writes.sendUntilAcknowledged(WriteIndex.readHistory(historyPath).findFinalParts());
       cluster.waitUntilReady(cluster.readClusterFile().nodes(), client);
-      new FinalReads(cluster, client, history).readAllReplicas();
+      new FinalReads(cluster, client, history, seeds.nextLong())
+          .readAllReplicas(WriteIndex.readHistory(historyPath).listRevisedIdentities());
     }
   }
 

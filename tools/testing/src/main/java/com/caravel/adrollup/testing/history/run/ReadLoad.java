@@ -3,7 +3,10 @@ package com.caravel.adrollup.testing.history.run;
 import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.testing.history.record.Block;
 import com.caravel.adrollup.testing.history.record.Grouping;
+import com.caravel.adrollup.testing.history.record.LogPosition;
 import com.caravel.adrollup.testing.history.record.Query;
+import com.caravel.adrollup.testing.history.record.Ranking;
+import com.caravel.adrollup.testing.history.record.Response;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
@@ -12,11 +15,13 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Requests pairs of reports by creative at a fixed rate. Most select the blocks that were written
- * around a site's watermark, where an overstated watermark shows as missing events.
+ * Requests rounds of reports by creative at a fixed rate. Most select the blocks that were written
+ * around a site's watermark, where an overstated watermark shows as missing events. Others read the
+ * latest writes by their log positions, or rank all blocks.
  */
 final class ReadLoad {
   private static final int MAX_REQUESTS_IN_FLIGHT = 512;
@@ -45,14 +50,54 @@ final class ReadLoad {
         TimeUnit.NANOSECONDS.sleep(dueNanos - System.nanoTime());
         requests.startTask(() -> sendQuery(createQuery()));
         requests.startTask(() -> sendQuery(createAdvertiserQuery()));
+        requests.startTask(this::readRecentWrites);
+        if (random.nextBoolean()) {
+          requests.startTask(
+              () ->
+                  sendQuery(
+                      Query.selectRanked(Grouping.CREATIVE, Ranking.drawRanking(random), null)));
+        }
       }
     }
   }
 
-  private void sendQuery(Query query) throws IOException, InterruptedException {
+  /** Reads the latest writes at their own positions or, one time in 8, at the whole cluster's. */
+  private void readRecentWrites() throws IOException, InterruptedException {
+    List<WriteLoad.SavedWrite> recent = writes.sampleRecentWrites();
+    if (recent.isEmpty()) {
+      return;
+    }
+    LogPosition position =
+        new LogPosition(
+            recent.stream().map(WriteLoad.SavedWrite::position).collect(Collectors.joining(",")),
+            recent.stream().map(WriteLoad.SavedWrite::id).toList(),
+            0);
+    if (random.nextInt(8) == 0) {
+      long requestTimeMs = System.currentTimeMillis();
+      Response response = client.fetchPath(drawNode(), "/v1/watermark");
+      if (response.isSuccessful()) {
+        position =
+            new LogPosition(
+                response.parseBody().required("min_watermark").asText(), List.of(), requestTimeMs);
+      }
+    }
+    List<Integer> campaigns =
+        recent.stream()
+            .flatMap(write -> write.parts().stream())
+            .map(part -> part.block().getCampaign())
+            .distinct()
+            .toList();
+    sendQuery(Query.selectAtPosition(campaigns, position));
+  }
+
+  private ClusterFile.Node drawNode() throws IOException {
     List<ClusterFile.Node> nodes = cluster.listCentralNodes();
-    ClusterFile.Node node = nodes.get(random.nextInt(nodes.size()));
-    JsonNode sites = client.readReport(node, query, false).parseBody().at("/completeness/sites");
+    return nodes.get(random.nextInt(nodes.size()));
+  }
+
+  private void sendQuery(Query query) throws IOException, InterruptedException {
+    JsonNode sites =
+        client.readReport(drawNode(), query, false).parseBody().at("/completeness/sites");
     if (!sites.isEmpty()) {
       JsonNode watermark = sites.path(random.nextInt(sites.size())).path("watermark");
       if (watermark.isTextual()) {
@@ -73,7 +118,9 @@ final class ReadLoad {
         random.nextInt(50) == 0 ? List.of() : selectCampaigns(nowMs),
         random.nextInt(4) == 0,
         bounded && random.nextInt(4) == 0,
-        random.nextInt(20) == 0 ? nowMs : null);
+        random.nextInt(20) == 0 ? nowMs : null,
+        null,
+        null);
   }
 
   /** Returns a query for the advertiser of a block at a watermark. */
@@ -92,6 +139,8 @@ final class ReadLoad {
         advertiser == Block.LARGE_ADVERTISER ? selectCampaigns(nowMs) : List.of(),
         false,
         false,
+        null,
+        null,
         null);
   }
 

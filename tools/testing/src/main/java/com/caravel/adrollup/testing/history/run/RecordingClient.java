@@ -49,7 +49,7 @@ final class RecordingClient implements AutoCloseable {
     }
   }
 
-  Response writeEvents(ClusterFile.Node node, List<Part> parts, Duration timeout)
+  HistoryEntry.WriteResult writeEvents(ClusterFile.Node node, List<Part> parts, Duration timeout)
       throws IOException, InterruptedException {
     boolean hasCorrection = parts.stream().anyMatch(part -> part.variant().getRevision() > 0);
     HttpRequest.Builder request =
@@ -60,20 +60,24 @@ final class RecordingClient implements AutoCloseable {
     String site = Objects.requireNonNull(node.site());
     history.appendEntry(
         new HistoryEntry.Write(writeId, System.currentTimeMillis(), site, node.name(), parts));
-    Response response = sendRequest(request, timeout);
-    history.appendEntry(new HistoryEntry.WriteResult(writeId, response));
-    return response;
+    var result = new HistoryEntry.WriteResult(writeId, sendRequest(request, timeout));
+    history.appendEntry(result);
+    return result;
   }
 
   Response readReport(ClusterFile.Node node, Query query, boolean isolated)
       throws IOException, InterruptedException {
-    HttpRequest.Builder request =
-        createRequest(node, "/v1/query", tokens.admin())
-            .header("Content-Type", "application/json")
-            .POST(HttpRequest.BodyPublishers.ofString(query.toRequestBody()));
     long timeMs = System.currentTimeMillis();
-    Response response = sendRequest(request, READ_TIMEOUT);
+    Response response = postJson(node, "/v1/query", query.toRequestBody());
     history.appendEntry(new HistoryEntry.Read(timeMs, node.name(), isolated, query, response));
+    return response;
+  }
+
+  /** Reads a page of revisions while nodes are the only running replicas. */
+  Response readRevisions(List<ClusterFile.Node> nodes, String requestBody)
+      throws IOException, InterruptedException {
+    Response response = postJson(nodes.getFirst(), "/v1/raw/revisions", requestBody);
+    history.appendEntry(new HistoryEntry.RevisionPage(TargetCluster.getNames(nodes), response));
     return response;
   }
 
@@ -90,6 +94,15 @@ final class RecordingClient implements AutoCloseable {
   @Override
   public synchronized void close() {
     httpClients.values().forEach(HttpClient::shutdownNow);
+  }
+
+  private Response postJson(ClusterFile.Node node, String path, String body)
+      throws InterruptedException {
+    return sendRequest(
+        createRequest(node, path, tokens.admin())
+            .header("Content-Type", "application/json")
+            .POST(HttpRequest.BodyPublishers.ofString(body)),
+        READ_TIMEOUT);
   }
 
   private synchronized HttpClient getHttpClient(URI url) {

@@ -48,7 +48,7 @@ public final class RunOptions {
               + " disk space. Default: none.")
   int maxFinalEventsPerSecond = Integer.MAX_VALUE;
 
-  @Option(names = "--query-rate", description = "Pairs of queries per second. Default: 10.")
+  @Option(names = "--query-rate", description = "Rounds of 3 or 4 queries per second. Default: 10.")
   int queriesPerSecond = 10;
 
   @Option(

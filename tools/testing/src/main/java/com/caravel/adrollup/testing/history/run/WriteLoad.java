@@ -2,6 +2,7 @@ package com.caravel.adrollup.testing.history.run;
 
 import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.testing.history.record.Block;
+import com.caravel.adrollup.testing.history.record.HistoryEntry;
 import com.caravel.adrollup.testing.history.record.Part;
 import com.caravel.adrollup.testing.history.record.Variant;
 import com.caravel.adrollup.transport.system.Poller;
@@ -27,9 +28,16 @@ import java.util.stream.Gatherers;
 
 /**
  * Sends new blocks at a fixed rate. Retries, repeats, conflicts, revisions and voids travel in the
- * requests of later blocks, and so reach other nodes and sites in other batches.
+ * requests of later blocks, and so reach other nodes and sites in other batches. Between them come
+ * bursts of small concurrent requests.
  */
 final class WriteLoad {
+  /** An acknowledged write, and the {@code min_watermark} of its response. */
+  record SavedWrite(long id, List<Part> parts, String position) {}
+
+  private static final int RECENT_WRITE_COUNT = 8;
+  private static final int MAX_SMALL_REQUESTS_IN_FLIGHT = 1024;
+
   private static final int MIN_REQUESTS_PER_SECOND = 10;
   private static final int MAX_REQUESTS_PER_SECOND = 250;
   private static final int MAX_REQUESTS_PER_NODE = 8;
@@ -41,6 +49,7 @@ final class WriteLoad {
   private final Random random;
   private final List<ClusterFile.Node> weightedNodes = new ArrayList<>();
   private final Map<ClusterFile.Node, Semaphore> permitsByNode = new HashMap<>();
+  private final List<SavedWrite> recentWrites = new ArrayList<>();
   private final List<Block> blocks = new ArrayList<>();
   private final NavigableMap<Long, Block> blocksByTime = new ConcurrentSkipListMap<>();
 
@@ -68,6 +77,13 @@ final class WriteLoad {
     return Optional.ofNullable(blocksByTime.floorEntry(timeMs)).map(Map.Entry::getValue);
   }
 
+  /** Returns a random number of the last acknowledged writes. Thread-safe. */
+  synchronized List<SavedWrite> sampleRecentWrites() {
+    return recentWrites.reversed().stream()
+        .limit(random.nextBoolean() ? 1 : random.nextLong(1, RECENT_WRITE_COUNT + 1))
+        .toList();
+  }
+
   /**
    * Sends blocks while isActive. The schedule is open-loop: requests that are overdue start as soon
    * as others end, unless eventRate has changed meanwhile.
@@ -76,7 +92,8 @@ final class WriteLoad {
    */
   void sendBlocks(int firstBlockId, IntSupplier eventRate, BooleanSupplier isActive)
       throws IOException, InterruptedException {
-    try (TaskGroup requests = new TaskGroup(permitsByNode.size() * MAX_REQUESTS_PER_NODE)) {
+    try (TaskGroup requests = new TaskGroup(permitsByNode.size() * MAX_REQUESTS_PER_NODE);
+        TaskGroup smallRequests = new TaskGroup(MAX_SMALL_REQUESTS_IN_FLIGHT)) {
       long dueNanos = System.nanoTime();
       while (isActive.getAsBoolean()) {
         int eventsPerSecond = eventRate.getAsInt();
@@ -93,7 +110,15 @@ final class WriteLoad {
           addBlockAndVariants(createBlock(firstBlockId + blocks.size(), sliceSize), parts);
         }
         Collections.shuffle(parts, random);
-        requests.startTask(() -> sendOnce(parts, blockCount));
+        requests.startTask(
+            () -> {
+              if (!writeToAnyNode(parts, drawTimeout(blockCount))) {
+                queueRetry(parts);
+              }
+            });
+        if (random.nextInt(8) == 0) {
+          sendBurst(createBlock(firstBlockId + blocks.size(), random.nextInt(1, 8)), smallRequests);
+        }
         dueNanos =
             eventRate.getAsInt() == eventsPerSecond
                 ? dueNanos + 1_000_000_000L * blockCount * blockSize / eventsPerSecond
@@ -144,12 +169,42 @@ final class WriteLoad {
     return parts;
   }
 
-  /** One request in 50 is abandoned early, and one failed request in 10 is not retried. */
-  private void sendOnce(List<Part> parts, int newBlockCount)
-      throws IOException, InterruptedException {
-    Duration timeout =
-        Duration.ofMillis(random.nextInt(50) == 0 ? random.nextInt(1, 20 * newBlockCount) : 5000);
-    if (writeToAnyNode(parts, timeout) || random.nextInt(10) == 0) {
+  /**
+   * Sends each slice of block as its own request, all at once to one node. A quarter of them race
+   * with another copy, at that node or any.
+   */
+  private void sendBurst(Block block, TaskGroup requests) throws InterruptedException {
+    ClusterFile.Node node = drawNode();
+    for (int slice = 0; slice < Block.SLICE_COUNT; slice++) {
+      Part original = new Part(block, Variant.ORIGINAL, 1 << slice);
+      requests.startTask(() -> sendPart(node, original));
+      if (random.nextInt(4) == 0) {
+        Part copy =
+            new Part(block, Variant.ALL.get(random.nextInt(Variant.ALL.size())), 1 << slice);
+        requests.startTask(() -> sendPart(random.nextBoolean() ? node : drawNode(), copy));
+      }
+    }
+  }
+
+  private void sendPart(ClusterFile.Node node, Part part) throws IOException, InterruptedException {
+    if (!writeToNode(node, List.of(part), drawTimeout(1))) {
+      queueRetry(List.of(part));
+    }
+  }
+
+  private ClusterFile.Node drawNode() {
+    return weightedNodes.get(random.nextInt(weightedNodes.size()));
+  }
+
+  /** One request in 50 is abandoned early. */
+  private Duration drawTimeout(int newBlockCount) {
+    return Duration.ofMillis(
+        random.nextInt(50) == 0 ? random.nextInt(1, 20 * newBlockCount) : 5000);
+  }
+
+  /** One failed request in 10 is not retried. */
+  private void queueRetry(List<Part> parts) {
+    if (random.nextInt(10) == 0) {
       return;
     }
     int splitMask = random.nextInt(Part.ALL_SLICES);
@@ -161,15 +216,35 @@ final class WriteLoad {
     }
   }
 
+  private boolean writeToNode(ClusterFile.Node node, List<Part> parts, Duration timeout)
+      throws IOException, InterruptedException {
+    HistoryEntry.WriteResult result = client.writeEvents(node, parts, timeout);
+    if (result.response().isSuccessful()) {
+      addRecentWrite(
+          new SavedWrite(
+              result.writeId(),
+              parts,
+              result.response().parseBody().path("min_watermark").asText()));
+    }
+    return result.response().isSuccessful();
+  }
+
+  private synchronized void addRecentWrite(SavedWrite write) {
+    recentWrites.add(write);
+    if (recentWrites.size() > RECENT_WRITE_COUNT) {
+      recentWrites.removeFirst();
+    }
+  }
+
   /** Returns whether parts were acknowledged. There are never more callers than permits. */
   private boolean writeToAnyNode(List<Part> parts, Duration timeout)
       throws IOException, InterruptedException {
     while (true) {
-      ClusterFile.Node node = weightedNodes.get(random.nextInt(weightedNodes.size()));
+      ClusterFile.Node node = drawNode();
       Semaphore permits = Objects.requireNonNull(permitsByNode.get(node));
       if (permits.tryAcquire()) {
         try {
-          return client.writeEvents(node, parts, timeout).isSuccessful();
+          return writeToNode(node, parts, timeout);
         } finally {
           permits.release();
         }

@@ -6,6 +6,8 @@ import static com.caravel.adrollup.testing.history.check.Findings.Violation.INCO
 import static com.caravel.adrollup.testing.history.check.Findings.Violation.INVALID_RESPONSE;
 import static com.caravel.adrollup.testing.history.check.Findings.Violation.MISSING_EVENTS;
 import static com.caravel.adrollup.testing.history.check.Findings.Violation.WRONG_COMPLETENESS;
+import static com.caravel.adrollup.testing.history.check.Findings.Violation.WRONG_RANKING;
+import static com.caravel.adrollup.testing.history.check.Findings.Violation.WRONG_REVISIONS;
 import static com.caravel.adrollup.testing.history.check.Findings.Violation.WRONG_SUMS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,8 +16,10 @@ import com.caravel.adrollup.testing.history.record.Block;
 import com.caravel.adrollup.testing.history.record.Grouping;
 import com.caravel.adrollup.testing.history.record.HistoryEntry;
 import com.caravel.adrollup.testing.history.record.HistoryFile;
+import com.caravel.adrollup.testing.history.record.LogPosition;
 import com.caravel.adrollup.testing.history.record.Part;
 import com.caravel.adrollup.testing.history.record.Query;
+import com.caravel.adrollup.testing.history.record.Ranking;
 import com.caravel.adrollup.testing.history.record.Response;
 import com.caravel.adrollup.testing.history.record.Variant;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -28,6 +32,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -65,6 +71,9 @@ class HistoryCheckerTest {
       addFinalRead(grouping, false, parseEvents(UNCHANGED, REVISED));
       addFinalRead(grouping, true, parseEvents(UNCHANGED, REVISED));
     }
+    addPositionRead(new LogPosition("p", List.of(10L), 0), parseEvents(ORIGINAL));
+    addFinalRanking(0, 1);
+    addRevisionPage("central-1", formatRevisions());
     entries.add(new HistoryEntry.ReplicaCount(List.of("central-1"), 35));
     entries.add(new HistoryEntry.End(List.of("central-1")));
   }
@@ -91,6 +100,67 @@ class HistoryCheckerTest {
 
     assertThat(WriteIndex.readHistory(writeHistory()).findFinalParts())
         .containsExactly(new Part(BLOCK, Variant.REVISION, 0b1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10,0,false", "9,0,true", "9,11001,false", "9,11000,true"})
+  void requiresExactlyTheWritesOfALogPosition(long writeId, long requestOffsetMs, boolean valid)
+      throws IOException {
+    addPositionRead(new LogPosition("p", List.of(writeId), START_MS + requestOffsetMs), List.of());
+    assertThat(findViolations().contains(MISSING_EVENTS)).isEqualTo(!valid);
+  }
+
+  @Test
+  void rejectsFinalRankingWithWrongRows() throws IOException {
+    for (int[] ranks : new int[][] {{1, 0}, {0, 2}, {0}, {0, 1, 2}}) {
+      addFinalRanking(ranks);
+      assertThat(findViolations()).containsExactly(WRONG_RANKING);
+      entries.removeLast();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"12,0,false", "12,41,true", "11,0,true"})
+  void rejectsRankingThatOmitsARequiredGroup(int watermarkSecond, int minImpressions, boolean valid)
+      throws IOException {
+    Ranking ranking = new Ranking(Ranking.Metric.CTR, true, 1, minImpressions);
+    addRead(
+        13,
+        false,
+        Query.selectRanked(Grouping.CREATIVE, ranking, null),
+        formatAnswer(Grouping.CREATIVE, watermarkSecond, List.of()));
+    assertThat(findViolations()).isEqualTo(valid ? Set.of() : Set.of(WRONG_RANKING));
+  }
+
+  @Test
+  void rejectsWrongListOfBodies() throws IOException {
+    JsonNode original = createBody(ORIGINAL, 10_500);
+    JsonNode conflict = createBody(COSTLIER, 20_500);
+    for (String item :
+        List.of(
+            formatRevision(conflict, original),
+            formatRevision(original),
+            formatRevision(original, original),
+            formatRevision(createBody(ORIGINAL, 9_999), conflict),
+            formatRevision(createBody(ORIGINAL, 11_001), conflict),
+            formatRevisions().getLast())) {
+      entries.removeIf(HistoryEntry.RevisionPage.class::isInstance);
+      List<String> items = formatRevisions();
+      items.set(0, item);
+      addRevisionPage("central-1", items);
+      assertThat(findViolations()).as(item).containsExactly(WRONG_REVISIONS);
+    }
+  }
+
+  @Test
+  void rejectsReplicaThatOmitsBodiesOrHasAnotherTimeOfSaving() throws IOException {
+    List<String> items = formatRevisions();
+    items.set(0, formatRevision(createBody(ORIGINAL, 10_501), createBody(COSTLIER, 20_500)));
+    for (List<String> listed : List.of(items, items.subList(1, items.size()))) {
+      addRevisionPage("central-2", listed);
+      assertThat(findViolations()).containsExactly(WRONG_REVISIONS);
+      entries.removeLast();
+    }
   }
 
   @Test
@@ -273,7 +343,7 @@ class HistoryCheckerTest {
 
   private void addWrite(int second, int acceptedCount, Part... parts) {
     long timeMs = START_MS + second * 1000L;
-    String body = "{\"accepted\":" + acceptedCount + "}";
+    String body = "{\"accepted\":" + acceptedCount + ",\"min_watermark\":\"p\"}";
     entries.add(new HistoryEntry.Write(second, timeMs, "east", "east-1", List.of(parts)));
     entries.add(new HistoryEntry.WriteResult(second, new Response(timeMs + 1000, 200, null, body)));
   }
@@ -291,6 +361,63 @@ class HistoryCheckerTest {
   private void addFinalRead(Grouping grouping, boolean rawSource, List<JsonNode> events) {
     Query query = Query.selectAll(grouping, rawSource, START_MS);
     addRead(31, true, query, formatAnswer(grouping, 30, events));
+  }
+
+  private void addPositionRead(LogPosition position, List<JsonNode> events) {
+    addRead(
+        13,
+        false,
+        Query.selectAtPosition(List.of(0), position),
+        formatAnswer(Grouping.CREATIVE, 9, events));
+  }
+
+  /** Adds a read of the two costliest devices, which returns the devices at ranks. */
+  private void addFinalRanking(int... ranks) throws IOException {
+    ObjectNode answer =
+        (ObjectNode)
+            Json.MAPPER.readTree(
+                formatAnswer(Grouping.DEVICE, 30, parseEvents(UNCHANGED, REVISED)));
+    List<JsonNode> rows =
+        answer
+            .required("rows")
+            .valueStream()
+            .sorted(Comparator.comparingLong(row -> -row.required("cost_micros").asLong()))
+            .toList();
+    answer.putArray("rows").addAll(Arrays.stream(ranks).mapToObj(rows::get).toList());
+    Ranking ranking = new Ranking(Ranking.Metric.COST_MICROS, true, 2, 0);
+    addRead(31, true, Query.selectRanked(Grouping.DEVICE, ranking, START_MS), answer.toString());
+  }
+
+  private void addRevisionPage(String node, List<String> items) {
+    entries.add(
+        new HistoryEntry.RevisionPage(
+            List.of(node), new Response(START_MS, 200, null, "{\"revisions\":" + items + "}")));
+  }
+
+  private static List<String> formatRevisions() throws IOException {
+    List<String> items = new ArrayList<>();
+    for (Part part : List.of(COSTLIER, CHEAPER, REVISED, VOIDED)) {
+      JsonNode original = createBody(ORIGINAL.selectSlices(part.sliceMask()), 10_500);
+      JsonNode later = createBody(part, 20_500);
+      items.add(
+          part.variant().getRevision() > 0
+              ? formatRevision(later, original)
+              : formatRevision(original, later));
+    }
+    return items;
+  }
+
+  private static String formatRevision(JsonNode current, JsonNode... superseded) {
+    return "{\"current\":%s,\"superseded\":%s}".formatted(current, List.of(superseded));
+  }
+
+  private static JsonNode createBody(Part part, long savedOffsetMs) throws IOException {
+    return ((ObjectNode) parseEvents(part).getFirst())
+        .put("revision", part.variant().getRevision())
+        .put(
+            "event_time",
+            Instant.ofEpochMilli(BLOCK.getSliceTimeMs(part.getSlices()[0])).toString())
+        .put("saved_at", Instant.ofEpochMilli(START_MS + savedOffsetMs).toString());
   }
 
   private static List<JsonNode> parseEvents(Part... parts) throws IOException {

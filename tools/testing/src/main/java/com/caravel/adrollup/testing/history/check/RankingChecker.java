@@ -1,0 +1,79 @@
+package com.caravel.adrollup.testing.history.check;
+
+import com.caravel.adrollup.testing.history.record.Grouping;
+import com.caravel.adrollup.testing.history.record.Ranking;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Checks the selection and order of a top-N report's rows. Other checkers verify their sums. */
+final class RankingChecker {
+  private final Answer answer;
+  private final Ranking ranking;
+  private final Findings findings;
+  private final Comparator<Map.Entry<String, Sums>> order;
+
+  RankingChecker(Answer answer, Ranking ranking, Findings findings) {
+    this.answer = answer;
+    this.ranking = ranking;
+    this.findings = findings;
+    boolean hasIntegerKeys =
+        Set.of(Grouping.CREATIVE, Grouping.ADVERTISER).contains(answer.read().query().grouping());
+    // A null ratio is NaN, which sorts last with either sign.
+    order =
+        Comparator.<Map.Entry<String, Sums>>comparingDouble(
+                row -> (ranking.descending() ? -1 : 1) * computeMetric(row.getValue()))
+            .thenComparingInt(row -> hasIntegerKeys ? row.getKey().length() : 0)
+            .thenComparing(Map.Entry::getKey);
+  }
+
+  /** Checks the answer against knownRows, the groups whose sums the history determines. */
+  void checkRanking(Map<String, Sums> knownRows) {
+    Map<String, Sums> candidates = new HashMap<>(knownRows);
+    candidates.putAll(answer.rows());
+    List<Map.Entry<String, Sums>> expected =
+        candidates.entrySet().stream()
+            .filter(row -> row.getValue().impressions() >= ranking.minImpressions())
+            .sorted(order)
+            .limit(ranking.limit())
+            .toList();
+    List<Map.Entry<String, Sums>> actual = List.copyOf(answer.rows().entrySet());
+    int index = Arrays.mismatch(actual.toArray(), expected.toArray());
+    if (index >= 0) {
+      findings.addViolation(
+          Findings.Violation.WRONG_RANKING,
+          "%s with %s, row %d: %s, expected %s"
+              .formatted(
+                  answer.describeRead(),
+                  ranking,
+                  index,
+                  actual.stream().skip(index).findFirst(),
+                  expected.stream().skip(index).findFirst()));
+    }
+    findings.addCount(
+        "top-N reports checked " + (answer.read().isolated() ? "at the end" : "during the load"),
+        1);
+  }
+
+  private double computeMetric(Sums sums) {
+    return switch (ranking.metric()) {
+      case IMPRESSIONS -> (double) sums.impressions();
+      case CLICKS -> (double) sums.clicks();
+      case CONVERSIONS -> (double) sums.conversions();
+      case COST_MICROS -> (double) sums.cost();
+      case EVENTS -> (double) sums.getEventCount();
+      case CTR -> computeRatio(sums.clicks(), sums.impressions());
+      case CPC_MICROS -> computeRatio(sums.cost(), sums.clicks());
+      case CPM_MICROS -> 1000 * computeRatio(sums.cost(), sums.impressions());
+      case CONVERSION_RATE -> computeRatio(sums.conversions(), sums.clicks());
+      case ROAS -> computeRatio(sums.revenue(), sums.cost());
+    };
+  }
+
+  private static double computeRatio(long dividend, long divisor) {
+    return divisor == 0 ? Double.NaN : (double) dividend / divisor;
+  }
+}
