@@ -1,6 +1,7 @@
 package com.caravel.adrollup.benchmarks;
 
 import com.caravel.adrollup.benchmarks.compare.CompareCommand;
+import com.caravel.adrollup.benchmarks.ingest.SmallRequestsCommand;
 import com.caravel.adrollup.benchmarks.kafka.CompareKafkaCommand;
 import com.caravel.adrollup.benchmarks.run.RunCommand;
 import com.caravel.adrollup.benchmarks.scale.ScaleCommand;
@@ -25,6 +26,7 @@ import picocli.CommandLine.Command;
       ScenarioCommand.class,
       CompareCommand.class,
       CompareKafkaCommand.class,
+      SmallRequestsCommand.class,
     })
 public final class BenchmarkMain {
   private BenchmarkMain() {}

@@ -40,7 +40,7 @@ public record ManagedProcess(Path dataDirectory, String name) {
   }
 
   /** Runs this program with arguments in a new JVM. */
-  void start(List<String> jvmOptions, String... arguments) throws IOException {
+  public void start(List<String> jvmOptions, String... arguments) throws IOException {
     List<String> jvmArguments = new ArrayList<>(JvmOptions.readCommonOptions());
     jvmArguments.addAll(jvmOptions);
     jvmArguments.addAll(List.of("-cp", System.getProperty("java.class.path")));

@@ -10,14 +10,14 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Reads and sets the CPUs of processes and threads. It needs Linux and {@code taskset}. */
-final class CpuAffinity {
+public final class CpuAffinity {
   private static final String CPU_LIST_FIELD = "Cpus_allowed_list:";
   private static final int MAX_ATTEMPTS = 5;
 
   private CpuAffinity() {}
 
   /** Returns the CPUs on which this process may run. */
-  static List<Integer> readAllowedCpus() throws IOException {
+  public static List<Integer> readAllowedCpus() throws IOException {
     return Files.readAllLines(Path.of("/proc/self/status")).stream()
         .filter(line -> line.startsWith(CPU_LIST_FIELD))
         .flatMap(line -> Stream.of(line.substring(CPU_LIST_FIELD.length()).strip().split(",", -1)))
@@ -26,7 +26,8 @@ final class CpuAffinity {
         .toList();
   }
 
-  static void pinProcess(long pid, List<Integer> cpus) throws IOException, InterruptedException {
+  public static void pinProcess(long pid, List<Integer> cpus)
+      throws IOException, InterruptedException {
     for (int attempt = 1; ; attempt++) {
       try {
         runTaskset("-apc", cpus, Long.toString(pid));
@@ -46,7 +47,7 @@ final class CpuAffinity {
   }
 
   /** Waits for the process of builder, and throws with its output if it fails. */
-  static void runProcess(ProcessBuilder builder) throws IOException, InterruptedException {
+  public static void runProcess(ProcessBuilder builder) throws IOException, InterruptedException {
     Process process = builder.redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     if (process.waitFor() != 0) {
