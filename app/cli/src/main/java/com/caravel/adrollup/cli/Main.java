@@ -32,9 +32,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
-import java.time.DateTimeException;
 import java.time.Duration;
-import java.time.ZoneId;
 import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine;
@@ -123,7 +121,6 @@ public final class Main {
         .setExpandAtFiles(false)
         .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
         .registerConverter(Duration.class, Main::parseDuration)
-        .registerConverter(ZoneId.class, Main::parseZone)
         .setParameterExceptionHandler((failure, _) -> reportUsageError(failure))
         .setExecutionExceptionHandler(
             (failure, commandLine, _) -> reportFailure(failure, commandLine.getErr()));
@@ -134,15 +131,6 @@ public final class Main {
       return Units.parseDuration(text);
     } catch (IllegalArgumentException e) {
       throw new CommandLine.TypeConversionException(e.getMessage());
-    }
-  }
-
-  private static ZoneId parseZone(String text) {
-    try {
-      return ZoneId.of(text);
-    } catch (DateTimeException e) {
-      throw new CommandLine.TypeConversionException(
-          "expected an IANA name such as America/New_York, but found '%s'".formatted(text));
     }
   }
 
