@@ -18,6 +18,7 @@ import com.caravel.adrollup.transport.Lane;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.StateFile;
+import com.caravel.adrollup.transport.StateFileWriter;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -56,6 +57,7 @@ public final class DiskRegistry {
   private record GetRequest(int checksum) {}
 
   private final NodeEnvironment environment;
+  private final StateFileWriter<Histories> writer;
   private final Map<String, DiskHistory> historiesByGroup = new TreeMap<>();
   // Has no entry for a group all of whose disks are trusted.
   private final Map<String, Set<String>> trustedDisksByGroup = new HashMap<>();
@@ -63,10 +65,10 @@ public final class DiskRegistry {
   private boolean loaded;
   private boolean caughtUp;
   private boolean dirty;
-  private boolean writing;
 
   public DiskRegistry(NodeEnvironment environment) {
     this.environment = environment;
+    writer = new StateFileWriter<>(environment, FILE);
   }
 
   /** Reads the file and starts to catch up. Call it once, on any thread. */
@@ -233,29 +235,11 @@ public final class DiskRegistry {
 
   /** After a failed write, such as on a full disk, the next maintenance tries again. */
   private void persistHistories() {
-    if (!loaded || !dirty || writing) {
-      return;
+    if (loaded && dirty) {
+      dirty = false;
+      writer.writeValue(new Histories(getHistories()));
+    } else {
+      writer.writePending();
     }
-    Histories histories = new Histories(getHistories());
-    dirty = false;
-    writing = true;
-    var _ =
-        environment
-            .loop()
-            .offload(
-                WorkerPool.DISK,
-                () -> {
-                  FILE.write(environment.disk(), histories);
-                  return histories;
-                })
-            .whenComplete(
-                (_, failure) -> {
-                  writing = false;
-                  if (failure == null) {
-                    persistHistories();
-                  } else {
-                    dirty = true;
-                  }
-                });
   }
 }

@@ -5,32 +5,71 @@ import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.topology.RetiredGroup;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.transport.Caller;
+import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.transport.Empty;
 import com.caravel.adrollup.transport.Handler;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.StateFile;
+import com.caravel.adrollup.transport.StateFileWriter;
+import com.caravel.adrollup.transport.WorkerPool;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Serves the heartbeats of site nodes, and keeps those of retired groups in memory. Thread-safe.
+ * Serves the heartbeats of site nodes, and stores what the nodes of retired groups report.
+ * Thread-safe.
  */
 final class RetiredLogTracker implements Handler<LogProtocol.Heartbeat, Empty> {
   private static final long HEARTBEAT_TIMEOUT_MS = 3 * LogProtocol.HEARTBEAT_INTERVAL_MS;
+  private static final Logger LOGGER = LoggerFactory.getLogger(RetiredLogTracker.class);
+  private static final StateFile<Reported> FILE =
+      new StateFile<>("retired-logs", 1, Reported.class);
+
+  private record Reported(Coverage batches) {}
 
   private record NodeReport(Coverage stored, long receivedMs) {}
 
   private final NodeEnvironment environment;
+  private final StateFileWriter<Reported> writer;
   private final Map<String, NodeReport> reportsByNode = new HashMap<>();
   // Only grows, so that stopping or erasing a node does not end the alert.
-  private final Map<String, Coverage> reportedByGroup = new HashMap<>();
+  private Coverage reported = Coverage.EMPTY;
 
   RetiredLogTracker(NodeEnvironment environment) {
     this.environment = environment;
+    writer = new StateFileWriter<>(environment, FILE);
+  }
+
+  /** Reads the stored reports, and then serves heartbeats. */
+  CompletableFuture<Void> start() {
+    return environment
+        .loop()
+        .offload(WorkerPool.DISK, this::readReported)
+        .thenAccept(
+            batches -> {
+              synchronized (this) {
+                reported = batches;
+              }
+              environment.rpc().register(LogProtocol.HEARTBEAT, this);
+            });
+  }
+
+  private Coverage readReported() throws IOException {
+    try {
+      Reported stored = FILE.read(environment.disk());
+      return stored == null ? Coverage.EMPTY : stored.batches();
+    } catch (CorruptFileException e) {
+      LOGGER.warn("Discarding this node's copy of the retired groups' reports: {}", e.getMessage());
+      return Coverage.EMPTY;
+    }
   }
 
   @Override
@@ -41,8 +80,12 @@ final class RetiredLogTracker implements Handler<LogProtocol.Heartbeat, Empty> {
       Coverage stored = request.body().stored().filterByGroup(group.name());
       reportsByNode.put(
           caller.nodeName(), new NodeReport(stored, environment.clock().getMonotonicMs()));
-      reportedByGroup.merge(group.name(), stored, Coverage::union);
+      if (!reported.containsAll(stored)) {
+        reported = reported.union(stored);
+        writer.writeValue(new Reported(reported));
+      }
     }
+    writer.writePending();
     return CompletableFuture.completedFuture(Empty.MESSAGE);
   }
 
@@ -61,8 +104,8 @@ final class RetiredLogTracker implements Handler<LogProtocol.Heartbeat, Empty> {
         }
       }
       Coverage uncounted =
-          reportedByGroup
-              .getOrDefault(group.name(), Coverage.EMPTY)
+          reported
+              .filterByGroup(group.name())
               .difference(topology.getLostCoverage())
               .union(RetiredLog.selectRecoverable(topology, stored))
               .difference(group.coverage());

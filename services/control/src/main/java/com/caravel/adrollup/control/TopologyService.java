@@ -2,7 +2,6 @@ package com.caravel.adrollup.control;
 
 import com.caravel.adrollup.log.Inventory;
 import com.caravel.adrollup.log.LogClient;
-import com.caravel.adrollup.log.LogProtocol;
 import com.caravel.adrollup.mirror.CoverageDelta;
 import com.caravel.adrollup.mirror.DiskRegistry;
 import com.caravel.adrollup.mirror.MirrorSettings;
@@ -54,8 +53,8 @@ public final class TopologyService {
 
   /** Starts this node's acceptor, and serves the heartbeats of site nodes. */
   public CompletableFuture<Void> start() {
-    environment.rpc().register(LogProtocol.HEARTBEAT, retiredLogs);
-    return new PaxosAcceptor(
+    PaxosAcceptor acceptor =
+        new PaxosAcceptor(
             environment,
             PROTOCOL,
             () -> MirrorSettings.scaleTimeoutMs(environment.topology(), CATCH_UP_RETRY_DELAY_MS),
@@ -63,8 +62,8 @@ public final class TopologyService {
             proposal ->
                 environment
                     .topologyStore()
-                    .verifySignature(Json.MAPPER.convertValue(proposal, Topology.class)))
-        .start();
+                    .verifySignature(Json.MAPPER.convertValue(proposal, Topology.class)));
+    return CompletableFuture.allOf(retiredLogs.start(), acceptor.start());
   }
 
   /** Returns what the nodes of each retired group have reported to this node, by group name. */

@@ -268,6 +268,10 @@ class TopologyChangeTest {
     west.nodes().forEach(name -> cluster.retireNode(getNode(name)));
     simulation.runFor(SETTLING_TIME_MS);
     assertThat(getUncounted()).isEqualTo(uncounted);
+    cluster.getNodes(NodeRole.CENTRAL).forEach(node -> node.getMachine().cutPower());
+    cluster.startNodes();
+    simulation.runFor(SETTLING_TIME_MS);
+    assertThat(getUncounted()).isEqualTo(uncounted);
 
     executeChange(new DeclareRangesLost("west", Coverage.EMPTY, "disks erased"));
 
