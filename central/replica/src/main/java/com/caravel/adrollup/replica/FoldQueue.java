@@ -65,6 +65,7 @@ final class FoldQueue {
   private final Map<Stripe, Long> backlogSizesByStripe = new HashMap<>();
   private Coverage queued = Coverage.EMPTY;
   private Coverage undecodable = Coverage.EMPTY;
+  private Coverage unsupported = Coverage.EMPTY;
 
   FoldQueue(ReplicaContext context, WatermarkTracker watermarks) {
     this.context = context;
@@ -108,6 +109,13 @@ final class FoldQueue {
     return undecodable.isEmpty()
         ? undecodable
         : undecodable.difference(context.getSettledCoverage());
+  }
+
+  /** Returns the batches that are still missing because a later release wrote them. */
+  Coverage getUnsupported() {
+    return unsupported.isEmpty()
+        ? unsupported
+        : unsupported.difference(context.getSettledCoverage());
   }
 
   /** Queues those batches of a mirror's response that are new. */
@@ -243,6 +251,7 @@ final class FoldQueue {
           .atLevel(Archive.isArchiveFailure(failure) ? Level.DEBUG : Level.WARN)
           .log("Folding {} failed: {}", coverage, Futures.unwrap(failure).toString());
       undecodable = corruptBatch ? undecodable.union(coverage) : undecodable;
+      unsupported = unsupportedBatch ? unsupported.union(coverage) : unsupported;
       context.getLoop().schedule(RETRY_DELAY_MS, () -> queued = queued.difference(coverage));
     }
     startTasks(queue);

@@ -109,6 +109,11 @@ final class GroupSubscription {
     if (!undecodable.isEmpty()) {
       return "the batches %s cannot be decoded".formatted(undecodable);
     }
+    Coverage unsupported = foldQueue.getUnsupported().filterByGroup(group.name());
+    if (!unsupported.isEmpty()) {
+      return "the batches %s have the format of a later release; upgrade %s"
+          .formatted(unsupported, context.environment().nodeName());
+    }
     Long watermarkMs = getWatermarkMs();
     long lastCheckpointMs =
         readers.stream().mapToLong(StripeReader::getLastCheckpointMs).max().orElseThrow();

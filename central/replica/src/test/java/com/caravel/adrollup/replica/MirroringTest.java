@@ -256,6 +256,7 @@ class MirroringTest {
     fixture.simulation.runFor(5_000);
     assertThat(fixture.getWatermarkMs("central-1")).isLessThanOrEqualTo(savedMs);
     assertThat(fixture.getGroupStatus("central-1").holdReason())
+        .contains("a later release; upgrade central-1")
         .doesNotContain("cannot be decoded", "lost", "none of the site nodes");
   }
 }
