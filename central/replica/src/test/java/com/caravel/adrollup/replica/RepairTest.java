@@ -21,13 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class RepairTest {
   /** Sites delete what is released, so that only a peer can supply it. */
-  private final ReplicationFixture fixture =
-      new ReplicationFixture(
-          1,
-          1,
-          Settings.DEFAULTS
-              .with(LogSettings.RETENTION.key(), "0s")
-              .with(LogSettings.SEGMENT_SIZE.key(), "1B"));
+  private final ReplicationFixture fixture = createFixture(1);
 
   private final Simulation simulation = fixture.simulation;
   private final String nodeName = fixture.getCandidate(2);
@@ -181,17 +175,8 @@ class RepairTest {
 
   @Test
   void answersFromTheLargestDiskWhenNoRestartedReplicaContainsTheOthers() {
-    fixture.setLinkCut(true);
     List<String> names = fixture.centralNodes;
-    for (int index = 0; index < names.size(); index++) {
-      StreamId stream = fixture.getLog(fixture.siteNodes.get(index)).getStream();
-      ShardStore store = fixture.getReplica(names.get(index)).getStore();
-      simulation.await(
-          store
-              .fold(List.of(), Coverage.of(stream, 0, 10L + index), Map.of())
-              .thenCompose(_ -> store.flush()));
-      simulation.getMachine(names.get(index)).cutPower();
-    }
+    stopWithDisjointBatches(fixture);
     // The nodes start one after another. The latency makes each first poll find a running peer.
     setCentralLatencyMs(100);
     names.forEach(fixture::startNode);
@@ -207,6 +192,48 @@ class RepairTest {
         20_000);
     assertThat(fixture.getReplica(names.getLast()).getStore().getDurableCoverage().getBatchCount())
         .isEqualTo(33);
+  }
+
+  @Test
+  void oneReplicaAnswersAtOnceAfterAStaggeredRestart() {
+    for (int seed = 1; seed <= 20; seed++) {
+      ReplicationFixture seeded = createFixture(seed);
+      stopWithDisjointBatches(seeded);
+      seeded.centralNodes.forEach(seeded::startNode);
+      List<Replica> replicas = seeded.centralNodes.stream().map(seeded::getReplica).toList();
+
+      seeded.simulation.runFor(1_000);
+      assertThat(replicas).as("seed=%d", seed).anyMatch(replica -> replica.getStatus().answering());
+      seeded.simulation.runUntil(
+          () -> replicas.stream().allMatch(replica -> replica.getStatus().ready()), 19_000);
+      assertThat(replicas)
+          .as("seed=%d", seed)
+          .allMatch(replica -> replica.getStore().getCoverage().getBatchCount() == 33);
+    }
+  }
+
+  private static ReplicationFixture createFixture(int seed) {
+    return new ReplicationFixture(
+        seed,
+        1,
+        Settings.DEFAULTS
+            .with(LogSettings.RETENTION.key(), "0s")
+            .with(LogSettings.SEGMENT_SIZE.key(), "1B"));
+  }
+
+  /** Cuts the site off, and leaves 10, 11 and 12 different batches on the replicas' disks. */
+  private static void stopWithDisjointBatches(ReplicationFixture fixture) {
+    fixture.setLinkCut(true);
+    List<String> names = fixture.centralNodes;
+    for (int index = 0; index < names.size(); index++) {
+      StreamId stream = fixture.getLog(fixture.siteNodes.get(index)).getStream();
+      ShardStore store = fixture.getReplica(names.get(index)).getStore();
+      fixture.simulation.await(
+          store
+              .fold(List.of(), Coverage.of(stream, 0, 10L + index), Map.of())
+              .thenCompose(_ -> store.flush()));
+      fixture.simulation.getMachine(names.get(index)).cutPower();
+    }
   }
 
   @Test
