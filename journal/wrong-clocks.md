@@ -19,7 +19,16 @@
 The tolerance of 5 s is a third of the default `max_lag`, and was not tuned. It bounds the error after a correction. Its cost is that a
 replica whose clock is slower than that has no watermark, and answers `partial`.
 
-Not solved: a disk or backup that no running node sees between the correction and the wrong time. Its watermark is then in the past, and
+That missed a replica that is killed or paused from before the correction until the wrong time has passed. In 4 of 4 seeds it returned with a
+watermark an hour too late, and lacked 9 to 16 acknowledged batches before it.
+
+| Option | Result |
+|---|---|
+| Discard all watermarks at a start | Rejected by reasoning: after a power loss, a cut-off site would block the statement of a closed period. |
+| Discard one that exceeds that of a peer with the same batches | Rejected by reasoning: the stopped replica may have the site's last batch alone. |
+| Store each range by which a clock went back, and exchange the ranges with peers | Chosen. A stored watermark inside a range is discarded, and returns if a peer or mirror confirms it. A paused replica or mirror finds the range by its monotonic clock. |
+
+Not solved: a backup, or a whole shard, that no running node sees between the correction and the wrong time. Its watermark is then in the past, and
 nothing in it shows the error. A backup's author therefore replaces a backup from the future at once.
 
 Other remembered times: a reconciliation run from the future is ignored, an archive mark is made again, and a report's remaining life is

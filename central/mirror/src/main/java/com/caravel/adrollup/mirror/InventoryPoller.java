@@ -50,6 +50,7 @@ final class InventoryPoller {
   private long roundTripMs;
   private @Nullable Checkpoint checkpoint;
   private long checkpointRoundNumber;
+  private long checkpointRoundStartMs;
   private long checkpointCreatedMs;
 
   InventoryPoller(
@@ -116,8 +117,9 @@ final class InventoryPoller {
    * Returns the latest checkpoint, after discarding one that was made while the clocks were ahead.
    */
   @Nullable Checkpoint getCheckpoint() {
-    if (checkpoint != null
-        && CommonSettings.isInFuture(checkpoint.timeMs(), environment.clock().getWallTimeMs())) {
+    // Unlike the present time, this also shows a correction that was made during a long pause.
+    long createdAtMs = checkpointRoundStartMs - getNowMs() + environment.clock().getWallTimeMs();
+    if (checkpoint != null && CommonSettings.isInFuture(checkpoint.timeMs(), createdAtMs)) {
       checkpoint = null;
     }
     return checkpoint;
@@ -204,6 +206,7 @@ final class InventoryPoller {
           new Checkpoint(
               timeMs, first.getCoverage().union(inventory.getCoverage()).union(unlisted));
       checkpointRoundNumber = round.number;
+      checkpointRoundStartMs = round.startMs;
       checkpointCreatedMs = nowMs;
       checkpointListener.run();
     }

@@ -1,11 +1,12 @@
 package com.caravel.adrollup.replica;
 
-import com.caravel.adrollup.mirror.Checkpoint;
 import com.caravel.adrollup.mirror.CoverageDelta;
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.replica.ReplicaProtocol.StateRequest;
 import com.caravel.adrollup.replica.ReplicaProtocol.StateResponse;
 import com.caravel.adrollup.transport.Lane;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,8 @@ final class PeerMonitor {
       Coverage coverage,
       Coverage durable,
       Map<String, Long> watermarksMs,
-      @Nullable Coverage initialCoverage) {}
+      @Nullable Coverage initialCoverage,
+      List<TimeRange> clockCorrections) {}
 
   private final ReplicaContext context;
   private final WatermarkTracker watermarks;
@@ -86,7 +88,8 @@ final class PeerMonitor {
                   coverage,
                   coverage.difference(response.unflushed()),
                   response.watermarksMs(),
-                  response.initialCoverage()));
+                  response.initialCoverage(),
+                  response.clockCorrections()));
         });
   }
 
@@ -159,13 +162,7 @@ final class PeerMonitor {
           catchUpTarget == null
               ? newState.coverage()
               : catchUpTarget.intersection(newState.coverage());
-      newState
-          .watermarksMs()
-          .forEach(
-              (group, timeMs) ->
-                  watermarks.addCheckpoint(
-                      group, new Checkpoint(timeMs, newState.coverage().filterByGroup(group))));
-      watermarks.advanceWatermarks();
+      watermarks.addPeerState(newState);
     }
   }
 }

@@ -18,7 +18,7 @@ final class RangeMarker {
   private RangeMarker() {}
 
   /** Marks a new directory with the range of shard, or throws if it has another range. Blocks. */
-  static Shard claimDirectory(Disk disk, Shard shard) throws IOException {
+  static void claimDirectory(Disk disk, Shard shard) throws IOException {
     HashRange storedRange = null;
     try {
       storedRange = FILE.read(disk);
@@ -32,6 +32,5 @@ final class RangeMarker {
           "data_dir holds the events of %s, but shard=%d has %s; start the node with an empty data_dir"
               .formatted(storedRange, shard.id(), shard.range()));
     }
-    return shard;
   }
 }

@@ -43,13 +43,24 @@ public final class Replica {
   public CompletableFuture<Void> start() {
     return environment
         .loop()
-        .offload(WorkerPool.DISK, () -> RangeMarker.claimDirectory(environment.disk(), shard))
-        .thenComposeAsync(_ -> ShardStore.open(environment, storageFactory), environment.loop())
+        .offload(
+            WorkerPool.DISK,
+            () -> {
+              RangeMarker.claimDirectory(environment.disk(), shard);
+              return ClockCorrections.readRanges(environment.disk());
+            })
+        .thenComposeAsync(
+            ranges -> openStore(new ClockCorrections(environment, ranges)), environment.loop());
+  }
+
+  private CompletableFuture<Void> openStore(ClockCorrections corrections) {
+    return ShardStore.open(environment, storageFactory)
         .thenAcceptAsync(
             store -> {
               ReplicaNode started =
                   new ReplicaNode(
                       new ReplicaContext(environment, shard.id(), shard.range(), store),
+                      corrections,
                       newStatus -> status = newStatus);
               node = started;
               started.start();

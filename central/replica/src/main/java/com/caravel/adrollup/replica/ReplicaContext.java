@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** What the parts of one replica share. */
 record ReplicaContext(NodeEnvironment environment, int shardId, HashRange range, ShardStore store) {
   private static final long RETRY_AFTER_MS = 1_000;
+  private static final long MAX_TIMEOUT_DELAY_MS = 5_000;
 
   EventLoop getLoop() {
     return environment.loop();
@@ -89,6 +90,9 @@ record ReplicaContext(NodeEnvironment environment, int shardId, HashRange range,
       Q request,
       long timeoutMs,
       Consumer<@Nullable Message<R>> callback) {
+    // After a pause, a response can precede its timeout, and hold a time from a since corrected
+    // clock.
+    long deadlineMs = getNowMs() + timeoutMs + MAX_TIMEOUT_DELAY_MS;
     getLoop()
         .haltOnFailure(
             environment
@@ -96,7 +100,8 @@ record ReplicaContext(NodeEnvironment environment, int shardId, HashRange range,
                 .call(nodeName, lane, endpoint, Message.of(request), timeoutMs)
                 .handle(
                     (response, failure) -> {
-                      callback.accept(failure == null ? response : null);
+                      callback.accept(
+                          failure == null && getNowMs() <= deadlineMs ? response : null);
                       return true;
                     }));
   }

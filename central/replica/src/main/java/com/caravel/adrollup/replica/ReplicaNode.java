@@ -34,10 +34,13 @@ final class ReplicaNode {
   private final RetentionEnforcer retentionEnforcer;
   private final CoverageDelta.Encoder encoder;
 
-  ReplicaNode(ReplicaContext context, Consumer<ReplicaStatus> statusListener) {
+  ReplicaNode(
+      ReplicaContext context,
+      ClockCorrections corrections,
+      Consumer<ReplicaStatus> statusListener) {
     this.context = context;
     this.statusListener = statusListener;
-    watermarks = new WatermarkTracker(context);
+    watermarks = new WatermarkTracker(context, corrections);
     foldQueue = new FoldQueue(context, watermarks);
     catchUp = new CatchUp(context, peersByNode.values(), this::publishStatus);
     antiEntropy = new AntiEntropy(context, peersByNode.values(), foldQueue, catchUp);
@@ -129,7 +132,7 @@ final class ReplicaNode {
     context.checkIntact();
     // All three only grow, so in this order the response never overstates a watermark or
     // durability.
-    Map<String, Long> watermarksMs = context.store().getWatermarksMs();
+    Map<String, Long> watermarksMs = watermarks.getValidWatermarksMs();
     Coverage durable = context.store().getDurableCoverage();
     Coverage coverage = context.store().getCoverage();
     return new StateResponse(
@@ -137,7 +140,8 @@ final class ReplicaNode {
         encoder.encodeCoverage(coverage, request.baseId()),
         coverage.difference(durable),
         watermarksMs,
-        catchUp.getInitialCoverage());
+        catchUp.getInitialCoverage(),
+        watermarks.getClockCorrections());
   }
 
   private void publishStatus() {

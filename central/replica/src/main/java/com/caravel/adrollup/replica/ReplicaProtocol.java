@@ -2,6 +2,7 @@ package com.caravel.adrollup.replica;
 
 import com.caravel.adrollup.mirror.CoverageDelta;
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.Retention;
@@ -73,13 +74,15 @@ public final class ReplicaProtocol {
    * @param unflushed the part of coverage that is not on disk
    * @param watermarksMs by group; each forms a checkpoint with that group's part of coverage
    * @param initialCoverage what the replica found on its disk, or null once it has answered queries
+   * @param clockCorrections the ranges of wall time by which clocks have been set back
    */
   public record StateResponse(
       boolean ready,
       CoverageDelta coverage,
       Coverage unflushed,
       Map<String, Long> watermarksMs,
-      @Nullable Coverage initialCoverage) {}
+      @Nullable Coverage initialCoverage,
+      List<TimeRange> clockCorrections) {}
 
   /** Identifies a pinned snapshot by a random number that the caller chose. */
   record SessionRequest(long sessionId) {}

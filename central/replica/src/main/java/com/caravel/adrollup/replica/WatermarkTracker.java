@@ -2,22 +2,37 @@ package com.caravel.adrollup.replica;
 
 import com.caravel.adrollup.mirror.Checkpoint;
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.model.settings.CommonSettings;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 
 /** Raises each group's watermark to its newest checkpoint that is folded. Event loop only. */
 final class WatermarkTracker {
+  /** Allows for a stopped peer whose watermark was later than this replica's. */
+  private static final long CORRECTION_MARGIN_MS = 60_000;
+
   private final ReplicaContext context;
+  private final ClockCorrections corrections;
+  // The watermarks from checkpoints that arrived after the start and after the last clock
+  // correction.
+  private final Map<String, Long> confirmedMsByGroup = new HashMap<>();
   private final NavigableMap<String, PendingCheckpoints> pendingByGroup = new TreeMap<>();
 
   private CompletableFuture<?> lastDiscard = CompletableFuture.allOf();
+  private long lastWallTimeMs;
+  private long lastMonotonicMs;
 
-  WatermarkTracker(ReplicaContext context) {
+  WatermarkTracker(ReplicaContext context, ClockCorrections corrections) {
     this.context = context;
+    this.corrections = corrections;
+    lastWallTimeMs = getWallTimeMs();
+    lastMonotonicMs = context.getNowMs();
   }
 
   /** Stores checkpoint for later calls of {@link #advanceWatermarks}. */
@@ -31,11 +46,41 @@ final class WatermarkTracker {
     }
   }
 
+  /** Takes over the clock corrections of a peer, and its watermarks as checkpoints. */
+  void addPeerState(PeerMonitor.State peer) {
+    if (corrections.addRanges(peer.clockCorrections())) {
+      lastDiscard = context.store().discardWatermarks(createDiscardCondition());
+    }
+    peer.watermarksMs()
+        .forEach(
+            (group, timeMs) -> {
+              // A peer reports a time inside a correction that it knows only after confirming it.
+              if (!ClockCorrections.containsTime(corrections.getRanges(), timeMs)
+                  || ClockCorrections.containsTime(peer.clockCorrections(), timeMs)) {
+                addCheckpoint(group, new Checkpoint(timeMs, peer.coverage().filterByGroup(group)));
+              }
+            });
+    advanceWatermarks();
+  }
+
+  /** Returns the store's watermarks, without those that are about to be discarded. */
+  Map<String, Long> getValidWatermarksMs() {
+    BiPredicate<String, Long> isDiscarded = createDiscardCondition();
+    Map<String, Long> watermarksMs = new TreeMap<>(context.store().getWatermarksMs());
+    watermarksMs.entrySet().removeIf(entry -> isDiscarded.test(entry.getKey(), entry.getValue()));
+    return watermarksMs;
+  }
+
+  List<TimeRange> getClockCorrections() {
+    return corrections.getRanges();
+  }
+
   /** Forgets the checkpoints and watermarks that were made while the clocks were ahead. */
   void discardFutureTimes() {
+    detectCorrection();
     pendingByGroup.values().forEach(pending -> pending.removeFutureCheckpoints(getWallTimeMs()));
     if (lastDiscard.isDone()) {
-      lastDiscard = context.store().discardFutureWatermarks();
+      lastDiscard = context.store().discardWatermarks(createDiscardCondition());
     }
   }
 
@@ -62,10 +107,46 @@ final class WatermarkTracker {
             watermarksMs.put(group, timeMs);
           }
         });
+    watermarksMs.forEach((group, timeMs) -> confirmedMsByGroup.merge(group, timeMs, Math::max));
     if (!watermarksMs.isEmpty()) {
       // After a failure, the next checkpoint supersedes this one.
       var _ = context.store().fold(List.of(), Coverage.EMPTY, watermarksMs);
     }
+  }
+
+  private void detectCorrection() {
+    long monotonicMs = context.getNowMs();
+    long wallTimeMs = getWallTimeMs();
+    // The monotonic clock shows a correction even after a pause that was longer than the error.
+    long lastCallMs = wallTimeMs - (monotonicMs - lastMonotonicMs);
+    if (CommonSettings.isInFuture(lastWallTimeMs, lastCallMs)) {
+      recordCorrection(lastCallMs, lastWallTimeMs);
+    }
+    lastWallTimeMs = wallTimeMs;
+    lastMonotonicMs = context.getNowMs();
+    for (long watermarkMs : context.store().getWatermarksMs().values()) {
+      if (CommonSettings.isInFuture(watermarkMs, wallTimeMs)) {
+        recordCorrection(wallTimeMs, watermarkMs);
+      }
+    }
+  }
+
+  private void recordCorrection(long correctTimeMs, long wrongTimeMs) {
+    corrections.addRanges(
+        List.of(new TimeRange(correctTimeMs, wrongTimeMs + CORRECTION_MARGIN_MS)));
+    confirmedMsByGroup.clear();
+    pendingByGroup.values().forEach(pending -> pending.removeFutureCheckpoints(correctTimeMs));
+  }
+
+  /** Returns a thread-safe condition on a group's name and its watermark. */
+  private BiPredicate<String, Long> createDiscardCondition() {
+    long wallTimeMs = getWallTimeMs();
+    List<TimeRange> ranges = corrections.getRanges();
+    Map<String, Long> confirmedMs = Map.copyOf(confirmedMsByGroup);
+    return (group, timeMs) ->
+        CommonSettings.isInFuture(timeMs, wallTimeMs)
+            || (ClockCorrections.containsTime(ranges, timeMs)
+                && timeMs > confirmedMs.getOrDefault(group, Long.MIN_VALUE));
   }
 
   private long getWallTimeMs() {

@@ -10,6 +10,7 @@ import com.caravel.adrollup.transport.ObjectStorage;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,11 +63,11 @@ public interface ShardStore {
   CompletableFuture<Coverage> flush();
 
   /**
-   * Removes the watermarks that are ahead of this node's clock, from memory at once and from the
-   * disk when the result completes. A running fold or flush can bring one back, so call it
-   * regularly.
+   * Removes the watermarks whose group and time satisfy the thread-safe condition, from memory at
+   * once and from the disk when the result completes. A running fold or flush can bring one back,
+   * so call it regularly.
    */
-  CompletableFuture<?> discardFutureWatermarks();
+  CompletableFuture<?> discardWatermarks(BiPredicate<String, Long> condition);
 
   /** Flushes, then completes once no compaction or rollup is left to do, even for an idle store. */
   CompletableFuture<StoreStatus> compact();

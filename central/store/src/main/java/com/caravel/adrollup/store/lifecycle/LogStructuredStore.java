@@ -40,6 +40,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -133,23 +134,22 @@ public final class LogStructuredStore implements ShardStore {
   }
 
   @Override
-  public CompletableFuture<?> discardFutureWatermarks() {
+  public CompletableFuture<?> discardWatermarks(BiPredicate<String, Long> condition) {
     if (!state.isUsable()) {
       return CompletableFuture.allOf();
     }
-    long nowMs = state.getDirectory().environment().clock().getWallTimeMs();
     StoreView view = state.getView();
-    Progress progress = view.progress().removeFutureWatermarks(nowMs);
+    Progress progress = view.progress().removeWatermarks(condition);
     if (!progress.equals(view.progress())) {
       state.setView(view.withProgress(progress));
     }
     Progress durable = view.version().getContents().progress();
-    return durable.removeFutureWatermarks(nowMs).equals(durable)
+    return durable.removeWatermarks(condition).equals(durable)
         ? CompletableFuture.allOf()
         : state.commitChange(
             contents ->
                 new Contents(
-                    contents.progress().removeFutureWatermarks(nowMs),
+                    contents.progress().removeWatermarks(condition),
                     contents.dictionaries(),
                     contents.partitions()),
             newView -> newView);

@@ -1,11 +1,11 @@
 package com.caravel.adrollup.store.version;
 
 import com.caravel.adrollup.model.coverage.Coverage;
-import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.store.Retention;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 
 /**
  * The log batches that a set of rows includes, and the watermarks by site group that they support,
@@ -25,10 +25,10 @@ public record Progress(Coverage coverage, Map<String, Long> watermarksMs, Retent
     return new Progress(coverage.union(other.coverage), result, retention.union(other.retention));
   }
 
-  /** Returns a copy without the watermarks that are in the future at the wall time nowMs. */
-  public Progress removeFutureWatermarks(long nowMs) {
+  /** Returns a copy without the watermarks whose group and time satisfy condition. */
+  public Progress removeWatermarks(BiPredicate<String, Long> condition) {
     Map<String, Long> result = new TreeMap<>(watermarksMs);
-    return result.values().removeIf(timeMs -> CommonSettings.isInFuture(timeMs, nowMs))
+    return result.entrySet().removeIf(entry -> condition.test(entry.getKey(), entry.getValue()))
         ? new Progress(coverage, result, retention)
         : this;
   }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.SiteGroup;
-import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.testing.simulation.cluster.SimulatedCluster;
 import com.caravel.adrollup.testing.simulation.cluster.SimulatedNode;
@@ -25,18 +24,31 @@ class ClockJumpTest {
     assertThat(runSeed(seed).partialAnswerCount()).isPositive();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void replicaThatMissedTheCorrectionDiscardsItsWatermark(long seed) {
+    SimulationRun run = createRun(seed);
+    assertThat(run.runScenario(seed, () -> runMissedCorrection(run, seed > 2)).partialAnswerCount())
+        .isPositive();
+  }
+
   /**
    * Runs the scenario under the simulation's invariants, and throws an AssertionError if one fails.
    */
   static SimulationRun.Result runSeed(long seed) {
-    Topology topology =
-        Simulation.createTopology(
-            List.of("east", "west"), 1, Settings.DEFAULTS.with("store_flush_interval", "1s"));
-    SimulationRun run = new SimulationRun(seed, topology);
+    SimulationRun run = createRun(seed);
     return run.runScenario(seed, () -> runJump(run, seed % 6 == 0 ? -JUMP_MS : JUMP_MS));
   }
 
-  private static void runJump(SimulationRun run, long offsetMs) {
+  private static SimulationRun createRun(long seed) {
+    return new SimulationRun(
+        seed,
+        Simulation.createTopology(
+            List.of("east", "west"), 1, Settings.DEFAULTS.with("store_flush_interval", "1s")));
+  }
+
+  /** Ends with wrong clocks, with east cut off, and without the watermark check. */
+  private static void runWithWrongClocks(SimulationRun run, long offsetMs) {
     SimulatedCluster cluster = run.getCluster();
     Simulation simulation = cluster.getSimulation();
     SiteGroup east = cluster.getTopology().getGroup("east");
@@ -52,10 +64,48 @@ class ClockJumpTest {
       simulation.runFor(1_000);
     }
     cluster.setLinkCut(east, true);
+  }
+
+  private static void correctClocks(SimulatedCluster cluster) {
+    Simulation simulation = cluster.getSimulation();
     for (SimulatedNode node : cluster.getNodes()) {
       node.setClockOffsetMs(0);
       simulation.runFor(simulation.getRandom().nextInt(500));
     }
+  }
+
+  private static void runMissedCorrection(SimulationRun run, boolean paused) {
+    SimulatedCluster cluster = run.getCluster();
+    Simulation simulation = cluster.getSimulation();
+    SimulatedNode stopped = cluster.getNodes(NodeRole.CENTRAL).getFirst();
+    runWithWrongClocks(run, JUMP_MS);
+    if (paused) {
+      stopped.getMachine().setPaused(true);
+    } else {
+      stopped.getMachine().kill();
+    }
+    correctClocks(cluster);
+    run.runTraffic(BURST_TICKS);
+    simulation.skipTime(JUMP_MS + 10_000);
+
+    stopped.getMachine().setPaused(false);
+    cluster.startNodes();
+    simulation.runFor(1);
+    simulation.runUntil(() -> stopped.getCentral().getReplica().getStatus().answering(), 30_000);
+    assertThat(stopped.getStore().getWatermarksMs()).doesNotContainKey("east");
+    run.getReplicaChecker().setWatermarkCheckEnabled(true);
+    run.runTraffic(BURST_TICKS);
+    restartSomeReplicas(cluster);
+    run.runTraffic(BURST_TICKS);
+    cluster.setLinkCut(cluster.getTopology().getGroup("east"), false);
+    run.awaitConvergence();
+  }
+
+  private static void runJump(SimulationRun run, long offsetMs) {
+    SimulatedCluster cluster = run.getCluster();
+    Simulation simulation = cluster.getSimulation();
+    runWithWrongClocks(run, offsetMs);
+    correctClocks(cluster);
     restartSomeReplicas(cluster);
     simulation.runFor(1_000);
     run.getReplicaChecker().setWatermarkCheckEnabled(true);
@@ -66,7 +116,7 @@ class ClockJumpTest {
     run.runTraffic(BURST_TICKS);
     restartSomeReplicas(cluster);
     run.runTraffic(BURST_TICKS);
-    cluster.setLinkCut(east, false);
+    cluster.setLinkCut(cluster.getTopology().getGroup("east"), false);
     run.awaitConvergence();
   }
 
