@@ -12,6 +12,10 @@ tests:
       - {series: 'adrollup_backlog_batches{instance="n",job="adrollup"}', values: 90000-500x45}
       - {series: 'adrollup_mirror_range_unavailable{instance="n",job="adrollup",group="east"}', values: 0+0x45}
       - {series: 'adrollup_retired_uncounted_batches{instance="n",job="adrollup"}', values: 0+0x45}
+      - {series: 'adrollup_zone_rules_info{instance="n",job="adrollup",version="2026f"}', values: 1+0x45}
+      - {series: 'adrollup_zone_rules_info{instance="m",job="adrollup",version="2026f"}', values: 1+0x45}
+      - {series: 'adrollup_feature_level{instance="n",job="adrollup"}', values: 2+0x45}
+      - {series: 'adrollup_supported_feature_level{instance="n",job="adrollup"}', values: 2+0x45}
       - {series: 'adrollup_log_pushback_seconds{instance="n",job="adrollup"}', values: 86400+0x45}
       - {series: 'adrollup_log_refusing_writes{instance="n",job="adrollup"}', values: 0+0x45}
       - {series: 'adrollup_disk_usable_bytes{instance="n",job="adrollup"}', values: 90000-1x45}
@@ -237,3 +241,21 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: fast}
             exp_annotations: {summary: "The clock of fast is wrong"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'adrollup_zone_rules_info{instance="old",version="2026a"}', values: 1+0x370}
+      - {series: 'adrollup_zone_rules_info{instance="new",version="2026f"}', values: 1+0x370}
+      - {series: 'adrollup_feature_level{instance="new"}', values: 1+0x370}
+      - {series: 'adrollup_supported_feature_level{instance="new"}', values: 2+0x370}
+    alert_rule_test:
+      - alertname: ZoneRulesDiffer
+        eval_time: 65m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Nodes have different versions of the time zone rules"}
+      - alertname: UpgradeUnfinished
+        eval_time: 365m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "The feature level has not been raised since an upgrade"}

@@ -218,3 +218,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The clock of {{ $labels.instance }} is wrong"
+
+      - alert: ZoneRulesDiffer
+        expr: count(count by (version) (adrollup_zone_rules_info)) > 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Nodes have different versions of the time zone rules"
+
+      - alert: UpgradeUnfinished
+        expr: max(adrollup_feature_level) < max(adrollup_supported_feature_level)
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: "The feature level has not been raised since an upgrade"
