@@ -49,11 +49,12 @@ record AuditProgress(
 
   /** Returns the part of batches that is not audited, recorded as deleted, or declared lost. */
   Coverage selectPending(Coverage batches, Topology topology) {
-    return deleted.stream()
-        .map(UnauditedRange::ranges)
-        .reduce(
-            batches.difference(audited).difference(topology.getLostCoverage()),
-            Coverage::difference);
+    return batches.difference(computeCoverage()).difference(topology.getLostCoverage());
+  }
+
+  /** Returns the batches that are audited or recorded as deleted. */
+  Coverage computeCoverage() {
+    return deleted.stream().map(UnauditedRange::ranges).reduce(audited, Coverage::union);
   }
 
   /**

@@ -103,6 +103,11 @@ public final class Reconciler implements AutoCloseable {
     return run.getStatus();
   }
 
+  public ReconciliationStatus readStatus() throws IOException, InterruptedException {
+    // In this order, the coverage includes the results of every finished run.
+    return new ReconciliationStatus(listRuns(), readAuditProgress().computeCoverage());
+  }
+
   /** Returns the latest run of each coordinator, newest first. */
   public List<RunStatus> listRuns() throws IOException, InterruptedException {
     Map<String, RunStatus> runsByCoordinator = new HashMap<>();

@@ -3,7 +3,9 @@ package com.caravel.adrollup.reconcile;
 import com.caravel.adrollup.log.Inventory;
 import com.caravel.adrollup.log.LogClient;
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.topology.GroupState;
 import com.caravel.adrollup.model.topology.SiteGroup;
+import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.HashSet;
@@ -34,6 +36,7 @@ final class SiteLogs {
 
   private final NodeEnvironment environment;
   private final List<SiteGroup> groups;
+  private final List<SiteGroup> reportedGroups;
   private final long timeoutMs;
   private final LogClient logClient;
 
@@ -47,7 +50,12 @@ final class SiteLogs {
   SiteLogs(NodeEnvironment environment, long timeoutMs) {
     this.environment = environment;
     this.timeoutMs = Math.max(timeoutMs, MIN_TIMEOUT_MS);
-    groups = environment.topology().getReportedGroups();
+    Topology topology = environment.topology();
+    groups =
+        topology.groups().stream()
+            .filter(group -> group.state() != GroupState.PROVISIONING)
+            .toList();
+    reportedGroups = topology.getReportedGroups();
     logClient = new LogClient(environment.rpc());
   }
 
@@ -67,8 +75,8 @@ final class SiteLogs {
   List<SiteGroup> findUnreachableGroups(Predicate<String> groupFilter) throws InterruptedException {
     Predicate<SiteGroup> isUnreachable =
         group -> groupFilter.test(group.name()) && listInventories(group).size() < QUORUM;
-    fetchInventories(groupFilter, () -> groups.stream().noneMatch(isUnreachable));
-    return groups.stream().filter(isUnreachable).toList();
+    fetchInventories(groupFilter, () -> reportedGroups.stream().noneMatch(isUnreachable));
+    return reportedGroups.stream().filter(isUnreachable).toList();
   }
 
   Coverage getRetainedCoverage() {

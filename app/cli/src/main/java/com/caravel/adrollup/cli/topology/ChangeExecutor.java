@@ -1,6 +1,8 @@
 package com.caravel.adrollup.cli.topology;
 
 import com.caravel.adrollup.control.ClusterObservation;
+import com.caravel.adrollup.control.change.RecoverGroup;
+import com.caravel.adrollup.control.change.RetireGroup;
 import com.caravel.adrollup.control.change.Step;
 import com.caravel.adrollup.control.change.TopologyChange;
 import com.caravel.adrollup.model.topology.NodeRole;
@@ -144,6 +146,9 @@ public final class ChangeExecutor {
               .formatted(observation.topology().version(), directory.getTopologyFile()));
     }
     Step step = change.planStep(observation);
+    if (change instanceof RetireGroup || change instanceof RecoverGroup) {
+      step = AuditWait.deferUntilAudited(client, observation.topology(), step);
+    }
     provisionNodes(observation, newNodes);
     switch (step) {
       case Step.Publish(Topology successor, String description) -> {

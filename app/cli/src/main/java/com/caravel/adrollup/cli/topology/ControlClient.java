@@ -65,7 +65,7 @@ public record ControlClient(ClusterDirectory directory) {
     }
   }
 
-  private String sendRequest(ApiRequest request) throws IOException, InterruptedException {
+  String sendRequest(ApiRequest request) throws IOException, InterruptedException {
     return sendRequest(request, REQUEST_TIMEOUT);
   }
 

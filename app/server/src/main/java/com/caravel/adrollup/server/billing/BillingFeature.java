@@ -27,7 +27,6 @@ import com.caravel.adrollup.server.query.QueryRoutes;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 
 /** Adds reconciliation to central nodes. */
 public final class BillingFeature implements Feature {
@@ -66,7 +65,7 @@ public final class BillingFeature implements Feature {
             "GET",
             "/v1/reconciliation",
             Scope.BILLING,
-            exchange -> exchange.sendJson(200, Map.of("runs", reconciler.listRuns())));
+            exchange -> exchange.sendJson(200, reconciler.readStatus()));
     node.getMetrics()
         .addSource(
             sink -> {

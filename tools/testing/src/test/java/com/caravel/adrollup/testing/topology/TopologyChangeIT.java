@@ -37,6 +37,7 @@ class TopologyChangeIT {
             cluster, "topology retire-site eu-west --timeout 15s", 1, "--timeout has expired");
         assertCommand(cluster, "local link heal eu-west", 0, "");
         assertCommand(cluster, "topology retire-site eu-west", 0, "is retired");
+        assertCommand(cluster, "reconcile", 0, "Differences: 0");
         assertCommand(
             cluster, "topology retire-site us-east", 1, "no site group would accept writes");
         assertCommand(cluster, "topology set max_lag=20s", 0, "in effect");

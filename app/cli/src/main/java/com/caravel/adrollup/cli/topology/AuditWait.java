@@ -1,0 +1,60 @@
+package com.caravel.adrollup.cli.topology;
+
+import com.caravel.adrollup.client.ApiRequest;
+import com.caravel.adrollup.control.change.Step;
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.reconcile.ReconciliationStatus;
+import java.io.IOException;
+import java.util.Map;
+
+/**
+ * Keeps a change from removing a site's log before its audit, without which statements are refused.
+ */
+final class AuditWait {
+  private static final String PATH = "/v1/reconciliation";
+
+  /**
+   * A run audits the logs whatever its range is. This one gives the replicas nothing to recount.
+   */
+  private static final Map<String, String> AUDIT_ONLY_RANGE =
+      Map.of("from", "2000-01-01", "to", "2000-01-02");
+
+  private AuditWait() {}
+
+  /**
+   * Returns step, unless it would retire batches that an audit has yet to read. It then starts a
+   * reconciliation, if none is running, and returns a step that waits.
+   */
+  static Step deferUntilAudited(ControlClient client, Topology current, Step step)
+      throws IOException, InterruptedException {
+    if (!(step instanceof Step.Publish(Topology successor, String _))) {
+      return step;
+    }
+    Coverage retiring =
+        successor
+            .getRetiredCoverage()
+            .difference(current.getRetiredCoverage())
+            .difference(successor.getLostCoverage());
+    if (retiring.isEmpty()) {
+      return step;
+    }
+    ReconciliationStatus status =
+        Json.MAPPER.readValue(
+            client.sendRequest(ApiRequest.of("GET", PATH)), ReconciliationStatus.class);
+    long pendingCount = retiring.difference(status.auditCoverage()).getBatchCount();
+    if (pendingCount == 0) {
+      return step;
+    }
+    if (status.runs().stream().allMatch(run -> run.finishedAt() != null)) {
+      client.sendRequest(
+          ApiRequest.of("POST", PATH)
+              .withBody("application/json", Json.toBytes(AUDIT_ONLY_RANGE))
+              .asIdempotent());
+    }
+    return new Step.Wait(
+        "Waiting for the audit of %d log batches. If this persists, 'adrollup reconcile' shows the cause"
+            .formatted(pendingCount));
+  }
+}
