@@ -6,7 +6,9 @@ import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.store.archive.ArchiveId;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * A complete description of one backup of one shard and of all documents.
@@ -55,5 +57,9 @@ public record BackupManifest(
 
   public long computeSizeBytes() {
     return files.stream().mapToLong(StoredFile::sizeBytes).sum();
+  }
+
+  Set<String> listPaths() {
+    return files.stream().map(StoredFile::path).collect(Collectors.toSet());
   }
 }

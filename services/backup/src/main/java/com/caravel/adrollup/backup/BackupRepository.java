@@ -127,7 +127,10 @@ public record BackupRepository(ObjectStorage storage) {
   }
 
   byte[] readChunk(BackupId.Author author, String digest) throws IOException {
-    String key = getChunkKey(author, digest);
+    return readObject(getChunkKey(author, digest), digest);
+  }
+
+  byte[] readObject(String key, String digest) throws IOException {
     byte[] contents = storage.getObject(key);
     if (!DocumentId.computeDigest(contents).equals(digest)) {
       throw new CorruptFileException(key, "its SHA-256 digest differs from its name");

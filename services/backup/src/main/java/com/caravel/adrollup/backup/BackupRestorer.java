@@ -39,6 +39,7 @@ public record BackupRestorer(ClusterStorage storage, BackupRepository repository
     } else {
       checkTakeover(ids);
     }
+    StatementCopies.downloadStatements(repository, manifest, storage.getLineage(), disk);
     for (BackupManifest.StoredFile file : manifest.files()) {
       String temporaryPath = downloadFile(manifest.id(), file, disk);
       // The claim comes last, so that a failed download can be repeated.

@@ -2,7 +2,6 @@ package com.caravel.adrollup.backup;
 
 import com.caravel.adrollup.log.LogProtocol;
 import com.caravel.adrollup.metadata.DocumentStore;
-import com.caravel.adrollup.metadata.Ledger;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
@@ -28,7 +27,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -284,7 +282,7 @@ public final class BackupService implements AutoCloseable {
         || CommonSettings.isInFuture(manifest.createdAtMs(), environment.clock().getWallTimeMs());
   }
 
-  /** Sites cannot replay statements, the immutable documents, so these are backed up early. */
+  /** Sites cannot replay statements, and their {@link StatementCopies} can fail. */
   private boolean hasNewStatement() throws IOException, InterruptedException {
     BackupManifest manifest = newest;
     if (manifest == null
@@ -293,10 +291,9 @@ public final class BackupService implements AutoCloseable {
             < getIntervalMs() / MAX_BACKUPS_PER_INTERVAL) {
       return false;
     }
-    Set<String> paths =
-        manifest.files().stream().map(BackupManifest.StoredFile::path).collect(Collectors.toSet());
+    Set<String> paths = manifest.listPaths();
     return documents.listAllDocuments().stream()
-        .filter(id -> id.version() == 0 || id.kind().equals(Ledger.DOCUMENT_KIND))
+        .filter(StatementCopies::isStatementDocument)
         .anyMatch(id -> !paths.contains(DocumentStore.getPath(id)));
   }
 

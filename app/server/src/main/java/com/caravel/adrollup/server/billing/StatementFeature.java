@@ -49,7 +49,7 @@ public final class StatementFeature implements Feature {
             node.getComponent(RawEventService.class)::countConflicts);
     UnbilledAmounts unbilled =
         new UnbilledAmounts(environment, node.getComponent(QueryService.class), store, catalog);
-    new StatementRoutes(statements, store, unbilled, environment.clock())
+    new StatementRoutes(statements, store, unbilled, documents, environment)
         .addRoutes(node.getRouter());
   }
 }

@@ -1,11 +1,13 @@
 package com.caravel.adrollup.server.billing;
 
+import com.caravel.adrollup.backup.StatementCopies;
 import com.caravel.adrollup.billing.Statement;
 import com.caravel.adrollup.billing.StatementPeriod;
 import com.caravel.adrollup.billing.StatementRequest;
 import com.caravel.adrollup.billing.StatementService;
 import com.caravel.adrollup.billing.StatementStore;
 import com.caravel.adrollup.billing.UnbilledAmounts;
+import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.query.CompletenessRequirement;
 import com.caravel.adrollup.model.query.RequestValue;
 import com.caravel.adrollup.model.time.Zone;
@@ -14,7 +16,7 @@ import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.http.Exchange;
 import com.caravel.adrollup.server.http.Router;
 import com.caravel.adrollup.server.query.QueryRoutes;
-import com.caravel.adrollup.transport.Clock;
+import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -23,7 +25,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The routes under {@code /v1/statements}, and {@code /v1/unbilled}. */
 record StatementRoutes(
-    StatementService statements, StatementStore store, UnbilledAmounts unbilled, Clock clock) {
+    StatementService statements,
+    StatementStore store,
+    UnbilledAmounts unbilled,
+    DocumentStore documents,
+    NodeEnvironment environment) {
   /** Sites accept no event that is this far in the future. */
   private static final long FUTURE_MARGIN_MS = Duration.ofDays(1).toMillis();
 
@@ -41,6 +47,7 @@ record StatementRoutes(
     exchange.addAuditDetail("period", body.node());
     String id = statements.createStatement(request);
     exchange.addAuditDetail("statement", id);
+    StatementCopies.uploadStatements(environment, documents, id);
     StatementOutput.sendStatement(exchange, id, store.getStatement(id));
   }
 
@@ -95,7 +102,7 @@ record StatementRoutes(
 
   private void sendUnbilled(Exchange exchange) throws IOException, InterruptedException {
     exchange.checkQueryParameters("advertiser", "before");
-    long nowMs = clock.getWallTimeMs();
+    long nowMs = environment.clock().getWallTimeMs();
     exchange.sendJson(
         200,
         unbilled.assessDeletion(

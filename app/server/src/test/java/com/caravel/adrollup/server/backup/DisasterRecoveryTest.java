@@ -83,6 +83,20 @@ class DisasterRecoveryTest {
                 log.getStatus().unreleasedBatchCount() == 0
                     && log.getStatus().storedBatchCount() == 1);
       }
+      // No backup has this statement. With log_retention=0s, a batch is deleted before its audit.
+      JsonNode successor =
+          cluster.fetchJson(
+              "central-3",
+              "/v1/statements",
+              Map.of(
+                  "from",
+                  "2026-04-01",
+                  "to",
+                  "2026-05-01",
+                  "previous",
+                  statement.get("id"),
+                  "accept_unaudited",
+                  true));
       NodeConfig config = cluster.nodes.readConfig("central-2");
       assertThatThrownBy(() -> NodeRestore.restoreNode(config, repository, null))
           .hasMessageContaining("another node is using");
@@ -109,9 +123,12 @@ class DisasterRecoveryTest {
       startCentralNodes(cluster);
       for (String nodeName : CENTRAL_NODES) {
         assertTotals(cluster, nodeName, 5_200);
-        assertThat(
-                cluster.fetchJson(nodeName, "/v1/statements/" + statement.get("id").asText(), null))
-            .isEqualTo(statement);
+        for (JsonNode expected : List.of(statement, successor)) {
+          assertThat(
+                  cluster.fetchJson(
+                      nodeName, "/v1/statements/" + expected.get("id").asText(), null))
+              .isEqualTo(expected);
+        }
         assertThat(cluster.fetchJson(nodeName, "/v1/catalog/7", null).get("name").asText())
             .isEqualTo("Acme");
       }
