@@ -43,7 +43,7 @@ public record EventRules(
                 .toMillis(),
             hasBackfillScope,
             0,
-            settings.get(RetentionSettings.PURGED_ADVERTISERS),
+            RetentionSettings.getRejectedAdvertisers(settings),
             FeatureLevel.isEnabled(settings, FeatureLevel.RELEASE_0_2))
         .withRetentionFloor(Math.max(0, settings.get(RetentionSettings.INGEST_FLOOR)));
   }

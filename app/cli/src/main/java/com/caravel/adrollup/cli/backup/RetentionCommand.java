@@ -60,12 +60,15 @@ public final class RetentionCommand {
     long advertiser = AdvertiserEntry.parseId("ADVERTISER", id);
     checkConfirmed(confirmed);
     ChangeExecutor executor = options.createExecutor();
-    guard.checkPurge(executor, advertiser);
+    guard.preparePurge(executor, advertiser);
     executor.executeChange(
         new UpdateSettings(
             settings ->
                 RetentionSettings.addId(
-                    settings, RetentionSettings.PURGED_ADVERTISERS, advertiser)));
+                    RetentionSettings.removeId(
+                        settings, RetentionSettings.PURGING_ADVERTISERS, advertiser),
+                    RetentionSettings.PURGED_ADVERTISERS,
+                    advertiser)));
   }
 
   static void checkConfirmed(boolean confirmed) {

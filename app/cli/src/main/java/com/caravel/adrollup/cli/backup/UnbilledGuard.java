@@ -5,12 +5,16 @@ import com.caravel.adrollup.billing.UnbilledAmounts;
 import com.caravel.adrollup.cli.topology.ChangeExecutor;
 import com.caravel.adrollup.cli.topology.ControlClient;
 import com.caravel.adrollup.client.ApiRequest;
+import com.caravel.adrollup.control.change.UpdateSettings;
 import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.settings.FeatureLevel;
 import com.caravel.adrollup.model.settings.RetentionSettings;
+import com.caravel.adrollup.model.settings.Setting;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.query.result.Timestamp;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -24,10 +28,32 @@ final class UnbilledGuard {
       description = "Also deletes amounts that the statements have not billed yet.")
   private boolean discardUnbilled;
 
-  void checkPurge(ChangeExecutor executor, long advertiser)
+  /** If this returns, the caller must remove advertiser from {@code purging_advertisers}. */
+  void preparePurge(ChangeExecutor executor, long advertiser)
       throws IOException, InterruptedException {
-    if (!discardUnbilled) {
+    if (discardUnbilled) {
+      return;
+    }
+    Setting<Set<Long>> purging = RetentionSettings.PURGING_ADVERTISERS;
+    try {
+      // The first check keeps the events of an active advertiser from being rejected.
       checkBilled(executor, "advertiser=" + advertiser);
+      if (!FeatureLevel.isEnabled(
+          executor.observeCluster().topology().settings(), FeatureLevel.RELEASE_0_2)) {
+        throw new IllegalArgumentException(
+            "A purge needs feature_level=2. Run 'adrollup topology raise-feature-level', "
+                + REMEDY);
+      }
+      executor.executeChange(
+          new UpdateSettings(settings -> RetentionSettings.addId(settings, purging, advertiser)));
+      checkBilled(executor, "advertiser=" + advertiser);
+    } catch (IOException | IllegalArgumentException e) {
+      if (executor.getDirectory().readTopology().settings().get(purging).contains(advertiser)) {
+        executor.executeChange(
+            new UpdateSettings(
+                settings -> RetentionSettings.removeId(settings, purging, advertiser)));
+      }
+      throw e;
     }
   }
 

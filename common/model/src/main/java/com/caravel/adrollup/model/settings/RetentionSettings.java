@@ -8,6 +8,7 @@ import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -40,6 +41,13 @@ public final class RetentionSettings {
           "Comma-separated advertisers of which no event is kept.",
           RetentionSettings::parseIds);
 
+  public static final Setting<Set<Long>> PURGING_ADVERTISERS =
+      new Setting<>(
+          "purging_advertisers",
+          "",
+          "Comma-separated advertisers whose events sites reject before a purge.",
+          RetentionSettings::parseIds);
+
   public static final Setting<Set<Long>> INHERITING_SHARDS =
       new Setting<>(
           "retention_inheriting_shards",
@@ -50,7 +58,13 @@ public final class RetentionSettings {
   /** Only {@code adrollup retention} and shard splits change these. */
   public static final List<Setting<?>> ALL =
       List.of(
-          INGEST_FLOOR, RAW_FLOOR, ROLLUP_FLOOR, BARRIER, PURGED_ADVERTISERS, INHERITING_SHARDS);
+          INGEST_FLOOR,
+          RAW_FLOOR,
+          ROLLUP_FLOOR,
+          BARRIER,
+          PURGED_ADVERTISERS,
+          PURGING_ADVERTISERS,
+          INHERITING_SHARDS);
 
   private RetentionSettings() {}
 
@@ -58,6 +72,23 @@ public final class RetentionSettings {
   public static Settings addId(Settings settings, Setting<Set<Long>> setting, long id) {
     Set<Long> ids = new TreeSet<>(settings.get(setting));
     ids.add(id);
+    return setIds(settings, setting, ids);
+  }
+
+  /** Returns settings without id in the value of setting. */
+  public static Settings removeId(Settings settings, Setting<Set<Long>> setting, long id) {
+    Set<Long> ids = new TreeSet<>(settings.get(setting));
+    return ids.remove(id) ? setIds(settings, setting, ids) : settings;
+  }
+
+  /** Returns the advertisers whose events sites reject. */
+  public static Set<Long> getRejectedAdvertisers(Settings settings) {
+    Set<Long> ids = new HashSet<>(settings.get(PURGED_ADVERTISERS));
+    ids.addAll(settings.get(PURGING_ADVERTISERS));
+    return ids;
+  }
+
+  private static Settings setIds(Settings settings, Setting<Set<Long>> setting, Set<Long> ids) {
     return settings.with(
         setting.key(), ids.stream().map(String::valueOf).collect(Collectors.joining(",")));
   }
