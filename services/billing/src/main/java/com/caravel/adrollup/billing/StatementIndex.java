@@ -127,8 +127,7 @@ public final class StatementIndex {
             "replaces=%s is not the last statement of its chain: id=%s follows it"
                 .formatted(period.replaces(), summary.id()));
       }
-      if (other.from().epochMs() - period.to().epochMs() > MAX_BOUND_DISTANCE_MS
-          || period.from().epochMs() - other.to().epochMs() > MAX_BOUND_DISTANCE_MS) {
+      if (areDistant(period, other)) {
         continue;
       }
       BilledPeriod otherBilled = readPeriod(summary);
@@ -143,6 +142,36 @@ public final class StatementIndex {
                 .formatted(summary.id(), other.from(), other.to()));
       }
     }
+  }
+
+  /** Returns the overlaps of terms where one statement is for all advertisers and one is not. */
+  List<StatementNotes.Overlap> listOverlaps(PeriodTerms terms)
+      throws IOException, InterruptedException {
+    StatementPeriod period = terms.period();
+    BilledPeriod billed = terms.toBilledPeriod();
+    List<StatementNotes.Overlap> overlaps = new ArrayList<>();
+    for (StatementSummary summary : streamCurrent().toList()) {
+      StatementPeriod other = summary.period();
+      if ((period.advertiser() == null) == (other.advertiser() == null)
+          || areDistant(period, other)) {
+        continue;
+      }
+      long advertiser =
+          Objects.requireNonNull(
+              period.advertiser() == null ? other.advertiser() : period.advertiser());
+      if (billed
+          .selectAdvertiser(advertiser)
+          .overlaps(readPeriod(summary).selectAdvertiser(advertiser))) {
+        overlaps.add(new StatementNotes.Overlap(advertiser, summary.id()));
+      }
+    }
+    return overlaps;
+  }
+
+  /** Returns true only if the periods cannot overlap, whatever their advertisers' bounds are. */
+  private static boolean areDistant(StatementPeriod left, StatementPeriod right) {
+    return right.from().epochMs() - left.to().epochMs() > MAX_BOUND_DISTANCE_MS
+        || left.from().epochMs() - right.to().epochMs() > MAX_BOUND_DISTANCE_MS;
   }
 
   private BilledPeriod readPeriod(StatementSummary summary)

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param purgedAdvertisers the advertisers that are no longer billed, because their events are
  *     deleted
  * @param expiredBefore the rollup floor, if part of the chain can no longer be recounted
+ * @param overlaps the earlier statements of other chains that bill part of the period
  */
 @JsonInclude(JsonInclude.Include.NON_EMPTY)
 public record StatementNotes(
@@ -23,18 +24,23 @@ public record StatementNotes(
     List<String> cutOffSites,
     List<UnauditedRange> unaudited,
     List<Long> purgedAdvertisers,
-    @Nullable Timestamp expiredBefore) {
+    @Nullable Timestamp expiredBefore,
+    List<Overlap> overlaps) {
   static final StatementNotes NONE =
-      new StatementNotes(List.of(), List.of(), List.of(), List.of(), null);
+      new StatementNotes(List.of(), List.of(), List.of(), List.of(), null, List.of());
 
   /** The number of conflicts of one advertiser. */
   public record ConflictCount(long advertiser, long count) {}
+
+  /** The id of another statement that bills advertiser. */
+  public record Overlap(long advertiser, String statement) {}
 
   public StatementNotes {
     conflicts = Objects.requireNonNullElse(conflicts, List.of());
     cutOffSites = Objects.requireNonNullElse(cutOffSites, List.of());
     unaudited = Objects.requireNonNullElse(unaudited, List.of());
     purgedAdvertisers = Objects.requireNonNullElse(purgedAdvertisers, List.of());
+    overlaps = Objects.requireNonNullElse(overlaps, List.of());
   }
 
   StatementNotes selectAdvertisers(LongPredicate isSelected) {
@@ -43,6 +49,7 @@ public record StatementNotes(
         cutOffSites,
         unaudited,
         purgedAdvertisers.stream().filter(isSelected::test).toList(),
-        expiredBefore);
+        expiredBefore,
+        overlaps.stream().filter(entry -> isSelected.test(entry.advertiser())).toList());
   }
 }

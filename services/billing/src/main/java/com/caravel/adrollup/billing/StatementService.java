@@ -98,7 +98,8 @@ public final class StatementService {
             view.getCutOffSites(),
             view.getUnauditedRanges(),
             amounts.purgedAdvertisers(),
-            draft.findExpiredBefore());
+            draft.findExpiredBefore(),
+            index.listOverlaps(terms));
     Statement statement =
         new Statement(
             Statement.FORMAT_VERSION,

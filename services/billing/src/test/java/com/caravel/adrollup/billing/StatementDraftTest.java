@@ -196,7 +196,8 @@ class StatementDraftTest {
                         List.of(),
                         List.of(),
                         amounts.purgedAdvertisers(),
-                        draft.findExpiredBefore())))));
+                        draft.findExpiredBefore(),
+                        List.of())))));
     return Stream.concat(amounts.rows().stream(), amounts.adjustments().stream())
         .map(row -> row.costMicros() + " " + row.currency() + " " + row.periodFrom())
         .toList();

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -23,11 +24,16 @@ public final class CatalogCommand {
 
   @Command(name = "upload", description = "Replaces the entries of the advertisers in a JSON file.")
   void uploadEntries(
-      @Mixin ConnectionOptions connection, @Parameters(paramLabel = "FILE") Path file)
+      @Mixin ConnectionOptions connection,
+      @Option(
+              names = "--change-currency",
+              description = "Allows a change or removal of a currency. No amount is converted.")
+          boolean changeCurrency,
+      @Parameters(paramLabel = "FILE") Path file)
       throws IOException, InterruptedException {
     try (ApiClient client = connection.createCentralClient()) {
       ApiRequest request =
-          ApiRequest.of("POST", "/v1/catalog")
+          ApiRequest.of("POST", "/v1/catalog?change_currency=" + changeCurrency)
               .withBody("application/json", Files.readAllBytes(file))
               .asIdempotent();
       command

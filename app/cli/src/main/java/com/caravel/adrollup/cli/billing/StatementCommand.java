@@ -183,15 +183,21 @@ public final class StatementCommand {
       throws IOException, InterruptedException {
     PrintWriter output = command.commandLine().getOut();
     try (ApiClient client = connection.createCentralClient()) {
+      ApiResponse response =
+          client.sendRequest(
+              format == Format.CSV ? request.withHeader("Accept", "text/csv") : request);
+      if (response.getHeaders().firstValue("Adrollup-Notes").orElse("").contains("overlaps")) {
+        command
+            .commandLine()
+            .getErr()
+            .println(
+                "Warning: the statements in overlaps bill some of the same events. Invoice each advertiser from one chain only.");
+      }
       switch (format) {
         case TABLE ->
-            client
-                .sendRequest(request)
-                .parseJson()
-                .forEachEntry((name, value) -> printField(name, value, output));
-        case JSON -> output.println(client.sendRequest(request).getText());
+            response.parseJson().forEachEntry((name, value) -> printField(name, value, output));
+        case JSON -> output.println(response.getText());
         case CSV -> {
-          ApiResponse response = client.sendRequest(request.withHeader("Accept", "text/csv"));
           output.print(response.getText());
           // The next statement names this id as --previous, and the CSV body lacks it.
           response

@@ -37,13 +37,13 @@ final class StatementOutput {
     boolean hasCurrency = statement.formatVersion() > 1;
     exchange.setHeader("Content-Location", "/v1/statements/" + id);
     ObjectNode notes = Json.MAPPER.valueToTree(statement.notes());
+    if (!notes.isEmpty()) {
+      exchange.setHeader(
+          "Adrollup-Notes",
+          notes.propertyStream().map(Map.Entry::getKey).collect(Collectors.joining(", ")));
+    }
     if (prefersCsv(exchange)) {
       ReportHeaders.createDataLossHeaders(statement.dataLoss()).forEach(exchange::setHeader);
-      if (!notes.isEmpty()) {
-        exchange.setHeader(
-            "Adrollup-Notes",
-            notes.propertyStream().map(Map.Entry::getKey).collect(Collectors.joining(", ")));
-      }
       sendCsv(exchange, statement.rows(), statement.adjustments(), hasCurrency);
       return;
     }

@@ -1,12 +1,15 @@
 package com.caravel.adrollup.server.http;
 
+import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import com.caravel.adrollup.transport.Futures;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeoutException;
@@ -15,14 +18,12 @@ import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
 
 /** An error response (RFC 9457). This is the only mapping from failures to HTTP statuses. */
-record Problem(int status, String code, String detail, long retryAfterMs) {
+record Problem(
+    int status, String code, String detail, long retryAfterMs, Map<String, Object> fields) {
   static final String CONTENT_TYPE = "application/problem+json";
 
-  record Document(
-      String type, String title, int status, String code, String detail, String requestId) {}
-
   static Problem create(int status, String code, String detail) {
-    return new Problem(status, code, detail, 0);
+    return new Problem(status, code, detail, 0, Map.of());
   }
 
   static Problem fromFailure(Throwable failure) {
@@ -32,7 +33,8 @@ record Problem(int status, String code, String detail, long retryAfterMs) {
               getStatus(error.getCategory()),
               error.getCode(),
               error.getDetail(),
-              error.getRetryAfterMs());
+              error.getRetryAfterMs(),
+              error.getFields());
       case ClientException error -> error.getProblem();
       case UncheckedIOException error -> fromFailure(Objects.requireNonNull(error.getCause()));
       case UnsupportedFormatException error ->
@@ -59,9 +61,18 @@ record Problem(int status, String code, String detail, long retryAfterMs) {
     }
   }
 
-  Document toDocument(String requestId) {
-    return new Document(
-        "about:blank", HttpStatus.getMessage(status), status, code, detail, requestId);
+  ObjectNode toDocument(String requestId) {
+    ObjectNode document =
+        Json.MAPPER
+            .createObjectNode()
+            .put("type", "about:blank")
+            .put("title", HttpStatus.getMessage(status))
+            .put("status", status)
+            .put("code", code)
+            .put("detail", detail)
+            .put("request_id", requestId);
+    fields.forEach(document::putPOJO);
+    return document;
   }
 
   private static Problem createInternalError() {

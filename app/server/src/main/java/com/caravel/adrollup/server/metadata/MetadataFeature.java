@@ -4,12 +4,15 @@ import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.metadata.catalog.AdvertiserCatalog;
 import com.caravel.adrollup.metadata.catalog.AdvertiserEntry;
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.query.RequestValue;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.config.JsonErrors;
+import com.caravel.adrollup.server.http.Exchange;
 import com.caravel.adrollup.server.http.Router;
 import com.caravel.adrollup.server.node.Feature;
 import com.caravel.adrollup.server.node.NodeContext;
+import com.caravel.adrollup.server.query.QueryRoutes;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -48,16 +51,7 @@ public final class MetadataFeature implements Feature {
 
   private static void addCatalogRoutes(Router router, AdvertiserCatalog catalog) {
     router.addRoute(
-        "POST",
-        "/v1/catalog",
-        Scope.ADMIN,
-        exchange -> {
-          List<AdvertiserEntry> entries =
-              exchange.readJson(Entries.class, MAX_UPLOAD_BYTES).advertisers();
-          exchange.addAuditDetail("advertiser_count", entries.size());
-          catalog.putEntries(entries);
-          exchange.sendJson(200, Map.of("stored", entries.size()));
-        });
+        "POST", "/v1/catalog", Scope.ADMIN, exchange -> uploadEntries(exchange, catalog));
     router.addRoute(
         "GET",
         "/v1/catalog",
@@ -74,6 +68,19 @@ public final class MetadataFeature implements Feature {
           exchange.getPrincipal().checkAdvertiser(advertiser);
           exchange.sendJson(200, catalog.getEntry(advertiser));
         });
+  }
+
+  private static void uploadEntries(Exchange exchange, AdvertiserCatalog catalog)
+      throws IOException, InterruptedException {
+    RequestValue parameter = QueryRoutes.readParameter(exchange, "change_currency");
+    boolean changeCurrency =
+        parameter.isPresent() && parameter.asChoice(Map.of("true", true, "false", false));
+    List<AdvertiserEntry> entries =
+        exchange.readJson(Entries.class, MAX_UPLOAD_BYTES).advertisers();
+    exchange.addAuditDetail("advertiser_count", entries.size());
+    exchange.addAuditDetail("change_currency", changeCurrency);
+    catalog.putEntries(entries, changeCurrency);
+    exchange.sendJson(200, Map.of("stored", entries.size()));
   }
 
   private static long parseAdvertiser(String text) {

@@ -122,6 +122,9 @@ paths:
                 required: [runs]
                 properties:
                   runs: {type: array, items: {$ref: "#/components/schemas/ReconciliationRun"}}
+                  audit_coverage:
+                    type: object
+                    description: By stream, the offset ranges that are audited or were deleted before an audit.
         default: {$ref: "#/components/responses/Problem"}
   /v1/statements:
     post:
@@ -228,6 +231,7 @@ components:
               unaudited: {type: array, items: {type: object, required: [group, ranges, reason]}}
               purged_advertisers: {type: array, items: {type: integer}}
               expired_before: {type: string, format: date-time}
+              overlaps: {type: array, items: {type: object, required: [advertiser, statement]}}
   schemas:
     OpenVoid:
       type: object

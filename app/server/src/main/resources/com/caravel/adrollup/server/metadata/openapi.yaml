@@ -4,6 +4,11 @@ paths:
       operationId: uploadCatalog
       summary: Replaces the catalog entries of the listed advertisers.
       security: [{token: [admin]}]
+      parameters:
+        - name: change_currency
+          in: query
+          description: Without it, a change or removal of a stored currency gets 409 currency_changed.
+          schema: {type: boolean, default: false}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/CatalogEntries"}}}

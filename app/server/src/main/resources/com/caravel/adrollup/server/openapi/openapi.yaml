@@ -45,3 +45,8 @@ components:
         code: {type: string, description: A stable identifier of the cause.}
         detail: {type: string, description: A sentence that names the field and value.}
         request_id: {type: string}
+        repeats:
+          description: With repeated_events, the sums over each advertiser's copies.
+          type: array
+          items: {type: object, required: [advertiser, events, cost_micros, revenue_micros]}
+        truncated: {type: boolean, description: "With repeated_events, whether there may be more copies."}

@@ -17,6 +17,7 @@ import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -177,6 +178,16 @@ class StatementTest {
                   Map.of("from", "2026-03-01", "to", "2026-04-01", "advertiser", 8))
               .get("id")
               .asText();
+      assertThat(cluster.fetchJson("central-1", PATH + "/" + otherId, null).get("overlaps"))
+          .hasToString("[{\"advertiser\":8,\"statement\":\"%s\"}]", marchId);
+      String juneId =
+          cluster
+              .fetchJson(
+                  "central-1",
+                  PATH,
+                  Map.of("from", "2026-05-31", "to", "2026-07-01", "advertiser", 8))
+              .get("id")
+              .asText();
       assertThat(fetchAsAdvertiser(cluster, PATH).findValuesAsText("id"))
           .containsExactly(marchId, aprilId, replacementId);
       for (String id : List.of(marchId, replacementId)) {
@@ -202,13 +213,15 @@ class StatementTest {
               .toList());
       Map<String, String> mayRequest =
           Map.of("from", "2026-05-01", "to", "2026-06-01", "previous", replacementId);
-      assertConflict(cluster, mayRequest, "repeated_events");
+      assertThat(assertConflict(cluster, mayRequest, "repeated_events").get("repeats"))
+          .hasToString("[{\"advertiser\":9,\"events\":1,\"cost_micros\":0,\"revenue_micros\":0}]");
       cluster.fetchJson(
           "central-1",
           "/v1/catalog",
           Map.of("advertisers", List.of(Map.of("id", "9", "accept_repeats", true))));
-      assertThat(cluster.fetchJson("central-2", PATH, mayRequest).findValuesAsText("conversions"))
-          .containsExactly("2");
+      JsonNode may = cluster.fetchJson("central-2", PATH, mayRequest);
+      assertThat(may.findValuesAsText("conversions")).containsExactly("2");
+      assertThat(may.get("overlaps").findValuesAsText("statement")).containsExactly(juneId);
     }
   }
 
@@ -216,17 +229,19 @@ class StatementTest {
     return Json.MAPPER.readTree(cluster.sendRequest("central-2", Scope.REPORT, path, null).body());
   }
 
-  private static void assertConflict(
+  /** Returns the response body. */
+  private static JsonNode assertConflict(
       BillingCluster cluster, Map<String, String> request, String expectedCode) throws Exception {
-    AtomicReference<String> outcome = new AtomicReference<>("");
+    AtomicReference<HttpResponse<String>> response = new AtomicReference<>();
     TestCluster.waitUntil(
         () -> {
-          outcome.set(
-              TestCluster.getOutcome(
-                  cluster.sendRequest("central-2", Scope.BILLING, PATH, request)));
-          return !outcome.get().startsWith("503");
+          response.set(cluster.sendRequest("central-2", Scope.BILLING, PATH, request));
+          return response.get().statusCode() != 503;
         });
-    assertThat(outcome.get()).as("%s", request).isEqualTo("409 " + expectedCode);
+    assertThat(TestCluster.getOutcome(response.get()))
+        .as("%s", request)
+        .isEqualTo("409 " + expectedCode);
+    return Json.MAPPER.readTree(response.get().body());
   }
 
   @Test

@@ -33,6 +33,17 @@ class CatalogTest {
       assertThat(uploadCatalog(cluster, UPLOAD.formatted("First")).statusCode()).isEqualTo(200);
       assertThat(uploadCatalog(cluster, UPLOAD.replace("EUR", "Euro")).body())
           .contains("currency=Euro");
+      String inYen = UPLOAD.replace("EUR", "JPY");
+      assertThat(TestCluster.getOutcome(uploadCatalog(cluster, inYen)))
+          .isEqualTo("409 currency_changed");
+      assertThat(readCatalog(cluster, "/7").body()).contains("EUR");
+      for (String currency : List.of("JPY", "EUR")) {
+        assertThat(
+                uploadCatalog(cluster, "?change_currency=true", UPLOAD.replace("EUR", currency))
+                    .statusCode())
+            .isEqualTo(200);
+        assertThat(readCatalog(cluster, "/7").body()).contains(currency);
+      }
       cluster.stopNode("central-3");
       assertThat(uploadCatalog(cluster, UPLOAD.formatted("Second")).statusCode()).isEqualTo(200);
 
@@ -115,9 +126,14 @@ class CatalogTest {
 
   private static HttpResponse<String> uploadCatalog(TestCluster cluster, String body)
       throws Exception {
+    return uploadCatalog(cluster, "", body);
+  }
+
+  private static HttpResponse<String> uploadCatalog(TestCluster cluster, String query, String body)
+      throws Exception {
     return cluster.sendRequest(
         cluster
-            .createRequest("central-1", "/v1/catalog", cluster.createToken(Scope.ADMIN))
+            .createRequest("central-1", "/v1/catalog" + query, cluster.createToken(Scope.ADMIN))
             .POST(HttpRequest.BodyPublishers.ofString(body)));
   }
 

@@ -1,5 +1,7 @@
 package com.caravel.adrollup.model.error;
 
+import java.util.Map;
+
 /** A failure with a stable code, which reaches remote nodes and API clients unchanged. */
 public class ServiceException extends RuntimeException {
   private static final long serialVersionUID = 1L;
@@ -54,5 +56,10 @@ public class ServiceException extends RuntimeException {
 
   public long getRetryAfterMs() {
     return retryAfterMs;
+  }
+
+  /** Returns further JSON-mapped fields of the HTTP response. They do not pass between nodes. */
+  public Map<String, Object> getFields() {
+    return Map.of();
   }
 }

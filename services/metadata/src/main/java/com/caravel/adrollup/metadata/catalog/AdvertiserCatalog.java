@@ -3,14 +3,17 @@ package com.caravel.adrollup.metadata.catalog;
 import com.caravel.adrollup.metadata.DocumentId;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.transport.Clock;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -30,14 +33,23 @@ public final class AdvertiserCatalog {
     this.clock = clock;
   }
 
-  /** Replaces the entries of the given advertisers, and leaves the others as they are. */
-  public void putEntries(List<AdvertiserEntry> entries) throws IOException, InterruptedException {
+  /**
+   * Replaces the entries of the given advertisers, and leaves the others as they are.
+   *
+   * @throws ServiceException {@code currency_changed} if an entry would change or remove a
+   *     currency, unless changeCurrency is set
+   */
+  public void putEntries(List<AdvertiserEntry> entries, boolean changeCurrency)
+      throws IOException, InterruptedException {
     Set<String> ids = new HashSet<>();
     for (AdvertiserEntry entry : entries) {
       if (!ids.add(entry.id())) {
         throw ServiceException.invalidRequest(
             "duplicate_advertiser", "advertisers lists id=%s twice".formatted(entry.id()));
       }
+    }
+    if (!changeCurrency) {
+      checkCurrenciesUnchanged(entries);
     }
     // The time orders this upload after one whose copies are all unreachable.
     long version =
@@ -87,6 +99,22 @@ public final class AdvertiserCatalog {
   public List<AdvertiserEntry> listLocalEntries(Predicate<Long> isVisible)
       throws IOException, InterruptedException {
     return readSummaries(documents.listLocally(DOCUMENT_KIND, null), isVisible);
+  }
+
+  private void checkCurrenciesUnchanged(List<AdvertiserEntry> entries)
+      throws IOException, InterruptedException {
+    Map<String, AdvertiserEntry> entriesById = new HashMap<>();
+    entries.forEach(entry -> entriesById.put(entry.id(), entry));
+    for (AdvertiserEntry stored : listEntries(id -> entriesById.containsKey(id.toString()))) {
+      String currency = Objects.requireNonNull(entriesById.get(stored.id())).currency();
+      if (stored.currency() != null && !stored.currency().equals(currency)) {
+        throw new ServiceException(
+            ErrorCategory.CONFLICT,
+            "currency_changed",
+            "advertiser=%s has currency=%s, but the upload has currency=%s, which would relabel its reports and unbilled amounts without converting them. Nothing was stored. Confirm with change_currency=true (--change-currency)."
+                .formatted(stored.id(), stored.currency(), currency));
+      }
+    }
   }
 
   private AdvertiserEntry readEntry(DocumentId revision) throws IOException, InterruptedException {

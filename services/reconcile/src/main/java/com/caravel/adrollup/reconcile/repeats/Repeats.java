@@ -1,9 +1,8 @@
 package com.caravel.adrollup.reconcile.repeats;
 
-import com.caravel.adrollup.model.error.ErrorCategory;
-import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.event.Event;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,12 +15,7 @@ import java.util.stream.Collectors;
  * @param truncated whether the search stopped early, so that there may be more
  */
 public record Repeats(List<Event> copies, boolean truncated) {
-  private static final int MAX_LISTED_ADVERTISER_COUNT = 20;
-
-  /**
-   * Throws {@code repeated_events} if there are copies. Advertisers differ in currency, so amounts
-   * have no total.
-   */
+  /** Throws {@code repeated_events} if there are copies. */
   public void checkEmpty() {
     if (copies.isEmpty()) {
       return;
@@ -29,27 +23,16 @@ public record Repeats(List<Event> copies, boolean truncated) {
     Map<Long, List<Event>> copiesByAdvertiser =
         copies.stream()
             .collect(Collectors.groupingBy(Event::advertiser, TreeMap::new, Collectors.toList()));
-    String totals =
-        copiesByAdvertiser.entrySet().stream()
-            .limit(MAX_LISTED_ADVERTISER_COUNT)
-            .map(
-                entry ->
-                    "advertiser=%d events=%d cost_micros=%d revenue_micros=%d"
-                        .formatted(
-                            entry.getKey(),
-                            entry.getValue().size(),
-                            sumAmounts(entry.getValue(), Event::costMicros),
-                            sumAmounts(entry.getValue(), Event::revenueMicros)))
-            .collect(
-                Collectors.joining(
-                    "; ",
-                    "",
-                    copiesByAdvertiser.size() > MAX_LISTED_ADVERTISER_COUNT ? "; ..." : ""));
-    throw new ServiceException(
-        ErrorCategory.CONFLICT,
-        "repeated_events",
-        "The statement would bill %s%d probable re-stamped copies of other events (%s). Void them with 'adrollup correct void-repeats', or set accept_repeats to bill them."
-            .formatted(truncated ? "at least " : "", copies.size(), totals));
+    List<RepeatedEventsException.Totals> totals = new ArrayList<>();
+    copiesByAdvertiser.forEach(
+        (advertiser, events) ->
+            totals.add(
+                new RepeatedEventsException.Totals(
+                    advertiser,
+                    events.size(),
+                    sumAmounts(events, Event::costMicros),
+                    sumAmounts(events, Event::revenueMicros))));
+    throw new RepeatedEventsException(totals, truncated);
   }
 
   private static BigInteger sumAmounts(List<Event> events, ToLongFunction<Event> amount) {
