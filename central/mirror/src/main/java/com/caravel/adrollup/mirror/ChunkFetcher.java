@@ -225,6 +225,7 @@ final class ChunkFetcher {
                   // The batches stay in the site's log, and hold its watermark until this node is
                   // upgraded.
                   LOGGER.error("Cannot split {}: {}", fetch.run(), unsupported.getMessage());
+                  context.index().markUnsupported(fetch.run());
                   loop.schedule(UNSUPPORTED_RETRY_DELAY_MS, () -> finishFetch(fetch));
                   return CompletableFuture.allOf();
                 }));

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 final class ChunkIndex {
   private final Map<StreamId, NavigableMap<Long, Chunk>> chunksByStream = new TreeMap<>();
   private Coverage coverage = Coverage.EMPTY;
+  private Coverage unsupported = Coverage.EMPTY;
 
   Coverage getCoverage() {
     return coverage;
@@ -57,5 +58,14 @@ final class ChunkIndex {
         }
       }
     }
+  }
+
+  /** Records that run yields no chunk, because it has a batch of a later release. */
+  void markUnsupported(BatchRun run) {
+    unsupported = unsupported.union(run.toCoverage());
+  }
+
+  Coverage getUnsupported() {
+    return unsupported;
   }
 }

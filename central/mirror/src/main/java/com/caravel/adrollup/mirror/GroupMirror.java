@@ -266,6 +266,15 @@ final class GroupMirror {
   }
 
   private @Nullable String describeProblem() {
+    Coverage unsupported = context.index().getUnsupported();
+    if (!unsupported.isEmpty()
+        && !poller
+            .uniteInventories(Inventory::released)
+            .union(context.environment().topology().getLostCoverage())
+            .containsAll(unsupported)) {
+      return "one of the batches %s has the format of a later release; upgrade %s"
+          .formatted(unsupported, context.environment().nodeName());
+    }
     Coverage unavailable = findUnavailable();
     return unavailable.isEmpty()
         ? poller.describeProblem()

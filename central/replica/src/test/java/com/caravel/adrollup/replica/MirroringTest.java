@@ -256,7 +256,8 @@ class MirroringTest {
     fixture.simulation.runFor(5_000);
     assertThat(fixture.getWatermarkMs("central-1")).isLessThanOrEqualTo(savedMs);
     assertThat(fixture.getGroupStatus("central-1").holdReason())
-        .contains("a later release; upgrade central-1")
+        .contains(
+            "a later release; upgrade " + (shardCount == 1 ? "central-1" : fixture.getCandidate(0)))
         .doesNotContain("cannot be decoded", "lost", "none of the site nodes");
   }
 }
