@@ -1,16 +1,23 @@
 import { useSyncExternalStore } from "react";
 
+const NO_CURSORS: string[] = [];
+
 function subscribeToHistory(listener: () => void): () => void {
   addEventListener("popstate", listener);
   return () => removeEventListener("popstate", listener);
 }
 
-/** Returns the URL's query string, which holds all state that Back and shared links restore. */
+/** Returns the URL's query string, which holds all state that shared links restore. */
 export function useQueryString(): string {
   return useSyncExternalStore(subscribeToHistory, () => location.search);
 }
 
-export function navigateTo(parameters: URLSearchParams): void {
-  history.pushState(null, "", `?${parameters}`);
+/** Returns the cursors that led to the current page. They survive Back and a reload. */
+export function useCursors(): string[] {
+  return useSyncExternalStore(subscribeToHistory, () => history.state?.cursors ?? NO_CURSORS);
+}
+
+export function navigateTo(parameters: URLSearchParams, cursors = NO_CURSORS): void {
+  history.pushState({ cursors }, "", `?${parameters}`);
   dispatchEvent(new PopStateEvent("popstate"));
 }

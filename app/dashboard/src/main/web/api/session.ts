@@ -5,24 +5,26 @@ const STORAGE_KEY = "adrollup.token";
 export interface Session {
   token: string;
   advertisers: string[];
-  isOperator: boolean;
+  scopes: string[];
 }
 
 const listeners = new Set<() => void>();
 let session = parseSession(sessionStorage.getItem(STORAGE_KEY));
-let signOutReason = "";
+let sessionError = "";
 
 function parseSession(token: string | null): Session | null {
+  if (!token || !/^[\w-]+\.[\w-]+\.[\w-]+$/.test(token)) return null;
   try {
-    const payload = token?.split(".")[1]?.replaceAll("-", "+").replaceAll("_", "/");
-    const claims: { scope?: unknown; advertisers?: unknown[] } = JSON.parse(atob(payload ?? ""));
+    const payload = token.split(".")[1]?.replaceAll("-", "+").replaceAll("_", "/");
+    const claims: Record<string, unknown> = JSON.parse(atob(payload ?? ""));
     return {
-      token: token ?? "",
+      token,
       // A numeric claim above 2^53 has lost digits, so it cannot serve as a default.
-      advertisers: (claims.advertisers ?? [])
+      advertisers: [claims.advertisers]
+        .flat()
         .filter((id) => typeof id === "string" || Number.isSafeInteger(id))
         .map(String),
-      isOperator: /\b(admin|monitor)\b/.test(String(claims.scope)),
+      scopes: String(claims.scope ?? claims.scp ?? "").split(/[ ,]/),
     };
   } catch {
     return null;
@@ -31,13 +33,21 @@ function parseSession(token: string | null): Session | null {
 
 function setSession(next: Session | null, reason: string): void {
   session = next;
-  signOutReason = reason;
+  sessionError = reason;
   sessionStorage.setItem(STORAGE_KEY, next?.token ?? "");
   for (const listener of listeners) listener();
 }
 
-export function signIn(token: string): void {
-  setSession(parseSession(token.trim()), "That is not a token.");
+/** Starts a session. Text that is no token leaves the current session as it is. */
+export function signIn(text: string): void {
+  // Mail and chat programs add quotation marks, line breaks and invisible characters.
+  const next = parseSession(
+    text.replace(/[\s\p{Cf}\p{Quotation_Mark}]/gu, "").replace(/^Bearer/i, ""),
+  );
+  setSession(
+    next ?? session,
+    next ? "" : "That is not a token: expected three parts separated by dots.",
+  );
 }
 
 export function signOut(reason = ""): void {
@@ -57,8 +67,8 @@ export function getSession(): Session | null {
   return session;
 }
 
-export function getSignOutReason(): string {
-  return signOutReason;
+export function getSessionError(): string {
+  return sessionError;
 }
 
 export function subscribeToSession(listener: () => void): () => void {

@@ -12,18 +12,23 @@ export interface Completeness {
   data_loss?: { site: string; reason: string }[];
 }
 
-export interface Report {
+export interface Answer {
+  completeness: Completeness;
+  /** Set by the dashboard if the query was too slow and ran as an asynchronous report. */
+  isAsynchronous?: boolean;
+}
+
+export interface Report extends Answer {
   rows: Row[];
   totals?: Row;
+  comparison?: { from: string; to: string; unmatched: { from: string; to: string }[] };
   truncated: boolean;
-  completeness: Completeness;
   stats: { elapsed_ms: number };
 }
 
-export interface EventPage {
+export interface EventPage extends Answer {
   events: Row[];
   next_cursor: string | null;
-  completeness: Completeness;
 }
 
 export interface ReportJob {

@@ -1,9 +1,3 @@
-import {
-  functionalUpdate,
-  getCoreRowModel,
-  type SortingState,
-  useReactTable,
-} from "@tanstack/react-table";
 import type { ReactNode } from "react";
 
 export interface Column<T> {
@@ -13,77 +7,68 @@ export interface Column<T> {
   renderCell: (row: T) => ReactNode;
 }
 
+export interface SortKey {
+  id: string;
+  isDescending: boolean;
+}
+
 interface Properties<T> {
   label: string;
   columns: Column<T>[];
-  rows: T[];
-  /** The server sorts, so the table only reports the requested order. */
-  sorting?: SortingState;
-  onSort?: (sorting: SortingState) => void;
+  /** Undefined while loading. The header stays, so that its buttons keep the focus. */
+  rows: T[] | undefined;
+  /** The caller sorts, so the table only reports the requested order. */
+  sortKey?: SortKey;
+  onSort?: (sortKey: SortKey) => void;
 }
 
-export function DataTable<T>({
-  label,
-  columns,
-  rows,
-  sorting = [],
-  onSort,
-}: Properties<T>): ReactNode {
-  const table = useReactTable({
-    data: rows,
-    columns: columns.map(({ id, isNumeric }) => ({
-      id,
-      accessorFn: (row: T) => row,
-      sortDescFirst: isNumeric ?? false,
-    })),
-    state: { sorting },
-    manualSorting: true,
-    manualPagination: true,
-    enableSortingRemoval: false,
-    enableMultiSort: false,
-    onSortingChange: (updater) => onSort?.(functionalUpdate(updater, sorting)),
-    getCoreRowModel: getCoreRowModel(),
-  });
-  const getClassName = (index: number): string | undefined =>
-    columns[index]?.isNumeric ? "numeric" : undefined;
+export function DataTable<T>({ label, columns, rows, sortKey, onSort }: Properties<T>): ReactNode {
+  const direction = sortKey?.isDescending ? "descending" : "ascending";
+  const renderHeader = ({ id, label, isNumeric = false }: Column<T>): ReactNode => {
+    const isSorted = id === sortKey?.id;
+    return (
+      <th
+        key={id}
+        className={isNumeric ? "numeric" : undefined}
+        aria-sort={isSorted ? direction : undefined}
+      >
+        {onSort ? (
+          <button
+            type="button"
+            onClick={() =>
+              onSort({ id, isDescending: isSorted ? !sortKey.isDescending : isNumeric })
+            }
+          >
+            {label}
+          </button>
+        ) : (
+          label
+        )}
+      </th>
+    );
+  };
+  const renderRow = (row: T, rowIndex: number): ReactNode => (
+    <tr key={rowIndex}>
+      {columns.map((column) => (
+        <td
+          key={column.id}
+          data-label={column.label}
+          className={column.isNumeric ? "numeric" : undefined}
+        >
+          {column.renderCell(row)}
+        </td>
+      ))}
+    </tr>
+  );
   return (
     <div className="table-container">
-      <table aria-label={label}>
+      <table aria-label={label} aria-busy={!rows}>
         <thead>
-          <tr>
-            {table.getAllColumns().map((column, index) => {
-              const direction = column.getIsSorted();
-              return (
-                <th
-                  key={column.id}
-                  className={getClassName(index)}
-                  aria-sort={direction ? `${direction}ending` : undefined}
-                >
-                  {onSort ? (
-                    <button type="button" onClick={column.getToggleSortingHandler()}>
-                      {columns[index]?.label}
-                    </button>
-                  ) : (
-                    columns[index]?.label
-                  )}
-                </th>
-              );
-            })}
-          </tr>
+          <tr>{columns.map(renderHeader)}</tr>
         </thead>
-        <tbody>
-          {table.getRowModel().rows.map((row) => (
-            <tr key={row.id}>
-              {columns.map((column, index) => (
-                <td key={column.id} className={getClassName(index)}>
-                  {column.renderCell(row.original)}
-                </td>
-              ))}
-            </tr>
-          ))}
-        </tbody>
+        <tbody>{rows?.map(renderRow)}</tbody>
       </table>
-      {rows.length === 0 && <p className="muted">Nothing matches.</p>}
+      {rows?.length === 0 && <p className="notice muted">Nothing matches.</p>}
     </div>
   );
 }

@@ -1,8 +1,8 @@
 import { type ReactNode, useSyncExternalStore } from "react";
-import { getSignOutReason, signIn, subscribeToSession } from "../api/session";
+import { getSessionError, signIn, subscribeToSession } from "../api/session";
 
 export function SignIn(): ReactNode {
-  const reason = useSyncExternalStore(subscribeToSession, getSignOutReason);
+  const reason = useSyncExternalStore(subscribeToSession, getSessionError);
   return (
     <form className="panel sign-in" action={(form) => signIn(String(form.get("token")))}>
       <h2>Sign in</h2>

@@ -1,10 +1,12 @@
 import type { ReactNode } from "react";
+import { useIsStale } from "../api/freshness";
 import { useApi } from "../api/requests";
 import { type Column, DataTable } from "../components/DataTable";
 import { RequestStatus } from "../components/RequestStatus";
 import { type ClusterNode, type SiteSummary, summarizeSites } from "./status";
 
 const REFRESH_INTERVAL_MS = 3000;
+const MAX_AGE_MS = 15_000;
 
 function formatDuration(durationMs: number | null | undefined): string {
   if (typeof durationMs !== "number" || !Number.isFinite(durationMs)) return "–";
@@ -21,15 +23,38 @@ function renderState(state: string, isHealthy: boolean, detail?: string | null):
   );
 }
 
-function renderSiteState({ progress, refusalCode }: SiteSummary): ReactNode {
+function describeBuffer({ bufferMs = 0, isReachable }: SiteSummary): string {
+  if (isReachable) return formatDuration(bufferMs);
+  return bufferMs > 0 ? `about ${formatDuration(bufferMs)}` : "unknown";
+}
+
+function renderSiteState({ progress, refusalCode, isReachable, bufferMs }: SiteSummary): ReactNode {
+  if (!isReachable) {
+    const isExpired = Number.isFinite(bufferMs) && Number(bufferMs) <= 0;
+    return renderState(
+      "unreachable",
+      false,
+      isExpired ? "Past max_outage: it refuses writes unless the outage was extended." : null,
+    );
+  }
   if (refusalCode) return renderState("refusing writes", false, refusalCode);
   return progress && !progress.hold_reason
     ? renderState("mirroring", true)
     : renderState("held", false, progress?.hold_reason);
 }
 
+function renderNodeState({ status, error }: ClusterNode): ReactNode {
+  if (!status) return <span title={error ?? undefined}>{renderState("unreachable", false)}</span>;
+  return renderState(
+    status.ready ? "ready" : "not ready",
+    status.ready,
+    status.not_ready_reasons.join("; "),
+  );
+}
+
 const SITE_COLUMNS: Column<SiteSummary>[] = [
   { id: "site", label: "Site", renderCell: ({ site }) => site },
+  { id: "state", label: "State", renderCell: renderSiteState },
   {
     id: "lag",
     label: "Lag",
@@ -40,7 +65,8 @@ const SITE_COLUMNS: Column<SiteSummary>[] = [
     id: "backlog",
     label: "Backlog (batches)",
     isNumeric: true,
-    renderCell: ({ progress }) => progress?.backlog_batch_count.toLocaleString(),
+    renderCell: ({ progress, isReachable }) =>
+      isReachable && progress ? progress.backlog_batch_count.toLocaleString() : "unknown",
   },
   {
     id: "catch_up",
@@ -52,13 +78,13 @@ const SITE_COLUMNS: Column<SiteSummary>[] = [
     id: "buffer",
     label: "Buffer left",
     isNumeric: true,
-    renderCell: ({ bufferMs }) => formatDuration(bufferMs),
+    renderCell: describeBuffer,
   },
-  { id: "state", label: "State", renderCell: renderSiteState },
 ];
 
 const NODE_COLUMNS: Column<ClusterNode>[] = [
   { id: "name", label: "Node", renderCell: ({ name }) => name },
+  { id: "state", label: "State", renderCell: renderNodeState },
   {
     id: "role",
     label: "Role",
@@ -76,18 +102,6 @@ const NODE_COLUMNS: Column<ClusterNode>[] = [
     isNumeric: true,
     renderCell: ({ status }) => status && `${(status.disk_usable_bytes / 1e9).toFixed(1)} GB`,
   },
-  {
-    id: "state",
-    label: "State",
-    renderCell: ({ status, error }) =>
-      status
-        ? renderState(
-            status.ready ? "ready" : "not ready",
-            status.ready,
-            status.not_ready_reasons.join("; "),
-          )
-        : renderState("unreachable", false, error),
-  },
 ];
 
 export function OperationsPage(): ReactNode {
@@ -96,11 +110,22 @@ export function OperationsPage(): ReactNode {
     undefined,
     { refetchInterval: REFRESH_INTERVAL_MS },
   );
+  const isStale = useIsStale([cluster], MAX_AGE_MS);
   return (
     <>
+      {cluster.data && (
+        <p
+          role="status"
+          aria-label="Freshness"
+          className={isStale ? "notice completeness warning" : "muted"}
+        >
+          {isStale && <strong>Stale</strong>} Status as of{" "}
+          {new Date(cluster.dataUpdatedAt).toUTCString()}.
+        </p>
+      )}
       <RequestStatus request={cluster} />
       {cluster.data && (
-        <>
+        <div className={isStale ? "stack stale" : "stack"}>
           <section className="panel">
             <h2>Sites</h2>
             <DataTable
@@ -108,13 +133,16 @@ export function OperationsPage(): ReactNode {
               columns={SITE_COLUMNS}
               rows={summarizeSites(cluster.data.nodes, cluster.data.max_outage_ms)}
             />
-            <p className="muted">The buffer of an unreachable site is estimated from its lag.</p>
+            <p className="muted">
+              An unreachable site cannot report its backlog or an extension of its outage. Its
+              buffer is estimated from its lag and max_outage.
+            </p>
           </section>
           <section className="panel">
             <h2>Nodes</h2>
             <DataTable label="Nodes" columns={NODE_COLUMNS} rows={cluster.data.nodes} />
           </section>
-        </>
+        </div>
       )}
     </>
   );

@@ -32,6 +32,8 @@ export interface SiteSummary {
   /** The time until the site refuses writes. */
   bufferMs?: number;
   refusalCode?: string;
+  /** Whether a node of the site answered. Otherwise its backlog and any extension are unknown. */
+  isReachable: boolean;
 }
 
 function findProgress(nodes: ClusterNode[], site: string): SiteSummary["progress"] {
@@ -70,6 +72,7 @@ export function summarizeSites(nodes: ClusterNode[], maxOutageMs: number): SiteS
     return {
       site,
       progress,
+      isReachable: statuses.length > 0,
       bufferMs:
         statuses.length > 0
           ? Math.min(...remainingTimesMs)

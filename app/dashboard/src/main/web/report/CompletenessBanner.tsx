@@ -1,27 +1,73 @@
+import type { UseQueryResult } from "@tanstack/react-query";
 import { DateTime } from "luxon";
 import type { ReactNode } from "react";
-import type { Completeness } from "../api/types";
+import { useIsStale } from "../api/freshness";
+import type { Answer, Completeness } from "../api/types";
+import { getServerTime } from "./calendar";
 import { useReportView } from "./context";
+import { isClosed, REFRESH_INTERVAL_MS } from "./queries";
 
-export function CompletenessBanner({ completeness }: { completeness: Completeness }): ReactNode {
-  const { zone } = useReportView();
+const MAX_AGE_MS = 2.5 * REFRESH_INTERVAL_MS;
+const STATUS_RANKS = { partial: 0, current: 1, complete: 2 };
+const TIME_FORMAT = "d LLL HH:mm:ss";
+
+function compareCompleteness(left: Completeness, right: Completeness): number {
+  return (
+    STATUS_RANKS[left.status] - STATUS_RANKS[right.status] ||
+    (right.data_loss?.length ?? 0) - (left.data_loss?.length ?? 0) ||
+    (left.watermark ?? "").localeCompare(right.watermark ?? "")
+  );
+}
+
+/** Describes the least complete answer of requests, which must be all those whose figures are shown. */
+export function CompletenessBanner({
+  requests,
+}: {
+  requests: UseQueryResult<Answer>[];
+}): ReactNode {
+  const { calendar, range } = useReportView();
+  const answered = requests.filter(({ data }) => data);
+  const open = requests.filter(({ data }) => data && !isClosed(data, range));
+  const isOverdue = useIsStale(open, MAX_AGE_MS);
+  const isStale = useIsStale(answered, Infinity) || isOverdue;
+  const [completeness] = requests
+    .flatMap(({ data }) => data?.completeness ?? [])
+    .sort(compareCompleteness);
+  if (!completeness) return <p className="notice completeness muted">No figures yet.</p>;
+
   const { status, watermark, closed_before, sites, data_loss = [] } = completeness;
   const formatTime = (time: string | null): string =>
-    time ? DateTime.fromISO(time, { zone }).toFormat("d LLL HH:mm:ss") : "never";
+    time ? DateTime.fromISO(time, { zone: calendar.zone }).toFormat(TIME_FORMAT) : "never";
   const describeSites = (selected: typeof sites): string[] =>
     selected.map((site) => `${site.site} (last complete: ${formatTime(site.watermark)})`);
+  const loadTime = getServerTime(
+    calendar,
+    Math.min(...answered.map(({ dataUpdatedAt }) => dataUpdatedAt)),
+  );
+  const hasWarning = isStale || status === "partial" || data_loss.length > 0;
   return (
     <p
       role="status"
       aria-label="Completeness"
       title={describeSites(sites).join("\n")}
-      className={`notice completeness ${status === "partial" || data_loss.length > 0 ? "warning" : "success"}`}
+      className={`notice completeness ${hasWarning ? "warning" : "success"}`}
     >
-      <strong>{status}</strong>{" "}
+      <strong>{isStale ? "stale" : status}</strong>{" "}
+      {isStale && `These figures were last refreshed on ${loadTime.toFormat(TIME_FORMAT)}. `}
       {status === "partial"
-        ? `Events are delayed from ${describeSites(sites.filter((site) => site.delayed)).join(", ")}.`
-        : `${sites.length === 1 ? "The site is" : `All ${sites.length} sites are`} counted through ${formatTime(watermark)}. Late events can still change figures after ${formatTime(closed_before)}.`}
-      {data_loss.map((loss) => ` Data of ${loss.site} was declared lost: ${loss.reason}.`)}
+        ? `Events are delayed from ${describeSites(sites.filter((site) => site.delayed)).join(", ")}. `
+        : `Every site is counted through ${formatTime(watermark)}. `}
+      {open.length === 0
+        ? "These dates are closed: only a backfill or a correction changes them."
+        : `Late events can still change figures after ${formatTime(closed_before)}.`}
+      {data_loss.map((loss) => ` Data of ${loss.site} was declared lost: ${loss.reason}.`)}{" "}
+      <button
+        type="button"
+        className="link"
+        onClick={() => Promise.all(answered.map((request) => request.refetch()))}
+      >
+        Refresh
+      </button>
     </p>
   );
 }

@@ -1,83 +1,156 @@
+import type { UseQueryResult } from "@tanstack/react-query";
 import { type ReactNode, useState } from "react";
+import { Button, Dialog, Heading, Modal } from "react-aria-components";
 import { useApi } from "../api/requests";
 import type { EventPage, Row } from "../api/types";
-import { DataTable } from "../components/DataTable";
+import { type Column, DataTable } from "../components/DataTable";
+import { Pagination } from "../components/Pagination";
 import { RequestStatus } from "../components/RequestStatus";
-import { createSelection, useReportView } from "./context";
+import { navigateTo, useCursors } from "../navigation";
+import { findCurrency } from "./catalog";
+import { createSelection, listCyclicFilters, type ReportView, useReportView } from "./context";
 import { DIMENSIONS, getFieldLabel, METRICS } from "./fields";
 import { formatMoney, formatValue } from "./format";
+import { createRefreshOptions } from "./queries";
 
-const EVENT_FIELDS = [
-  "event_time",
-  "event_id",
-  "type",
+const BODY_FIELDS = [
   "cost_micros",
   "revenue_micros",
-  ...DIMENSIONS,
-  "revision",
+  ...DIMENSIONS.filter((name) => !["advertiser", "type", "currency"].includes(name)),
 ];
 
-/** Pages through raw events. The parent remounts it when the selection changes. */
-export function EventTable(): ReactNode {
-  const view = useReportView();
-  const [cursors, setCursors] = useState<string[]>([]);
-  const cyclicKeys = {
-    hour_of_day: view.state.hour_of_day || null,
-    day_of_week: view.state.day_of_week || null,
-  };
-  const page = useApi<EventPage>("/v1/raw/events", {
+export function useEventPage(view: ReportView, enabled: boolean): UseQueryResult<EventPage> {
+  const body = {
     ...createSelection(view),
-    ...cyclicKeys,
-    cursor: cursors.at(-1),
+    ...Object.fromEntries(listCyclicFilters(view)),
+    cursor: useCursors().at(-1),
+  };
+  return useApi<EventPage>("/v1/raw/events", enabled ? body : undefined, {
+    ...createRefreshOptions<EventPage>(view.range),
+    enabled,
   });
-  const nextCursor = page.data?.next_cursor;
-  const columns = EVENT_FIELDS.map((field) => ({
+}
+
+function createColumn(view: ReportView, field: string): Column<Row> {
+  const isNumeric = METRICS.includes(field);
+  return {
     id: field,
     label: getFieldLabel(field),
-    isNumeric: METRICS.includes(field),
-    renderCell: (event: Row) =>
-      METRICS.includes(field)
-        ? formatMoney(String(event[field]), view.entry.currency, 6)
-        : formatValue(view, field, event[field]),
-  }));
+    isNumeric,
+    renderCell: (event) =>
+      isNumeric ? (
+        formatMoney(String(event[field]), findCurrency(view.entries, event), 6)
+      ) : (
+        <span className="text">{formatValue(view, field, event[field], event)}</span>
+      ),
+  };
+}
+
+function RevisionTable({ event }: { event: Row }): ReactNode {
+  const view = useReportView();
+  const { advertiser, type, event_time, event_id } = event;
+  const timeMs = Date.parse(String(event_time));
+  const history = useApi<{ revisions: { current: Row; superseded: Row[] }[] }>(
+    "/v1/raw/revisions",
+    {
+      advertiser,
+      from: timeMs,
+      to: timeMs + 1,
+      identities: [{ advertiser, type, event_time, event_id }],
+      integers_as_strings: true,
+    },
+  );
+  const bodies = history.data?.revisions.flatMap(({ current, superseded }) => [
+    current,
+    ...superseded,
+  ]);
   return (
-    <section className="panel">
-      <div className="toolbar">
-        <h2 className="grow">
-          Raw events
-          {Object.entries(cyclicKeys).map(
-            ([key, value]) => value && ` · ${getFieldLabel(key)}: ${formatValue(view, key, value)}`,
-          )}
-        </h2>
+    <>
+      <p className="muted">
+        Reports count the first row, unless it is void. Any others are earlier revisions or
+        differing copies.
+      </p>
+      <DataTable
+        label="Revisions"
+        columns={["revision", "void", "reason", "saved_at", ...BODY_FIELDS].map((field) =>
+          createColumn(view, field),
+        )}
+        rows={bodies?.length === 0 ? [event] : bodies}
+      />
+      <RequestStatus request={history} />
+    </>
+  );
+}
+
+/** Pages through raw events. onReplace applies a change that replaces the table. */
+export function EventTable({
+  page,
+  onReplace,
+}: {
+  page: UseQueryResult<EventPage>;
+  onReplace: ReportView["updateState"];
+}): ReactNode {
+  const view = useReportView();
+  const cursors = useCursors();
+  const [openEvent, setOpenEvent] = useState<Row | null>(null);
+  const nextCursor = page.data?.next_cursor;
+  const openPage = (newCursors: string[]): void =>
+    navigateTo(new URLSearchParams(location.search), newCursors);
+  const columns: Column<Row>[] = [
+    createColumn(view, "event_time"),
+    {
+      ...createColumn(view, "event_id"),
+      renderCell: (event) => (
         <button
           type="button"
-          onClick={() => view.updateState({ view: "", hour_of_day: "", day_of_week: "" })}
+          className="link"
+          title="Show revisions"
+          onClick={() => setOpenEvent(event)}
+        >
+          {event.event_id}
+        </button>
+      ),
+    },
+    ...[
+      ...(view.advertisers.length > 1 ? ["advertiser"] : []),
+      "type",
+      ...BODY_FIELDS,
+      "revision",
+    ].map((field) => createColumn(view, field)),
+  ];
+  return (
+    <>
+      <div className="toolbar">
+        <h2 className="grow">Raw events</h2>
+        <button
+          type="button"
+          onClick={() => onReplace({ view: "", hour_of_day: "", day_of_week: "" })}
         >
           Show groups
         </button>
       </div>
+      <DataTable label="Raw events" columns={columns} rows={page.data?.events} />
       <RequestStatus request={page} />
-      {page.data && <DataTable label="Raw events" columns={columns} rows={page.data.events} />}
       <footer className="toolbar">
-        <span className="muted grow">
-          Page {cursors.length + 1}
-          {page.data && `, ${page.data.completeness.status}`}
-        </span>
-        <button
-          type="button"
-          disabled={cursors.length === 0}
-          onClick={() => setCursors(cursors.slice(0, -1))}
-        >
-          Previous
-        </button>
-        <button
-          type="button"
-          disabled={!nextCursor}
-          onClick={() => nextCursor && setCursors([...cursors, nextCursor])}
-        >
-          Next
-        </button>
+        <span className="muted grow">Page {cursors.length + 1}</span>
+        <Pagination
+          onPrevious={cursors.length > 0 ? () => openPage(cursors.slice(0, -1)) : undefined}
+          onNext={nextCursor ? () => openPage([...cursors, nextCursor]) : undefined}
+        />
       </footer>
-    </section>
+      {openEvent && (
+        <Modal isOpen isDismissable onOpenChange={() => setOpenEvent(null)}>
+          <Dialog className="panel">
+            <div className="toolbar">
+              <Heading slot="title" className="grow">
+                Revisions of {openEvent.event_id}
+              </Heading>
+              <Button slot="close">Close</Button>
+            </div>
+            <RevisionTable event={openEvent} />
+          </Dialog>
+        </Modal>
+      )}
+    </>
   );
 }

@@ -1,106 +1,106 @@
-import { type ReactNode, useRef, useState } from "react";
-import { ApiError, fetchJson, getRetryDelayMs, isRetryable, sendRequest } from "../api/requests";
-import type { ReportJob } from "../api/types";
+import { createContext, type ReactNode, useContext, useEffect, useState } from "react";
+import { Button, Menu, MenuItem, MenuTrigger, Popover } from "react-aria-components";
+import { runReportJob } from "../api/jobs";
+import { fetchContent } from "../api/requests";
+import { saveFile } from "../download";
+import { useReportView } from "./context";
+import { createReportRequest } from "./queries";
 
-const POLL_INTERVAL_MS = 500;
-const FORMAT_LABELS = { csv: "CSV", ndjson: "NDJSON", parquet: "Parquet" };
-// Spreadsheets read a CSV file as UTF-8 only if it starts with this character.
-const BYTE_ORDER_MARK = "\ufeff";
+const FORMAT_LABELS = {
+  xlsx: "Spreadsheet (XLSX)",
+  csv: "CSV, for programs",
+  ndjson: "NDJSON",
+  parquet: "Parquet",
+};
 
-async function waitFor(delayMs: number, signal: AbortSignal): Promise<void> {
-  await new Promise((resolve) => setTimeout(resolve, delayMs));
-  signal.throwIfAborted();
+interface ExportRequest {
+  body: object;
+  format: string;
+  /** The start of the file name. The answer's completeness follows it. */
+  baseName: string;
 }
 
-/** Saves the rows under a name that states their completeness. */
-async function saveDownload(response: Response, format: string): Promise<void> {
-  const link = document.createElement("a");
-  link.href = URL.createObjectURL(
-    new Blob([format === "csv" ? BYTE_ORDER_MARK : "", await response.blob()]),
-  );
-  link.download = `report-${response.headers.get("Adrollup-Status")}.${format}`;
-  link.click();
-  URL.revokeObjectURL(link.href);
-}
+const ExportContext = createContext<(request: ExportRequest) => void>(() => undefined);
 
-/** Runs body as an asynchronous report, which has no limit on its duration or row count in practice. */
-async function exportReport(
-  body: object,
-  format: string,
-  signal: AbortSignal,
-  showProgress: (text: string) => void,
-): Promise<void> {
-  let path: string | undefined;
-  try {
-    for (;;) {
-      try {
-        const job: ReportJob = await fetchJson(path ?? "/v1/reports", path ? { signal } : { body });
-        path = `/v1/reports/${job.id}`;
-        if (job.state === "succeeded")
-          return await saveDownload(
-            await sendRequest(`${path}/download?format=${format}`, { signal }),
-            format,
-          );
-        if (job.state === "failed" || job.state === "cancelled")
-          throw new Error(job.error?.detail ?? "The export was cancelled.");
-        showProgress(`Exporting: ${Math.round(job.progress * 100)}%`);
-        await waitFor(POLL_INTERVAL_MS, signal);
-      } catch (error) {
-        if (
-          !isRetryable(error) &&
-          !(error instanceof ApiError && error.code === "report_not_ready")
-        )
-          throw error;
-        showProgress("The service is busy. The export will be retried.");
-        await waitFor(getRetryDelayMs(error), signal);
-      }
-    }
-  } finally {
-    // A report that cannot be deleted now expires by itself.
-    if (path) await sendRequest(path, { method: "DELETE" }).catch(() => undefined);
-  }
-}
-
-export function ExportControl({ request }: { request: object }): ReactNode {
-  const [progress, setProgress] = useState("");
+/** Runs one export while it is mounted, and shows its progress or failure. */
+function RunningExport({ request }: { request: ExportRequest }): ReactNode {
+  const [progress, setProgress] = useState("0%");
   const [failure, setFailure] = useState("");
-  const controller = useRef<AbortController>(null);
-  const startExport = (format: string): void => {
-    controller.current = new AbortController();
-    const { signal } = controller.current;
-    setFailure("");
-    setProgress("Exporting");
-    exportReport({ ...request, integers_as_strings: false }, format, signal, setProgress)
-      .catch((error: Error) => setFailure(signal.aborted ? "" : error.message))
-      .finally(() => setProgress(""));
-  };
-  if (progress) {
-    return (
-      <span role="status">
-        {progress}{" "}
-        <button type="button" onClick={() => controller.current?.abort()}>
-          Cancel
-        </button>
-      </span>
+  const [isFinished, setFinished] = useState(false);
+  useEffect(() => {
+    if (isFinished) return;
+    const { body, format, baseName } = request;
+    const controller = new AbortController();
+    const { signal } = controller;
+    runReportJob(body, signal, setProgress, (path) =>
+      fetchContent(`${path}/download?format=${format}`, { signal }),
+    ).then(
+      ({ content, headers }) => {
+        saveFile(content, `${baseName}_${headers.get("Adrollup-Status")}.${format}`);
+        setFinished(true);
+      },
+      (error: Error) => setFailure(error.message),
     );
-  }
+    return () => controller.abort();
+  }, [request, isFinished]);
+  if (isFinished) return null;
   return (
-    <>
-      <select aria-label="Export" value="" onChange={(event) => startExport(event.target.value)}>
-        <option value="" disabled>
-          Export all rows
-        </option>
-        {Object.entries(FORMAT_LABELS).map(([format, label]) => (
-          <option key={format} value={format}>
-            {label}
-          </option>
+    <p className={failure ? "panel error" : "panel"} role={failure ? "alert" : "status"}>
+      {failure ? `The export failed: ${failure}` : `Exporting: ${progress}`}{" "}
+      <button type="button" onClick={() => setFinished(true)}>
+        {failure ? "Dismiss" : "Cancel export"}
+      </button>
+    </p>
+  );
+}
+
+/** Keeps exports running and visible while the user opens other views. */
+export function ExportProvider({ children }: { children: ReactNode }): ReactNode {
+  const [requests, setRequests] = useState<(ExportRequest & { id: number })[]>([]);
+  return (
+    <ExportContext
+      value={(request) => setRequests([...requests, { ...request, id: requests.length }])}
+    >
+      {children}
+      <div className="exports stack">
+        {requests.map((request) => (
+          <RunningExport key={request.id} request={request} />
         ))}
-      </select>
-      {failure && (
-        <span className="notice error" role="alert">
-          {failure}
-        </span>
-      )}
-    </>
+      </div>
+    </ExportContext>
+  );
+}
+
+export function ExportMenu({ fields }: { fields: object }): ReactNode {
+  const view = useReportView();
+  const startExport = useContext(ExportContext);
+  const { advertisers, entries, range } = view;
+  const subject =
+    advertisers.length > 1
+      ? `${advertisers.length}-advertisers`
+      : (entries[0]?.name?.slice(0, 60) ?? advertisers[0]);
+  const exportRows = (format: string): void =>
+    startExport({
+      body: createReportRequest(view, {
+        ...fields,
+        names: entries.length > 0,
+        integers_as_strings: false,
+      }),
+      format,
+      baseName: `${subject}_${range.from.toISODate()}_${range.to.minus(1).toISODate()}`,
+    });
+  return (
+    <MenuTrigger>
+      <Button className="dropdown">Export all rows</Button>
+      <Popover>
+        <Menu onAction={(format) => exportRows(String(format))}>
+          {Object.entries(FORMAT_LABELS).map(([format, label]) => (
+            <MenuItem key={format} id={format}>
+              {label}
+            </MenuItem>
+          ))}
+        </Menu>
+      </Popover>
+    </MenuTrigger>
   );
 }

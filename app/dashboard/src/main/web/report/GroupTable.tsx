@@ -1,31 +1,36 @@
-import { type ReactNode, useState } from "react";
+import type { ReactNode } from "react";
 import Select from "react-select";
-import { useApi } from "../api/requests";
-import type { Report, Row } from "../api/types";
+import { fetchJson, useApi } from "../api/requests";
+import type { Row } from "../api/types";
 import { type Column, DataTable } from "../components/DataTable";
-import { RequestStatus } from "../components/RequestStatus";
-import { createSelection, REFRESH_OPTIONS, type ReportView, useReportView } from "./context";
+import { Pagination } from "../components/Pagination";
+import { OptionSelect, SEARCH_SELECT_PROPERTIES } from "../components/selects";
+import { createSelection, type ReportView, useReportView } from "./context";
 import { drillIntoRow } from "./drill";
-import { ExportControl } from "./ExportControl";
-import { DIMENSIONS, GROUP_KEYS, getFieldLabel, METRICS, removeConflictingKeys } from "./fields";
+import { ExportMenu } from "./ExportControl";
+import { GROUP_KEYS, getFieldLabel, METRICS, removeConflictingKeys } from "./fields";
 import { formatChange, formatValue } from "./format";
-import type { ReportState } from "./state";
+import { type GroupLayout, PAGE_SIZES, selectPage } from "./groups";
+import { createReportRequest, MAX_PAGE_ROW_COUNT, type ReportQuery } from "./queries";
+import { ReportStatus } from "./ReportStatus";
 
-const ROW_LIMITS = [25, 100, 1000];
+const WEEKDAYS = ["monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday"];
 
-function getSortKey({ sort, groupBy, metrics }: ReportState): { id: string; desc: boolean } {
-  const id = sort.replace(/^-/, "");
-  if ([...groupBy, ...metrics].includes(id)) return { id, desc: id !== sort };
-  const [firstKey] = groupBy;
-  return firstKey && !DIMENSIONS.includes(firstKey)
-    ? { id: firstKey, desc: false }
-    : { id: metrics[0] ?? "impressions", desc: true };
+interface Properties {
+  layout: GroupLayout;
+  query: ReportQuery;
+  /** Applies a change that replaces the table. */
+  onReplace: ReportView["updateState"];
 }
 
-function createColumn(view: ReportView, field: string): Column<Row> {
+function createColumn(
+  view: ReportView,
+  field: string,
+  onReplace: Properties["onReplace"],
+): Column<Row> {
   const isNumeric = METRICS.includes(field);
   const renderCell = (row: Row): ReactNode => {
-    const text = formatValue(view, field, row[field]);
+    const text = formatValue(view, field, row[field], row);
     const title = `${field}: ${row[field]}`;
     if (!isNumeric) {
       return (
@@ -33,7 +38,7 @@ function createColumn(view: ReportView, field: string): Column<Row> {
           type="button"
           className="link"
           title={title}
-          onClick={() => view.updateState(drillIntoRow(view, row))}
+          onClick={() => onReplace(drillIntoRow(view, row))}
         >
           {text}
         </button>
@@ -43,7 +48,10 @@ function createColumn(view: ReportView, field: string): Column<Row> {
       <span title={title}>
         {text}
         {row.previous && (
-          <small className="change">{formatChange(row[field], row.previous[field])}</small>
+          <small className="change">
+            {formatChange(row[field], row.previous[field])} from{" "}
+            {formatValue(view, field, row.previous[field], row)}
+          </small>
         )}
       </span>
     );
@@ -67,9 +75,9 @@ function FieldSelect({
     <div className="field grow">
       {label}
       <Select
+        {...SEARCH_SELECT_PROPERTIES}
         aria-label={label}
         isMulti
-        isClearable={false}
         options={fields.map(toOption)}
         value={selected.map(toOption)}
         onChange={(options) => onChange(options.map((option) => option.value))}
@@ -78,24 +86,40 @@ function FieldSelect({
   );
 }
 
-export function GroupTable(): ReactNode {
+/** Counts all rows on request, because that makes the server merge every group. */
+function RowCountButton({ fields }: { fields: object }): ReactNode {
+  const view = useReportView();
+  const countFields = { ...fields, limit: 1, row_count: true };
+  const count = useApi<{ row_count: string | number }>(
+    "/v1/query",
+    { ...createSelection(view), ...countFields, compare: view.state.compare },
+    {
+      enabled: false,
+      queryFn: ({ signal }) =>
+        fetchJson("/v1/query", { body: createReportRequest(view, countFields), signal }),
+    },
+  );
+  const result = count.data
+    ? `Counted ${Number(count.data.row_count).toLocaleString()} rows`
+    : "Count all rows";
+  return (
+    <button type="button" className="link" onClick={() => count.refetch()}>
+      {count.isFetching ? "Counting…" : (count.error?.message ?? result)}
+    </button>
+  );
+}
+
+export function GroupTable({ layout, query, onReplace }: Properties): ReactNode {
   const view = useReportView();
   const { state, updateState } = view;
-  const [limit, setLimit] = useState(ROW_LIMITS[0]);
-  const sortKey = getSortKey(state);
-  const request = {
-    ...createSelection(view),
-    group_by: state.groupBy,
-    metrics: state.metrics,
-    order_by: [{ field: sortKey.id, direction: sortKey.desc ? "desc" : "asc" }],
-  };
-  const report = useApi<Report>(
-    "/v1/query",
-    { ...request, limit, compare: state.compare || null },
-    REFRESH_OPTIONS,
-  );
+  const { offset, limit } = layout;
+  const report = query.request.data;
+  const isUnsortable = layout.sortsByName && report?.truncated;
+  const page = report && !isUnsortable ? selectPage(view, layout, report) : undefined;
+  const openPage = (newOffset: number): void =>
+    updateState({ offset: newOffset > 0 ? String(newOffset) : "" });
   return (
-    <section className="panel">
+    <>
       <div className="toolbar">
         <FieldSelect
           label="Group by"
@@ -103,46 +127,65 @@ export function GroupTable(): ReactNode {
           selected={state.groupBy}
           onChange={(keys) => updateState({ groupBy: removeConflictingKeys(keys) })}
         />
+        {state.groupBy.includes("week") && (
+          <OptionSelect
+            label="Week starts on"
+            options={WEEKDAYS.map((day) => [day, getFieldLabel(day)])}
+            value={state.week_start || "monday"}
+            onChange={(day) => updateState({ week_start: day })}
+          />
+        )}
         <FieldSelect
           label="Metrics"
           fields={METRICS}
           selected={state.metrics}
-          onChange={(metrics) => updateState({ metrics })}
+          onChange={(metrics) => metrics.length > 0 && updateState({ metrics })}
         />
-        <button type="button" onClick={() => updateState({ view: "events" })}>
+        <button type="button" onClick={() => onReplace({ view: "events" })}>
           Raw events
         </button>
-        <ExportControl request={request} />
+        <ExportMenu fields={layout.fields} />
       </div>
-      <RequestStatus request={report} />
-      {report.data && (
-        <>
-          <DataTable
-            label="Report"
-            rows={report.data.rows}
-            sorting={[sortKey]}
-            columns={[...state.groupBy, ...state.metrics].map((field) => createColumn(view, field))}
-            onSort={([key]) => updateState({ sort: key ? `${key.desc ? "-" : ""}${key.id}` : "" })}
-          />
-          <footer className="toolbar">
-            <span className="muted grow">
-              {report.data.truncated ? "The first" : "All"} {report.data.rows.length} rows,{" "}
-              {report.data.completeness.status}, in {report.data.stats.elapsed_ms} ms
-            </span>
-            <select
-              aria-label="Row limit"
-              value={limit}
-              onChange={(event) => setLimit(Number(event.target.value))}
-            >
-              {ROW_LIMITS.map((count) => (
-                <option key={count} value={count}>
-                  Show {count}
-                </option>
-              ))}
-            </select>
-          </footer>
-        </>
+      <DataTable
+        label="Report"
+        rows={page?.rows}
+        sortKey={layout.sortKey}
+        columns={[...layout.keys, ...state.metrics].map((field) =>
+          createColumn(view, field, onReplace),
+        )}
+        onSort={({ id, isDescending }) => updateState({ sort: isDescending ? `-${id}` : id })}
+      />
+      <ReportStatus query={query} />
+      {isUnsortable && (
+        <p className="notice warning" role="alert">
+          At most {MAX_PAGE_ROW_COUNT.toLocaleString()} rows can be sorted by name. Add a filter, or
+          sort by another column.
+        </p>
       )}
-    </section>
+      <footer className="toolbar">
+        <span className="muted grow">
+          {page && page.rows.length > 0 && (
+            <>
+              Rows {(offset + 1).toLocaleString()}–{(offset + page.rows.length).toLocaleString()}{" "}
+              {page.rowCount ? (
+                `of ${page.rowCount.toLocaleString()}`
+              ) : (
+                <RowCountButton fields={layout.fields} />
+              )}
+            </>
+          )}
+        </span>
+        <OptionSelect
+          label="Rows per page"
+          options={PAGE_SIZES.map((size) => [String(size), size.toLocaleString()])}
+          value={String(limit)}
+          onChange={(size) => updateState({ limit: size })}
+        />
+        <Pagination
+          onPrevious={offset > 0 ? () => openPage(offset - limit) : undefined}
+          onNext={page?.hasNext ? () => openPage(offset + limit) : undefined}
+        />
+      </footer>
+    </>
   );
 }

@@ -1,93 +1,50 @@
-import { DateTime } from "luxon";
 import type { ReactNode } from "react";
+import Select from "react-select";
+import { useApi } from "../api/requests";
+import { OptionSelect, SEARCH_SELECT_PROPERTIES } from "../components/selects";
 import { useReportView } from "./context";
-import { DEFAULT_PRESET, getNextBucket, PRESETS, serializeRange } from "./ranges";
+import { DateRangeForm } from "./DateRangeForm";
+import { DEFAULT_PRESET, PRESETS } from "./ranges";
 
-const TIME_ZONES = ["UTC", ...Intl.supportedValuesOf("timeZone")];
-const MIN_YEAR = 2000;
-
-function DateInput({
-  label,
-  date,
+export function ZoneSelect({
+  zoneName,
   onChange,
 }: {
-  label: string;
-  date: DateTime;
-  onChange: (day: DateTime) => void;
+  zoneName: string;
+  onChange: (name: string) => void;
 }): ReactNode {
-  // The input is uncontrolled while it has focus, so that a partly typed year is not reverted.
-  const showDate = (input: HTMLInputElement | null): void => {
-    if (input && document.activeElement !== input) input.value = date.toISODate() ?? "";
-  };
+  const zones = useApi<{ time_zones: string[] }>("/v1/time_zones", undefined, {
+    staleTime: Infinity,
+  });
+  const toOption = (value: string) => ({ value, label: value.replaceAll("_", " ") });
   return (
-    <label>
-      {label}
-      <input
-        type="date"
-        ref={showDate}
-        onBlur={(event) => showDate(event.target)}
-        onChange={(event) => {
-          const day = DateTime.fromISO(event.target.value, { zone: date.zone });
-          if (day.year >= MIN_YEAR) onChange(day);
-        }}
+    <div className="field zone">
+      Time zone
+      <Select
+        {...SEARCH_SELECT_PROPERTIES}
+        aria-label="Time zone"
+        isLoading={zones.isPending}
+        options={zones.data?.time_zones.map(toOption)}
+        value={toOption(zoneName)}
+        onChange={(option) => option && onChange(option.value)}
       />
-    </label>
+    </div>
   );
 }
 
 export function RangeControls(): ReactNode {
-  const { state, range, zone, updateState } = useReportView();
-  const preset = state.range || DEFAULT_PRESET;
-  const isCustom = !PRESETS.has(preset);
-  const setRange = (from: DateTime, to: DateTime, changedDay: DateTime): void =>
-    updateState({
-      range: serializeRange(
-        from < to ? { from, to } : { from: changedDay, to: getNextBucket(changedDay, "day") },
-      ),
-    });
-  const setZone = (newZone: string): void => {
-    const moveTime = (time: DateTime): DateTime => time.setZone(newZone, { keepLocalTime: true });
-    updateState({
-      zone: newZone,
-      range: isCustom
-        ? serializeRange({ from: moveTime(range.from), to: moveTime(range.to) })
-        : state.range,
-    });
-  };
+  const { state, updateState } = useReportView();
+  const selected = state.range || DEFAULT_PRESET;
+  const options = [...PRESETS].map(([name, { label }]): [string, string] => [name, label]);
   return (
     <>
-      <label>
-        Dates
-        <select
-          value={isCustom ? "custom" : preset}
-          onChange={(event) => updateState({ range: event.target.value })}
-        >
-          {[...PRESETS].map(([name, { label }]) => (
-            <option key={name} value={name}>
-              {label}
-            </option>
-          ))}
-          <option value="custom" disabled>
-            {isCustom && range.from.hasSame(range.to, "day")
-              ? `${range.from.toFormat("HH:mm")} to ${range.to.toFormat("HH:mm")}`
-              : "Custom"}
-          </option>
-        </select>
-      </label>
-      <DateInput label="From" date={range.from} onChange={(day) => setRange(day, range.to, day)} />
-      <DateInput
-        label="Through"
-        date={range.to.minus(1)}
-        onChange={(day) => setRange(range.from, getNextBucket(day, "day"), day)}
+      <OptionSelect
+        label="Period"
+        options={PRESETS.has(selected) ? options : [...options, [selected, "Custom"]]}
+        value={selected}
+        onChange={(range) => updateState({ range })}
       />
-      <label>
-        Time zone
-        <select value={zone} onChange={(event) => setZone(event.target.value)}>
-          {[...new Set([zone, ...TIME_ZONES])].map((name) => (
-            <option key={name}>{name}</option>
-          ))}
-        </select>
-      </label>
+      <DateRangeForm />
       <label className="checkbox">
         <input
           type="checkbox"

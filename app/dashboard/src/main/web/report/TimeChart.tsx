@@ -1,30 +1,48 @@
 import { BarChart, LineChart } from "echarts/charts";
-import { GridComponent, MarkAreaComponent, TooltipComponent } from "echarts/components";
+import {
+  GridComponent,
+  LegendComponent,
+  MarkAreaComponent,
+  TooltipComponent,
+} from "echarts/components";
 import { type ECharts, type EChartsCoreOption, init, use as registerModules } from "echarts/core";
 import { SVGRenderer } from "echarts/renderers";
 import { DateTime } from "luxon";
-import { type ReactNode, useEffect, useRef } from "react";
+import { type ReactNode, useEffect, useRef, useState, useSyncExternalStore } from "react";
 import type { Report, Row, Value } from "../api/types";
+import { findCurrency } from "./catalog";
 import { type ReportView, useReportView } from "./context";
 import { narrowRange } from "./drill";
-import { getFieldLabel, type TimeGrain } from "./fields";
-import { formatValue } from "./format";
-import { getNextBucket, listBuckets, serializeRange } from "./ranges";
+import { getFieldLabel } from "./fields";
+import { formatMoney, formatValue } from "./format";
+import { type ChartGrain, getNextBucket, listBuckets, serializeRange } from "./ranges";
 
 registerModules([
   BarChart,
   LineChart,
   GridComponent,
+  LegendComponent,
   MarkAreaComponent,
   TooltipComponent,
   SVGRenderer,
 ]);
 
-const AXIS_FORMATS = { hour: "d LLL HH:mm", day: "d LLL", week: "d LLL", month: "LLL yyyy" };
+const AXIS_FORMATS = { hour: "d LLL HH:mm", day: "d LLL", month: "LLL yyyy" };
+const ARROW_STEPS: Record<string, number> = { ArrowLeft: -1, ArrowRight: 1 };
+const DARK_SCHEME = matchMedia("(prefers-color-scheme: dark)");
+
+function subscribeToColorScheme(listener: () => void): () => void {
+  DARK_SCHEME.addEventListener("change", listener);
+  return () => DARK_SCHEME.removeEventListener("change", listener);
+}
+
+function getColor(name: string): string {
+  return getComputedStyle(document.documentElement).getPropertyValue(`--${name}`).trim();
+}
 
 interface Properties {
   report: Report;
-  grain: TimeGrain;
+  grain: ChartGrain;
   metric: string;
 }
 
@@ -34,12 +52,16 @@ interface Bucket {
 }
 
 /** Returns the report's rows in time order, with the buckets that have no events between them. */
-function fillBuckets({ range, zone }: ReportView, report: Report, grain: TimeGrain): Bucket[] {
+function fillBuckets({ range }: ReportView, report: Report, grain: ChartGrain): Bucket[] {
   const buckets: Bucket[] = [
     ...listBuckets(range, grain).map((start) => ({ start })),
-    ...report.rows.map((row) => ({ start: DateTime.fromISO(String(row[grain]), { zone }), row })),
+    ...report.rows.map((row) => ({
+      start: DateTime.fromISO(String(row[grain]), { setZone: true }),
+      row,
+    })),
   ];
-  return [...new Map(buckets.map((bucket) => [+bucket.start, bucket])).values()].sort(
+  const getKey = ({ start }: Bucket) => (grain === "hour" ? +start : start.toISODate());
+  return [...new Map(buckets.map((bucket) => [getKey(bucket), bucket])).values()].sort(
     (left, right) => +left.start - +right.start,
   );
 }
@@ -60,7 +82,7 @@ function createChartOptions(
   const markArea = {
     silent: true,
     itemStyle: { color: "rgba(217, 119, 6, 0.16)" },
-    label: { color: "#92400e" },
+    label: { color: getColor("warning") },
     data:
       firstIncompleteIndex < 0
         ? []
@@ -69,7 +91,7 @@ function createChartOptions(
   const current = {
     type: "bar",
     name: getFieldLabel(metric),
-    color: "#2f63d8",
+    color: getColor("accent"),
     barMaxWidth: 64,
     markArea,
     data: buckets.map(({ row }) => toNumber(row?.[metric])),
@@ -77,29 +99,57 @@ function createChartOptions(
   const previous = {
     type: "line",
     name: "Previous period",
-    color: "#1c2433",
+    color: getColor("text"),
     lineStyle: { type: "dashed", width: 1.5 },
     data: buckets.map(({ row }) => toNumber(row?.previous?.[metric])),
   };
+  const formatTick = (value: number): string =>
+    metric.endsWith("_micros")
+      ? formatMoney(value, findCurrency(view.entries), 6)
+      : formatMetric(value);
+  const color = getColor("muted");
   return {
     animation: false,
-    grid: { left: 8, right: 24, top: 28, bottom: 28 },
+    legend: { show: Boolean(report.comparison), top: 0, selectedMode: false, textStyle: { color } },
+    grid: { left: 8, right: 32, top: 44, bottom: 28 },
     tooltip: { trigger: "axis", renderMode: "richText", valueFormatter: formatMetric },
     xAxis: {
       type: "category",
       data: buckets.map(({ start }) => start.toFormat(AXIS_FORMATS[grain])),
       axisTick: { interval: 0 },
+      axisLabel: { color },
     },
-    yAxis: { type: "value", axisLabel: { formatter: formatMetric } },
-    series: view.state.compare ? [current, previous] : [current],
+    yAxis: {
+      type: "value",
+      axisLabel: { formatter: formatTick, color },
+      splitLine: { lineStyle: { color: getColor("border") } },
+    },
+    series: report.comparison ? [current, previous] : [current],
   };
 }
 
-/** Charts one metric, shaded past the watermark. A click narrows the range to a bucket. */
+/** Charts one metric, shaded past the watermark. A click or Enter narrows the range to a bucket. */
 export function TimeChart(properties: Properties): ReactNode {
   const view = useReportView();
   const container = useRef<HTMLDivElement>(null);
   const chart = useRef<ECharts>(null);
+  useSyncExternalStore(subscribeToColorScheme, () => DARK_SCHEME.matches);
+  const { report, grain, metric } = properties;
+  const buckets = fillBuckets(view, report, grain);
+  const [requestedIndex, setRequestedIndex] = useState(0);
+  const focusedIndex = Math.min(requestedIndex, buckets.length - 1);
+  const focused = buckets[focusedIndex];
+  const openBucket = (index: number): void => {
+    const start = buckets[index]?.start.setZone(view.calendar.zone);
+    if (start) view.updateState({ range: serializeRange(narrowRange(view.range, start, grain)) });
+  };
+  const handleKey = (key: string): void => {
+    if (key === "Enter") openBucket(focusedIndex);
+    const dataIndex = focusedIndex + (ARROW_STEPS[key] ?? 0);
+    if (dataIndex === focusedIndex || !buckets[dataIndex]) return;
+    setRequestedIndex(dataIndex);
+    chart.current?.dispatchAction({ type: "showTip", seriesIndex: 0, dataIndex });
+  };
 
   useEffect(() => {
     const instance = init(container.current, null, { renderer: "svg" });
@@ -113,23 +163,21 @@ export function TimeChart(properties: Properties): ReactNode {
   }, []);
 
   useEffect(() => {
-    const buckets = fillBuckets(view, properties.report, properties.grain);
     chart.current?.setOption(createChartOptions(view, properties, buckets), { notMerge: true });
-    chart.current?.off("click").on("click", ({ dataIndex }) => {
-      const start = buckets[dataIndex]?.start;
-      if (start)
-        view.updateState({
-          range: serializeRange(narrowRange(view.range, start, properties.grain)),
-        });
-    });
-  }, [view, properties]);
+    chart.current?.off("click").on("click", ({ dataIndex }) => openBucket(dataIndex));
+  });
 
   return (
     <div
       ref={container}
       className="chart"
-      role="img"
-      aria-label={`${getFieldLabel(properties.metric)} by ${properties.grain}`}
+      role="slider"
+      tabIndex={0}
+      aria-label={`${getFieldLabel(metric)} by ${grain}`}
+      aria-valuemax={buckets.length - 1}
+      aria-valuenow={focusedIndex}
+      aria-valuetext={`${focused?.start.toFormat(AXIS_FORMATS[grain])}: ${formatValue(view, metric, focused?.row?.[metric])}`}
+      onKeyDown={({ key }) => handleKey(key)}
     />
   );
 }

@@ -6,16 +6,18 @@ import { formatChange, formatValue } from "./format";
 
 /** One card for each metric. A click charts that metric. */
 export function Totals({
+  metrics,
   totals,
   chartMetric,
 }: {
+  metrics: string[];
   totals: Row | undefined;
   chartMetric: string;
 }): ReactNode {
   const view = useReportView();
   return (
     <div className="totals">
-      {view.state.metrics.map((metric) => (
+      {metrics.map((metric) => (
         <button
           key={metric}
           type="button"

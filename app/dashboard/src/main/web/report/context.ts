@@ -1,16 +1,19 @@
 import { createContext, useContext } from "react";
 import type { CatalogEntry } from "../api/types";
-import type { TimeRange } from "./ranges";
+import type { Calendar } from "./calendar";
+import { CYCLIC_KEYS } from "./fields";
+import { serializeBounds, type TimeRange } from "./ranges";
 import type { ReportState } from "./state";
 
-export const REFRESH_OPTIONS = { refetchInterval: 10_000 };
-
-/** The URL's state, with its defaults resolved for one advertiser. */
+/** The URL's state, with its defaults resolved. */
 export interface ReportView {
   state: ReportState;
-  entry: CatalogEntry;
-  zone: string;
+  advertisers: string[];
+  /** The catalog entries of those advertisers that could be loaded. */
+  entries: CatalogEntry[];
+  calendar: Calendar;
   range: TimeRange;
+  /** Applies changes as one step of the history, and returns the table to its first page. */
   updateState: (changes: Partial<ReportState>) => void;
 }
 
@@ -23,13 +26,20 @@ export function useReportView(): ReportView {
 }
 
 /** Returns the request fields that select the report's events. */
-export function createSelection({ state, entry, zone, range }: ReportView): object {
+export function createSelection({ state, advertisers, calendar, range }: ReportView): object {
   return {
-    advertiser: entry.id,
-    from: range.from.toUTC().toISO(),
-    to: range.to.toUTC().toISO(),
-    time_zone: zone,
+    advertiser: advertisers,
+    ...serializeBounds(range),
+    time_zone: calendar.zone.name,
     filters: state.filters,
     integers_as_strings: true,
   };
+}
+
+/** Returns the cyclic keys and values that a drill-down has restricted the raw events to. */
+export function listCyclicFilters({ state }: ReportView): [string, string][] {
+  return CYCLIC_KEYS.filter((key) => state.view === "events" && state[key]).map((key) => [
+    key,
+    state[key],
+  ]);
 }

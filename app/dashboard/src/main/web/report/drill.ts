@@ -14,18 +14,16 @@ export function narrowRange(range: TimeRange, start: DateTime, grain: TimeGrain)
 }
 
 /** Selects the events of row, grouped by the next of campaign, creative, hour and raw events. */
-export function drillIntoRow(
-  { state, range, zone }: ReportView,
-  row: Fields,
-): Partial<ReportState> {
-  const dimensions = state.groupBy.filter((key) => DIMENSIONS.includes(key));
+export function drillIntoRow({ state, range }: ReportView, row: Fields): Partial<ReportState> {
+  const dimensions = DIMENSIONS.filter((key) => key in row);
   const filters = [
     ...state.filters.filter((filter) => !dimensions.includes(filter.dimension)),
     ...dimensions.map((dimension) => ({ dimension, op: "in", values: [String(row[dimension])] })),
   ];
   const grain = state.groupBy.find(isTimeGrain);
   const bucketRange =
-    grain && narrowRange(range, DateTime.fromISO(String(row[grain]), { zone }), grain);
+    grain &&
+    narrowRange(range, DateTime.fromISO(String(row[grain]), { zone: range.from.zone }), grain);
   const changes = {
     filters,
     range: bucketRange ? serializeRange(bucketRange) : state.range,

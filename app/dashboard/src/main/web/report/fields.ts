@@ -1,11 +1,10 @@
-export const TIME_GRAINS = ["hour", "day", "week", "month"] as const;
+export const TIME_GRAINS = ["hour", "day", "week", "month", "quarter"] as const;
 export type TimeGrain = (typeof TIME_GRAINS)[number];
 
-export const CYCLIC_KEYS = ["hour_of_day", "day_of_week"];
+export const CYCLIC_KEYS = ["hour_of_day", "day_of_week"] as const;
+export const ID_DIMENSIONS = ["advertiser", "campaign", "ad_group", "creative"];
 export const DIMENSIONS = [
-  "campaign",
-  "ad_group",
-  "creative",
+  ...ID_DIMENSIONS,
   "publisher",
   "placement",
   "country",
@@ -14,12 +13,15 @@ export const DIMENSIONS = [
   "os",
   "browser",
   "ad_format",
+  "type",
+  "currency",
 ];
 export const GROUP_KEYS = [...DIMENSIONS, ...TIME_GRAINS, ...CYCLIC_KEYS];
 export const METRICS = [
   "impressions",
   "clicks",
   "conversions",
+  "events",
   "cost_micros",
   "revenue_micros",
   "ctr",
@@ -43,13 +45,11 @@ export function getFieldLabel(field: string): string {
     : words.charAt(0).toUpperCase() + words.slice(1);
 }
 
-/** Drops the time keys that cannot be combined with the last key. */
+export function isMonetary(metric: string): boolean {
+  return metric.endsWith("_micros") || metric === "roas";
+}
+
+/** Keeps only the last time grain, because a report can have one. */
 export function removeConflictingKeys(keys: string[]): string[] {
-  const addedKey = keys.at(-1) ?? "";
-  return keys.filter(
-    (key) =>
-      key === addedKey ||
-      [key, addedKey].some((name) => DIMENSIONS.includes(name)) ||
-      !(isTimeGrain(key) || isTimeGrain(addedKey)),
-  );
+  return keys.filter((key) => !isTimeGrain(key) || key === keys.findLast(isTimeGrain));
 }

@@ -1,29 +1,18 @@
 import { DateTime, Info } from "luxon";
-import type { CatalogEntry, Value } from "../api/types";
+import type { Fields, Value } from "../api/types";
+import { findCurrency, findName } from "./catalog";
 import type { ReportView } from "./context";
 import { METRICS } from "./fields";
 
 const TIME_FORMATS: Record<string, string> = {
-  event_time: "yyyy-LL-dd HH:mm:ss.SSS ZZ",
   hour: "ccc d LLL yyyy, HH:mm ZZ",
   day: "ccc d LLL yyyy",
   week: "'Week of' d LLL yyyy",
   month: "LLLL yyyy",
+  quarter: "'Q'q yyyy",
 };
 
 const numberFormats = new Map<string, Intl.NumberFormat>();
-
-/** Returns the names of a dimension's ids, or undefined if its values are text. */
-export function getNamesById(
-  entry: CatalogEntry,
-  dimension: string,
-): Record<string, string> | undefined {
-  return new Map([
-    ["campaign", entry.campaigns],
-    ["ad_group", entry.ad_groups],
-    ["creative", entry.creatives],
-  ]).get(dimension);
-}
 
 /** Intl formats a decimal string exactly, without converting it to a double. */
 function formatNumber(value: string | number, options: Intl.NumberFormatOptions): string {
@@ -33,27 +22,28 @@ function formatNumber(value: string | number, options: Intl.NumberFormatOptions)
   return format.format(value as Intl.StringNumericLiteral);
 }
 
+/** Uses the currency's own number of decimals, and more only up to maximumFractionDigits. */
 export function formatMoney(
   micros: string | number,
   currency: string | undefined,
-  maximumFractionDigits: number,
+  maximumFractionDigits?: number,
 ): string {
   const amount = typeof micros === "string" ? `${micros}e-6` : micros / 1e6;
-  return formatNumber(amount, {
-    style: currency ? "currency" : "decimal",
-    currency,
-    minimumFractionDigits: 2,
-    maximumFractionDigits,
-  });
+  return formatNumber(
+    amount,
+    currency
+      ? { style: "currency", currency, maximumFractionDigits }
+      : { minimumFractionDigits: 2, maximumFractionDigits: maximumFractionDigits ?? 2 },
+  );
 }
 
-function formatMetric(
+export function formatMetric(
   metric: string,
   value: string | number,
   currency: string | undefined,
 ): string {
-  if (metric.endsWith("_micros"))
-    return formatMoney(value, currency, Math.abs(Number(value)) < 1e5 ? 4 : 2);
+  if (metric === "cpc_micros") return formatMoney(value, currency, 4);
+  if (metric.endsWith("_micros")) return formatMoney(value, currency);
   const isRate = metric === "ctr" || metric === "conversion_rate";
   return formatNumber(
     value,
@@ -61,19 +51,27 @@ function formatMetric(
   );
 }
 
+/** row supplies the advertiser or currency of value, if the report has several. */
 export function formatValue(
-  { entry, zone }: ReportView,
+  { entries, calendar }: ReportView,
   field: string,
   value: Value | undefined,
+  row: Fields = {},
 ): string {
   if (value === null || value === undefined) return "–";
   const text = String(value);
   if (METRICS.includes(field))
-    return formatMetric(field, typeof value === "number" ? value : text, entry.currency);
+    return formatMetric(
+      field,
+      typeof value === "number" ? value : text,
+      findCurrency(entries, row),
+    );
+  if (field === "event_time" || field === "saved_at")
+    return DateTime.fromISO(text, { zone: calendar.zone }).toFormat("yyyy-LL-dd HH:mm:ss.SSS ZZ");
   const timeFormat = TIME_FORMATS[field];
-  if (timeFormat) return DateTime.fromISO(text, { zone }).toFormat(timeFormat);
+  if (timeFormat) return DateTime.fromISO(text, { setZone: true }).toFormat(timeFormat);
   if (field === "day_of_week") return Info.weekdays()[Number(value) - 1] ?? text;
-  return getNamesById(entry, field)?.[text] ?? (text || "(not set)");
+  return findName(entries, field, text, row) ?? (text || "(not set)");
 }
 
 export function formatChange(current: Value | undefined, previous: Value | undefined): string {

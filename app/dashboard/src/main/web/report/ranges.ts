@@ -1,4 +1,4 @@
-import { DateTime, type DurationLike, Interval } from "luxon";
+import { DateTime, type DurationLike, Interval, type Zone } from "luxon";
 import type { TimeGrain } from "./fields";
 
 /** A half-open time range in the report's zone. */
@@ -30,34 +30,96 @@ export const PRESETS = new Map<string, Preset>([
 export function getNextBucket(start: DateTime, grain: TimeGrain): DateTime {
   const next = start.plus({ [grain]: 1 });
   // startOf can select the first of two repeated daylight saving hours.
-  return grain === "hour" && next.minute === 0
-    ? next
-    : (DateTime.max(next.startOf(grain), start.plus({ minutes: 30 })) ?? next);
+  if (grain === "hour" && next.minute === 0) return next;
+  return (
+    DateTime.max(next.startOf(grain === "hour" ? "hour" : "day"), start.plus({ minutes: 30 })) ??
+    next
+  );
 }
 
-export function resolveRange(range: string, zone: string): TimeRange {
+/** Resolves a preset or an ISO 8601 interval. today is the server's date in zone. */
+export function resolveRange(range: string, zone: Zone, today: string): TimeRange {
   const preset = PRESETS.get(range || DEFAULT_PRESET);
   if (preset) {
-    const current = DateTime.local({ zone }).startOf(preset.unit);
+    const current = DateTime.fromISO(today, { zone }).startOf(preset.unit);
     const to = preset.isPrevious ? current : getNextBucket(current, preset.unit);
-    return resolveRange(serializeRange({ from: to.minus(preset.length).startOf("day"), to }), zone);
+    return { from: to.minus(preset.length).startOf("day"), to };
   }
   const { start, end } = Interval.fromISO(range, { zone });
-  if (!start || !end) throw new SyntaxError(`range=${range} is not a time range in zone=${zone}`);
+  if (!start || !end) throw new SyntaxError(`range=${range} is not a time range`);
   return { from: start, to: end };
 }
 
-export function serializeRange({ from, to }: TimeRange): string {
-  return [from, to].map((time) => time.toISO({ suppressMilliseconds: true })).join("/");
+function isAligned({ from, to }: TimeRange, unit: "day" | "month"): boolean {
+  return [from, to].every((time) => time.minus(1)[unit] !== time[unit]);
 }
 
-export function selectChartGrain({ from, to }: TimeRange): TimeGrain {
+export function isWholeDays(range: TimeRange): boolean {
+  return isAligned(range, "day");
+}
+
+/** Writes whole days as dates, which the server resolves and which survive a change of zone. */
+export function serializeBounds(range: TimeRange): { from: string; to: string } {
+  const serializeTime = (time: DateTime): string =>
+    String(isWholeDays(range) ? time.toISODate() : time.toISO({ suppressMilliseconds: true }));
+  return { from: serializeTime(range.from), to: serializeTime(range.to) };
+}
+
+export function serializeRange(range: TimeRange): string {
+  const { from, to } = serializeBounds(range);
+  return `${from}/${to}`;
+}
+
+export function describeRange(range: TimeRange): string {
+  const labels = isWholeDays(range)
+    ? [range.from, range.to.minus(1)].map((time) => time.toFormat("d LLL yyyy"))
+    : [range.from, range.to].map((time) => time.toFormat("d LLL yyyy HH:mm ZZ"));
+  return [...new Set(labels)].join(" – ");
+}
+
+/** Describes a range of a response, in the offsets that the server wrote. */
+export function describeServerRange({ from, to }: { from: string; to: string }): string {
+  return describeRange({
+    from: DateTime.fromISO(from, { setZone: true }),
+    to: DateTime.fromISO(to, { setZone: true }),
+  });
+}
+
+/** Returns the request fields that compare the elapsed part of range with that of the previous period. */
+export function createComparison(range: TimeRange, now: DateTime): object {
+  const { from, to } = range;
+  if (to <= now) return { compare: "previous_period" };
+  if (now <= from) return {};
+  if (!isWholeDays(range)) {
+    // The server shifts by milliseconds only if both ranges are equally long.
+    const length = to.diff(from);
+    return {
+      to: now.toISO(),
+      compare: serializeBounds({ from: from.minus(length), to: now.minus(length) }),
+    };
+  }
+  const unit = isAligned(range, "month") ? "months" : "days";
+  const length = { [unit]: Math.round(to.diff(from, unit).get(unit)) };
+  const shifted = now.minus(length);
+  // On 30 March, all of February has elapsed.
+  const isDateMissing = unit === "months" && shifted.day !== now.day;
+  return {
+    compare: serializeBounds({
+      from: from.minus(length).startOf("day"),
+      to: isDateMissing ? getNextBucket(shifted.startOf("day"), "day") : shifted,
+    }),
+  };
+}
+
+export type ChartGrain = "hour" | "day" | "month";
+
+export function selectChartGrain({ from, to }: TimeRange): ChartGrain {
   const dayCount = to.diff(from).as("days");
   if (dayCount <= 3) return "hour";
   return dayCount <= 120 ? "day" : "month";
 }
 
-export function listBuckets({ from, to }: TimeRange, grain: TimeGrain): DateTime[] {
+export function listBuckets({ from, to }: TimeRange, grain: ChartGrain): DateTime[] {
   const buckets = [];
   for (let start = from.startOf(grain); start < to; start = getNextBucket(start, grain))
     buckets.push(start);

@@ -11,10 +11,15 @@ export interface Filter {
   dimension: string;
   op: string;
   values: string[];
+  ignore_case?: boolean;
 }
+
+/** Follows the operator in the URL. */
+const IGNORE_CASE_SUFFIX = ":ignore_case";
 
 /** The report that the URL describes. An empty string selects the default. */
 export interface ReportState {
+  /** Ids, separated by spaces. */
   advertiser: string;
   /** A preset's name, or an ISO 8601 interval. */
   range: string;
@@ -28,6 +33,10 @@ export interface ReportState {
   /** With `day_of_week`, restricts raw events to the cell of a cyclic key. */
   hour_of_day: string;
   day_of_week: string;
+  week_start: string;
+  /** The table's page size. */
+  limit: string;
+  offset: string;
   groupBy: string[];
   metrics: string[];
   filters: Filter[];
@@ -43,6 +52,9 @@ const TEXT_FIELDS = [
   "view",
   "hour_of_day",
   "day_of_week",
+  "week_start",
+  "limit",
+  "offset",
 ] as const;
 const DEFAULT_METRICS = [
   "impressions",
@@ -59,7 +71,13 @@ function parseFilter(text: string): Filter {
   if (!Array.isArray(parts) || parts.length < 2 || parts.some((part) => typeof part !== "string")) {
     throw new SyntaxError(`filter=${text} is not an array of strings`);
   }
-  return { dimension: parts[0], op: parts[1], values: parts.slice(2) };
+  const [dimension, op, ...values] = parts;
+  return {
+    dimension,
+    op: op.replace(IGNORE_CASE_SUFFIX, ""),
+    values,
+    ignore_case: op.endsWith(IGNORE_CASE_SUFFIX) || undefined,
+  };
 }
 
 /** Throws SyntaxError for a malformed filter, because ignoring it would show different figures. */
@@ -86,9 +104,9 @@ export function serializeState(state: ReportState): URLSearchParams {
     ...TEXT_FIELDS.filter((name) => state[name]).map((name) => [name, state[name]]),
     ["group", state.groupBy.join(" ")],
     ["metrics", state.metrics.join(" ")],
-    ...state.filters.map(({ dimension, op, values }) => [
+    ...state.filters.map(({ dimension, op, values, ignore_case }) => [
       "filter",
-      JSON.stringify([dimension, op, ...values]),
+      JSON.stringify([dimension, ignore_case ? op + IGNORE_CASE_SUFFIX : op, ...values]),
     ]),
   ]);
 }

@@ -1,0 +1,81 @@
+import type { ReactNode } from "react";
+import type { Report, Row } from "../api/types";
+import { hasMixedCurrencies } from "./catalog";
+import { listCyclicFilters, type ReportView, useReportView } from "./context";
+import { isMonetary } from "./fields";
+import { type ReportQuery, useReportQuery } from "./queries";
+import { ReportStatus } from "./ReportStatus";
+import { describeServerRange, selectChartGrain } from "./ranges";
+import { TimeChart } from "./TimeChart";
+import { Totals } from "./Totals";
+
+interface OverviewQueries {
+  series: ReportQuery;
+  /** Runs only with cyclic filters. Reports cannot filter by those keys, but can group by them. */
+  cyclicTotals: ReportQuery;
+  metrics: string[];
+}
+
+export function useOverviewQueries(view: ReportView): OverviewQueries {
+  const summable = view.state.metrics.filter(
+    (metric) => !isMonetary(metric) || !hasMixedCurrencies(view.entries),
+  );
+  const metrics = summable.length > 0 ? summable : ["impressions"];
+  const cyclicKeys = listCyclicFilters(view).map(([key]) => key);
+  return {
+    series: useReportQuery(view, {
+      group_by: [selectChartGrain(view.range), ...cyclicKeys],
+      metrics,
+      totals: cyclicKeys.length === 0,
+    }),
+    cyclicTotals: useReportQuery(
+      view,
+      cyclicKeys.length > 0 ? { group_by: cyclicKeys, metrics } : null,
+    ),
+    metrics,
+  };
+}
+
+function describeComparison(comparison: NonNullable<Report["comparison"]>): string {
+  const [period, ...unmatched] = [comparison, ...comparison.unmatched].map(describeServerRange);
+  const note =
+    unmatched.length > 0
+      ? ` The totals include ${unmatched.join(", ")}, for which the chart has no counterpart.`
+      : "";
+  return `Compared with ${period}.${note}`;
+}
+
+/** The totals and the chart. */
+export function Overview({ series, cyclicTotals, metrics }: OverviewQueries): ReactNode {
+  const view = useReportView();
+  const isSelected = (row: Row): boolean =>
+    listCyclicFilters(view).every(([key, value]) => String(row[key]) === value);
+  const report = series.request.data;
+  const chartMetric = metrics.includes(view.state.chart) ? view.state.chart : (metrics[0] ?? "");
+  return (
+    <section className="panel" aria-label="Overview">
+      <Totals
+        metrics={metrics}
+        totals={report?.totals ?? cyclicTotals.request.data?.rows.find(isSelected)}
+        chartMetric={chartMetric}
+      />
+      {view.state.metrics.some((metric) => !metrics.includes(metric)) && (
+        <p className="muted">
+          These advertisers have different currencies, so amounts appear only in the table.
+        </p>
+      )}
+      {report?.comparison && <p className="muted">{describeComparison(report.comparison)}</p>}
+      {cyclicTotals.request.isEnabled && <ReportStatus query={cyclicTotals} />}
+      <div className="chart-area">
+        <ReportStatus query={series} />
+        {report && (
+          <TimeChart
+            report={{ ...report, rows: report.rows.filter(isSelected) }}
+            grain={selectChartGrain(view.range)}
+            metric={chartMetric}
+          />
+        )}
+      </div>
+    </section>
+  );
+}

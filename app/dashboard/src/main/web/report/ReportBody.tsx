@@ -1,0 +1,46 @@
+import { type ReactNode, useRef } from "react";
+import { CompletenessBanner } from "./CompletenessBanner";
+import { useReportView } from "./context";
+import { EventTable, useEventPage } from "./EventTable";
+import { FilterBar } from "./FilterBar";
+import { GroupTable } from "./GroupTable";
+import { createGroupLayout } from "./groups";
+import { Overview, useOverviewQueries } from "./Overview";
+import { useReportQuery } from "./queries";
+import type { ReportState } from "./state";
+
+/** Owns every query of the report, so that one banner can describe all figures on the page. */
+export function ReportBody(): ReactNode {
+  const view = useReportView();
+  const showsEvents = view.state.view === "events";
+  const overview = useOverviewQueries(view);
+  const layout = createGroupLayout(view);
+  const groups = useReportQuery(view, showsEvents ? null : layout.pageFields);
+  const events = useEventPage(view, showsEvents);
+  const panel = useRef<HTMLElement>(null);
+  // The activated button disappears with the old table, so the focus moves to their container.
+  const replaceTable = (changes: Partial<ReportState>): void => {
+    panel.current?.focus({ preventScroll: true });
+    view.updateState(changes);
+  };
+  return (
+    <>
+      <FilterBar />
+      <CompletenessBanner
+        requests={[
+          overview.series.request,
+          overview.cyclicTotals.request,
+          showsEvents ? events : groups.request,
+        ]}
+      />
+      <Overview {...overview} />
+      <section className="panel" aria-label="Details" ref={panel} tabIndex={-1}>
+        {showsEvents ? (
+          <EventTable page={events} onReplace={replaceTable} />
+        ) : (
+          <GroupTable layout={layout} query={groups} onReplace={replaceTable} />
+        )}
+      </section>
+    </>
+  );
+}

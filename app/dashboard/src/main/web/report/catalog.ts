@@ -1,0 +1,82 @@
+import { type UseQueryResult, useQueries } from "@tanstack/react-query";
+import { createQueryOptions, useApi } from "../api/requests";
+import type { Session } from "../api/session";
+import type { CatalogEntry, Fields } from "../api/types";
+import { ID_DIMENSIONS } from "./fields";
+
+const CATALOG_OPTIONS = { refetchInterval: 60_000 };
+
+/** Lists the session's advertisers, and resolves the URL's `advertiser` parameter. */
+export function useAdvertisers(
+  session: Session,
+  parameter: string,
+): { catalog: UseQueryResult<unknown>; namesById: Map<string, string>; advertisers: string[] } {
+  const catalog = useApi<{ advertisers: CatalogEntry[] }>(
+    "/v1/catalog",
+    undefined,
+    CATALOG_OPTIONS,
+  );
+  const namesById = new Map(session.advertisers.map((id) => [id, id]));
+  for (const { id, name } of catalog.data?.advertisers ?? []) namesById.set(id, name ?? id);
+  const advertisers = parameter
+    ? [...new Set(parameter.split(" "))]
+    : [...namesById.keys()].slice(0, 1);
+  return { catalog, namesById, advertisers };
+}
+
+export function useCatalogEntries(advertisers: string[]): UseQueryResult<CatalogEntry>[] {
+  return useQueries({
+    queries: advertisers.map((id) =>
+      createQueryOptions<CatalogEntry>(
+        `/v1/catalog/${encodeURIComponent(id)}`,
+        undefined,
+        CATALOG_OPTIONS,
+      ),
+    ),
+  });
+}
+
+/** Returns the names of a dimension's ids. A dimension whose values are text has none. */
+export function getNamesById(entry: CatalogEntry, dimension: string): Record<string, string> {
+  return (
+    new Map([
+      ["advertiser", entry.name ? { [entry.id]: entry.name } : {}],
+      ["campaign", entry.campaigns],
+      ["ad_group", entry.ad_groups],
+      ["creative", entry.creatives],
+    ]).get(dimension) ?? {}
+  );
+}
+
+/** Returns the single value that the entries which row can belong to have, if there is one. */
+function findCommonValue(
+  entries: CatalogEntry[],
+  row: Fields,
+  getValue: (entry: CatalogEntry) => string | undefined,
+): string | undefined {
+  const values = entries
+    .filter(({ id }) => row.advertiser === undefined || row.advertiser === id)
+    .flatMap((entry) => getValue(entry) ?? []);
+  return new Set(values).size === 1 ? values[0] : undefined;
+}
+
+export function findName(
+  entries: CatalogEntry[],
+  dimension: string,
+  id: string,
+  row: Fields = {},
+): string | undefined {
+  if (!ID_DIMENSIONS.includes(dimension)) return undefined;
+  return findCommonValue(entries, row, (entry) => getNamesById(entry, dimension)[id]);
+}
+
+export function findCurrency(entries: CatalogEntry[], row: Fields = {}): string | undefined {
+  return (
+    String(row.currency ?? findCommonValue(entries, row, (entry) => entry.currency ?? "") ?? "") ||
+    undefined
+  );
+}
+
+export function hasMixedCurrencies(entries: CatalogEntry[]): boolean {
+  return new Set(entries.flatMap((entry) => entry.currency ?? [])).size > 1;
+}
