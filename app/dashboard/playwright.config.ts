@@ -11,6 +11,7 @@ const findBrowser = (): string =>
 // DashboardIT starts the cluster and supplies the ADROLLUP_* variables that the tests read.
 export default defineConfig({
   testDir: "src/test/web",
+  globalSetup: "./src/test/web/setup.ts",
   outputDir: "target/browser-tests",
   workers: 1,
   timeout: 180_000,

@@ -6,7 +6,6 @@ const DOCUMENT_TIMEOUT_MS = 20_000;
 /** Exceeds the default `query_timeout`, so that the server's more precise error arrives first. */
 const QUERY_TIMEOUT_MS = 75_000;
 const RETRYABLE_STATUSES = [408, 429, 502, 503, 504];
-const SLOW_QUERY_CODES = ["query_timeout"];
 
 /** A problem document, or a proxy's error response, whose code is empty. */
 export class ApiError extends Error {
@@ -90,7 +89,7 @@ export async function fetchJson<T>(path: string, options?: RequestOptions): Prom
 
 /** Returns whether a query failed because it needs more than `query_timeout`. */
 export function isSlowQuery(error: unknown): boolean {
-  return error instanceof ApiError && SLOW_QUERY_CODES.includes(error.code);
+  return error instanceof ApiError && error.code === "query_timeout";
 }
 
 /** Returns whether the same request can succeed later. */

@@ -21,7 +21,12 @@ export interface Answer {
 export interface Report extends Answer {
   rows: Row[];
   totals?: Row;
-  comparison?: { from: string; to: string; unmatched: { from: string; to: string }[] };
+  comparison?: {
+    from: string;
+    to: string;
+    shift: { unit: string; amount: number | string };
+    unmatched: { from: string; to: string }[];
+  };
   truncated: boolean;
   stats: { elapsed_ms: number };
 }

@@ -35,7 +35,11 @@ export function CompletenessBanner({
     .sort(compareCompleteness);
   if (!completeness) return <p className="notice completeness muted">No figures yet.</p>;
 
-  const { status, watermark, closed_before, sites, data_loss = [] } = completeness;
+  const { watermark, closed_before, sites, data_loss = [] } = completeness;
+  // A comparison can end its request at the present, before the end of the displayed range.
+  const isUnfinished = +range.to > Date.parse(watermark ?? "");
+  const status =
+    completeness.status === "complete" && isUnfinished ? "current" : completeness.status;
   const formatTime = (time: string | null): string =>
     time ? DateTime.fromISO(time, { zone: calendar.zone }).toFormat(TIME_FORMAT) : "never";
   const describeSites = (selected: typeof sites): string[] =>

@@ -1,6 +1,6 @@
 import { CalendarDate } from "@internationalized/date";
 import type { DateTime } from "luxon";
-import { type ReactNode, useState } from "react";
+import { type KeyboardEvent, type ReactNode, useState } from "react";
 import { DateControl } from "../components/DateControl";
 import { useReportView } from "./context";
 import { serializeRange } from "./ranges";
@@ -21,6 +21,16 @@ function findError({ first, last }: Dates): string {
   if (!first || !last || [first, last].some(({ year }) => year < MIN_YEAR || year > MAX_YEAR))
     return `Enter two dates in the years ${MIN_YEAR} to ${MAX_YEAR}.`;
   return first.compare(last) > 0 ? "From must not be after Through." : "";
+}
+
+/** A date segment is no input element, so the browser does not submit its form. */
+function submitOnEnter(event: KeyboardEvent<HTMLFormElement>): void {
+  const { key, target, currentTarget: form } = event;
+  if (key !== "Enter" || !(target instanceof HTMLElement && target.isContentEditable)) return;
+  event.preventDefault();
+  // The segment commits its value when it loses the focus, and the draft has it one render later.
+  form.querySelector<HTMLElement>("[type=submit]")?.focus();
+  setTimeout(() => form.requestSubmit());
 }
 
 /** Edits both dates as a draft, which Enter, Apply or a click in a calendar applies. */
@@ -59,11 +69,7 @@ export function DateRangeForm(): ReactNode {
         event.preventDefault();
         if (draft) applyDates(draft);
       }}
-      onKeyDownCapture={({ key, target, currentTarget }) => {
-        // Moving the focus commits the segment, and the key press then activates the button.
-        if (key === "Enter" && target instanceof HTMLElement && target.isContentEditable)
-          currentTarget.querySelector<HTMLElement>("[type=submit]")?.focus();
-      }}
+      onKeyDownCapture={submitOnEnter}
     >
       {renderControl("From", "first", first)}
       {renderControl("Through", "last", last)}

@@ -1,3 +1,4 @@
+import { DateTime, type Zone } from "luxon";
 import type { ReactNode } from "react";
 import type { Report, Row } from "../api/types";
 import { hasMixedCurrencies } from "./catalog";
@@ -5,7 +6,7 @@ import { listCyclicFilters, type ReportView, useReportView } from "./context";
 import { isMonetary } from "./fields";
 import { type ReportQuery, useReportQuery } from "./queries";
 import { ReportStatus } from "./ReportStatus";
-import { describeServerRange, selectChartGrain } from "./ranges";
+import { describeRange, selectChartGrain } from "./ranges";
 import { TimeChart } from "./TimeChart";
 import { Totals } from "./Totals";
 
@@ -36,8 +37,10 @@ export function useOverviewQueries(view: ReportView): OverviewQueries {
   };
 }
 
-function describeComparison(comparison: NonNullable<Report["comparison"]>): string {
-  const [period, ...unmatched] = [comparison, ...comparison.unmatched].map(describeServerRange);
+function describeComparison(comparison: NonNullable<Report["comparison"]>, zone: Zone): string {
+  const [period, ...unmatched] = [comparison, ...comparison.unmatched].map(({ from, to }) =>
+    describeRange({ from: DateTime.fromISO(from, { zone }), to: DateTime.fromISO(to, { zone }) }),
+  );
   const note =
     unmatched.length > 0
       ? ` The totals include ${unmatched.join(", ")}, for which the chart has no counterpart.`
@@ -64,7 +67,9 @@ export function Overview({ series, cyclicTotals, metrics }: OverviewQueries): Re
           These advertisers have different currencies, so amounts appear only in the table.
         </p>
       )}
-      {report?.comparison && <p className="muted">{describeComparison(report.comparison)}</p>}
+      {report?.comparison && (
+        <p className="muted">{describeComparison(report.comparison, view.calendar.zone)}</p>
+      )}
       {cyclicTotals.request.isEnabled && <ReportStatus query={cyclicTotals} />}
       <div className="chart-area">
         <ReportStatus query={series} />

@@ -12,10 +12,9 @@ import { type ReactNode, useEffect, useRef, useState, useSyncExternalStore } fro
 import type { Report, Row, Value } from "../api/types";
 import { findCurrency } from "./catalog";
 import { type ReportView, useReportView } from "./context";
-import { narrowRange } from "./drill";
 import { getFieldLabel } from "./fields";
 import { formatMoney, formatValue } from "./format";
-import { type ChartGrain, getNextBucket, listBuckets, serializeRange } from "./ranges";
+import { type ChartGrain, getNextBucket, listBuckets, narrowRange, serializeRange } from "./ranges";
 
 registerModules([
   BarChart,

@@ -1,17 +1,11 @@
 import { DateTime } from "luxon";
 import type { Fields } from "../api/types";
 import type { ReportView } from "./context";
-import { DIMENSIONS, isTimeGrain, type TimeGrain } from "./fields";
-import { getNextBucket, serializeRange, type TimeRange } from "./ranges";
+import { DIMENSIONS, isTimeGrain } from "./fields";
+import { narrowRange, serializeRange } from "./ranges";
 import type { ReportState } from "./state";
 
 const DRILL_DIMENSIONS = ["campaign", "creative"];
-
-/** Returns the part of range that lies in the bucket that begins at start. */
-export function narrowRange(range: TimeRange, start: DateTime, grain: TimeGrain): TimeRange {
-  const end = getNextBucket(start, grain);
-  return { from: DateTime.max(start, range.from), to: DateTime.min(end, range.to) };
-}
 
 /** Selects the events of row, grouped by the next of campaign, creative, hour and raw events. */
 export function drillIntoRow({ state, range }: ReportView, row: Fields): Partial<ReportState> {

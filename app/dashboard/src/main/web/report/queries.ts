@@ -4,8 +4,9 @@ import { runReportJob } from "../api/jobs";
 import { fetchJson, isSlowQuery, useApi } from "../api/requests";
 import type { Answer, Report } from "../api/types";
 import { getServerTime } from "./calendar";
+import { createComparison, removeUnequalComparisons } from "./comparison";
 import { createSelection, type ReportView } from "./context";
-import { createComparison, type TimeRange } from "./ranges";
+import type { TimeRange } from "./ranges";
 
 export const REFRESH_INTERVAL_MS = 10_000;
 export const MAX_PAGE_ROW_COUNT = 50_000;
@@ -60,7 +61,11 @@ export function useReportQuery(view: ReportView, fields: object | null): ReportQ
   const request = useApi<Report>(
     "/v1/query",
     { ...createSelection(view), ...fields, compare: view.state.compare },
-    { ...createRefreshOptions<Report>(view.range), queryFn: fetchReport, enabled: fields !== null },
+    {
+      ...createRefreshOptions<Report>(view.range),
+      queryFn: async (context) => removeUnequalComparisons(await fetchReport(context), view.range),
+      enabled: fields !== null,
+    },
   );
   return { request, progress };
 }

@@ -50,7 +50,7 @@ export function resolveRange(range: string, zone: Zone, today: string): TimeRang
   return { from: start, to: end };
 }
 
-function isAligned({ from, to }: TimeRange, unit: "day" | "month"): boolean {
+export function isAligned({ from, to }: TimeRange, unit: "day" | "month"): boolean {
   return [from, to].every((time) => time.minus(1)[unit] !== time[unit]);
 }
 
@@ -77,40 +77,6 @@ export function describeRange(range: TimeRange): string {
   return [...new Set(labels)].join(" – ");
 }
 
-/** Describes a range of a response, in the offsets that the server wrote. */
-export function describeServerRange({ from, to }: { from: string; to: string }): string {
-  return describeRange({
-    from: DateTime.fromISO(from, { setZone: true }),
-    to: DateTime.fromISO(to, { setZone: true }),
-  });
-}
-
-/** Returns the request fields that compare the elapsed part of range with that of the previous period. */
-export function createComparison(range: TimeRange, now: DateTime): object {
-  const { from, to } = range;
-  if (to <= now) return { compare: "previous_period" };
-  if (now <= from) return {};
-  if (!isWholeDays(range)) {
-    // The server shifts by milliseconds only if both ranges are equally long.
-    const length = to.diff(from);
-    return {
-      to: now.toISO(),
-      compare: serializeBounds({ from: from.minus(length), to: now.minus(length) }),
-    };
-  }
-  const unit = isAligned(range, "month") ? "months" : "days";
-  const length = { [unit]: Math.round(to.diff(from, unit).get(unit)) };
-  const shifted = now.minus(length);
-  // On 30 March, all of February has elapsed.
-  const isDateMissing = unit === "months" && shifted.day !== now.day;
-  return {
-    compare: serializeBounds({
-      from: from.minus(length).startOf("day"),
-      to: isDateMissing ? getNextBucket(shifted.startOf("day"), "day") : shifted,
-    }),
-  };
-}
-
 export type ChartGrain = "hour" | "day" | "month";
 
 export function selectChartGrain({ from, to }: TimeRange): ChartGrain {
@@ -124,4 +90,10 @@ export function listBuckets({ from, to }: TimeRange, grain: ChartGrain): DateTim
   for (let start = from.startOf(grain); start < to; start = getNextBucket(start, grain))
     buckets.push(start);
   return buckets;
+}
+
+/** Returns the part of range that lies in the bucket that begins at start. */
+export function narrowRange(range: TimeRange, start: DateTime, grain: TimeGrain): TimeRange {
+  const end = getNextBucket(start, grain);
+  return { from: DateTime.max(start, range.from), to: DateTime.min(end, range.to) };
 }

@@ -8,7 +8,7 @@ import { saveFile } from "../download";
 import { findName, useCatalogEntries } from "../report/catalog";
 import { getFieldLabel } from "../report/fields";
 import { formatMetric } from "../report/format";
-import { describeServerRange } from "../report/ranges";
+import { type Period, PeriodLabel } from "./PeriodLabel";
 
 const SUMS = ["impressions", "clicks", "conversions", "cost_micros", "revenue_micros"];
 const WARNINGS = {
@@ -20,12 +20,6 @@ const WARNINGS = {
 };
 
 type StatementRow = Record<string, string | null>;
-
-interface Period {
-  from: string;
-  to: string;
-  time_zone: string;
-}
 
 interface Statement extends Period, Record<string, unknown> {
   rows: StatementRow[];
@@ -92,7 +86,7 @@ export function StatementDetails({
     <section className="panel">
       <div className="toolbar">
         <h2 className="grow">
-          {describeServerRange(period)}, {period.time_zone}
+          <PeriodLabel period={period} />, {period.time_zone}
         </h2>
         <button type="button" onClick={() => download.mutate()}>
           Download CSV
@@ -118,7 +112,16 @@ export function StatementDetails({
           <DataTable
             label="Adjustments"
             columns={[
-              { id: "period", label: "Period from", renderCell: (row) => row.period_from },
+              {
+                id: "period",
+                label: "Period from",
+                renderCell: (row) =>
+                  row.period_from && (
+                    <PeriodLabel
+                      period={{ from: String(row.period_from), time_zone: period.time_zone }}
+                    />
+                  ),
+              },
               ...columns,
             ]}
             rows={statement.adjustments}

@@ -6,13 +6,11 @@ import { RequestStatus } from "../components/RequestStatus";
 import { navigateTo, useQueryString } from "../navigation";
 import { AdvertiserSelect } from "../report/AdvertiserSelect";
 import { useAdvertisers } from "../report/catalog";
-import { describeServerRange } from "../report/ranges";
+import { type Period, PeriodLabel } from "./PeriodLabel";
 import { StatementDetails } from "./StatementDetails";
 
-interface StatementSummary {
+interface StatementSummary extends Period {
   id: string;
-  from: string;
-  to: string;
   replaced_by: string | null;
 }
 
@@ -43,7 +41,7 @@ export function StatementsPage({ session }: { session: Session }): ReactNode {
           className="link"
           onClick={() => setParameter("statement", statement.id)}
         >
-          {describeServerRange(statement)}
+          <PeriodLabel period={statement} />
         </button>
       ),
     },
