@@ -16,6 +16,12 @@
   </properties>
 
   <dependencies>
+    <!-- Direct, because adrollup-client excludes its compression libraries. -->
+    <dependency>
+      <groupId>com.caravel.adrollup</groupId>
+      <artifactId>adrollup-model</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <dependency>
       <groupId>com.caravel.adrollup</groupId>
       <artifactId>adrollup-server</artifactId>

@@ -12,6 +12,12 @@
   <description>HTTP API, authentication, metrics and node wiring</description>
 
   <dependencies>
+    <!-- Direct, because adrollup-client excludes its compression libraries. -->
+    <dependency>
+      <groupId>com.caravel.adrollup</groupId>
+      <artifactId>adrollup-model</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <dependency>
       <groupId>com.caravel.adrollup</groupId>
       <artifactId>adrollup-ingest</artifactId>

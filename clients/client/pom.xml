@@ -13,6 +13,22 @@
 
   <dependencies>
     <dependency>
+      <groupId>com.caravel.adrollup</groupId>
+      <artifactId>adrollup-model</artifactId>
+      <version>${project.version}</version>
+      <!-- The client writes only uncompressed batches. -->
+      <exclusions>
+        <exclusion>
+          <groupId>at.yawk.lz4</groupId>
+          <artifactId>lz4-java</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>com.github.luben</groupId>
+          <artifactId>zstd-jni</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>

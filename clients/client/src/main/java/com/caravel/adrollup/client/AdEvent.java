@@ -2,7 +2,7 @@ package com.caravel.adrollup.client;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Locale;
+import com.caravel.adrollup.model.event.EventType;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +15,7 @@ public final class AdEvent {
     CLICK,
     CONVERSION;
 
-    final String apiName = name().toLowerCase(Locale.ROOT);
+    final EventType modelType = EventType.valueOf(name());
   }
 
   final String eventId;
@@ -129,7 +129,7 @@ public final class AdEvent {
     return this;
   }
 
-  /** Returns the event as the JSON object that is sent. */
+  /** Returns the event as a JSON object of the HTTP API. */
   public String toJson() {
     return AdEventEncoder.formatEvent(this);
   }

@@ -89,7 +89,7 @@ final class AdEventEncoder {
     generator.writeString(event.eventId);
     generator.writeFieldName(EVENT_TIME);
     generator.writeNumber(event.eventTimeMs);
-    writeOptional(TYPE, event.type.apiName);
+    writeOptional(TYPE, event.type.modelType.getApiName());
     generator.writeFieldName(ADVERTISER);
     generator.writeNumber(event.advertiser);
     writeOptional(CAMPAIGN, event.campaign);

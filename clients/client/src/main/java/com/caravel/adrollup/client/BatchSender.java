@@ -2,6 +2,7 @@ package com.caravel.adrollup.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.HashMap;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class BatchSender implements AutoCloseable {
 
   private static final long WARNING_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final long FORMAT_PROBE_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
+
+  private record Body(String contentType, HttpRequest.BodyPublisher publisher) {}
 
   private final ConnectionConfig connection;
   private final ProducerOptions options;
@@ -39,6 +43,9 @@ final class BatchSender implements AutoCloseable {
   private long nextWarningTimeNanos = System.nanoTime();
   private final Set<Delivery> deliveries = new HashSet<>();
   private boolean isAborted;
+
+  /** When each node last refused the columnar format, which release 0.1.0 does not read. */
+  private final Map<NodeState, Long> formatRefusalTimesNanos = new HashMap<>();
 
   BatchSender(
       ConnectionConfig connection, ProducerOptions options, ScheduledExecutorService scheduler)
@@ -81,6 +88,12 @@ final class BatchSender implements AutoCloseable {
     httpClient.shutdownNow();
   }
 
+  private boolean acceptsColumnar(NodeState node) {
+    Long refusalTimeNanos = formatRefusalTimesNanos.get(node);
+    return refusalTimeNanos == null
+        || System.nanoTime() - refusalTimeNanos > FORMAT_PROBE_INTERVAL_NANOS;
+  }
+
   private void logWarning(String message) {
     if (System.nanoTime() - nextWarningTimeNanos >= 0) {
       nextWarningTimeNanos = System.nanoTime() + WARNING_INTERVAL_NANOS;
@@ -97,7 +110,7 @@ final class BatchSender implements AutoCloseable {
     /** The unanswered requests, oldest first. */
     private final Map<NodeState, CompletableFuture<?>> attemptsByNode = new LinkedHashMap<>();
 
-    private HttpRequest.@Nullable BodyPublisher body;
+    private final Map<Boolean, Body> bodiesByIsColumnar = new HashMap<>();
     private @Nullable ScheduledFuture<?> timer;
     private String lastError = "No node responded";
     private boolean isFinished;
@@ -144,15 +157,19 @@ final class BatchSender implements AutoCloseable {
     }
 
     private void startAttempt(NodeState node) throws IOException {
+      boolean isColumnar = batch.getPayload() instanceof ColumnarPayload && acceptsColumnar(node);
+      Body body = bodiesByIsColumnar.get(isColumnar);
       if (body == null) {
-        body = batch.createBody(options.compression);
+        BatchPayload payload = isColumnar ? batch.getPayload() : batch.getPayload().toNdjson();
+        body = new Body(payload.getContentType(), payload.createBody(options.compression));
+        bodiesByIsColumnar.put(isColumnar, body);
       }
       HttpRequest request =
           connection
               .createRequestBuilder(node.getUrl(), path, options.requestTimeout)
-              .header("Content-Type", "application/x-ndjson")
+              .header("Content-Type", body.contentType())
               .header("Content-Encoding", options.compression.getContentEncoding())
-              .POST(body)
+              .POST(body.publisher())
               .build();
       CompletableFuture<HttpResponse<byte[]>> attempt =
           httpClient.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
@@ -167,13 +184,13 @@ final class BatchSender implements AutoCloseable {
                     if (error instanceof TimeoutException) {
                       attempt.cancel(true);
                     }
-                    handleOutcome(node, response, error);
+                    handleOutcome(node, isColumnar, response, error);
                   },
                   scheduler);
     }
 
     private void handleOutcome(
-        NodeState node, HttpResponse<byte[]> response, @Nullable Throwable error) {
+        NodeState node, boolean isColumnar, HttpResponse<byte[]> response, @Nullable Throwable error) {
       if (isFinished) {
         return;
       }
@@ -183,6 +200,12 @@ final class BatchSender implements AutoCloseable {
             error instanceof CompletionException
                 ? Objects.requireNonNullElse(error.getCause(), error)
                 : error);
+        return;
+      }
+      if (isColumnar && response.statusCode() == 415) {
+        formatRefusalTimesNanos.put(node, System.nanoTime());
+        attemptsByNode.remove(node);
+        advance();
         return;
       }
       try {

@@ -29,7 +29,7 @@ public enum Compression {
   /** Returns bytes[0, length) as a request body that can be sent repeatedly. */
   HttpRequest.BodyPublisher createBody(byte[] bytes, int length) throws IOException {
     return switch (this) {
-      case NONE -> HttpRequest.BodyPublishers.ofByteArray(bytes, 0, length);
+      case NONE -> RequestBodies.wrapBytes(bytes, length);
       case GZIP -> {
         ByteArrayOutputStream compressed = new ByteArrayOutputStream(length / 3);
         try (OutputStream output = new FastGzipOutputStream(compressed)) {

@@ -1,5 +1,7 @@
 package com.caravel.adrollup.client;
 
+import com.caravel.adrollup.model.batch.EventBatchBuilder;
+import java.util.Iterator;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -22,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EventProducer implements AutoCloseable {
   private static final int MAX_BATCH_BYTES = 1 << 20;
-  private static final int MIN_BATCH_CAPACITY = 1024;
 
   private final ProducerOptions options;
   private final ScheduledThreadPoolExecutor scheduler;
@@ -33,12 +34,18 @@ public final class EventProducer implements AutoCloseable {
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition spaceAvailable = lock.newCondition();
   private final AdEventEncoder encoder = new AdEventEncoder();
+  private final EventBatchBuilder builder = new EventBatchBuilder();
 
-  /** Batches that await an in-flight slot. New events join the last one unless it is full. */
+  /** Batches that await an in-flight slot. */
   private final ArrayDeque<ProducerBatch> queuedBatches = new ArrayDeque<>();
 
   private final Set<ProducerBatch> inFlightBatches = new HashSet<>();
-  private int nextBatchCapacity = MIN_BATCH_CAPACITY;
+
+  // The latest batch of each format. New events join it until it is sealed.
+  private @Nullable ProducerBatch columnarBatch;
+  private @Nullable ProducerBatch ndjsonBatch;
+  private NdjsonPayload ndjsonPayload = new NdjsonPayload(0);
+
   private long bufferedBytes;
   private int activeFlushCount;
   private boolean isClosed;
@@ -64,10 +71,15 @@ public final class EventProducer implements AutoCloseable {
    * @throws IllegalStateException if the producer is closed
    */
   public CompletableFuture<SendResult> send(AdEvent event) {
+    ColumnarRow row = new ColumnarRow(event);
     lock.lock();
     try {
       if (!awaitSpace()) {
         return failWithFullBuffer();
+      }
+      // The site words every rejection, and drops ignored fields only from text.
+      if (row.isEncodable() && options.ignoredFields.isEmpty()) {
+        return appendRow(row);
       }
       int length = encoder.encodeEvent(event);
       return appendLine(encoder.getBytes(), length);
@@ -176,32 +188,53 @@ public final class EventProducer implements AutoCloseable {
               "line_too_long",
               "The event has " + length + " bytes; expected fewer than " + MAX_BATCH_BYTES));
     }
-    ProducerBatch batch = queuedBatches.peekLast();
-    if (batch == null || isBatchFull(batch)) {
-      batch = new ProducerBatch(nextBatchCapacity);
-      queuedBatches.addLast(batch);
-      var _ =
-          scheduler.schedule(
-              () -> runLocked(this::dispatchBatches),
-              options.linger.toNanos(),
-              TimeUnit.NANOSECONDS);
+    if (ndjsonBatch == null || ndjsonBatch.isSealed()) {
+      ndjsonPayload = new NdjsonPayload(ndjsonPayload.getByteCount());
+      ndjsonBatch = queueBatch(ndjsonPayload);
     }
-    CompletableFuture<SendResult> result = batch.appendLine(json, length);
-    bufferedBytes += length + 1;
-    nextBatchCapacity = MIN_BATCH_CAPACITY + batch.getByteCount() + batch.getByteCount() / 16;
-    if (isBatchFull(batch) || isBufferFull()) {
+    ndjsonPayload.appendLine(json, length);
+    return addEvent(ndjsonBatch, length + 1);
+  }
+
+  private CompletableFuture<SendResult> appendRow(ColumnarRow row) {
+    if (columnarBatch == null || columnarBatch.isSealed()) {
+      columnarBatch = queueBatch(new ColumnarPayload(builder));
+    }
+    row.appendTo(builder);
+    return addEvent(columnarBatch, row.getByteCount());
+  }
+
+  private ProducerBatch queueBatch(BatchPayload payload) {
+    ProducerBatch batch = new ProducerBatch(payload);
+    queuedBatches.addLast(batch);
+    var _ =
+        scheduler.schedule(
+            () -> runLocked(this::dispatchBatches), options.linger.toNanos(), TimeUnit.NANOSECONDS);
+    return batch;
+  }
+
+  private CompletableFuture<SendResult> addEvent(ProducerBatch batch, int byteCount) {
+    CompletableFuture<SendResult> result = batch.addEvent(byteCount);
+    bufferedBytes += byteCount;
+    if (isBatchFull(batch)) {
+      batch.seal();
+    }
+    if (batch.isSealed() || isBufferFull()) {
       dispatchBatches();
     }
     return result;
   }
 
   private void dispatchBatches() {
-    while (!queuedBatches.isEmpty()
-        && inFlightBatches.size() < options.maxInFlightBatches
-        && isBatchReady(queuedBatches.getFirst())) {
-      ProducerBatch batch = queuedBatches.removeFirst();
-      inFlightBatches.add(batch);
-      scheduler.execute(() -> sender.deliverBatch(batch, results -> completeBatch(batch, results)));
+    Iterator<ProducerBatch> batches = queuedBatches.iterator();
+    while (batches.hasNext() && inFlightBatches.size() < options.maxInFlightBatches) {
+      ProducerBatch batch = batches.next();
+      if (isBatchReady(batch)) {
+        batches.remove();
+        batch.seal();
+        inFlightBatches.add(batch);
+        scheduler.execute(() -> sender.deliverBatch(batch, results -> completeBatch(batch, results)));
+      }
     }
   }
 

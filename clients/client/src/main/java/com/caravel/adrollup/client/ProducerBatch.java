@@ -2,34 +2,27 @@ package com.caravel.adrollup.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.net.http.HttpRequest;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** The NDJSON lines of one request and their results. One thread uses it at a time. */
+/** The events of one request and their results. One thread uses it at a time. */
 final class ProducerBatch {
   private final long creationTimeNanos = System.nanoTime();
   private final List<CompletableFuture<SendResult>> futures = new ArrayList<>();
   private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
-  private byte[] bytes;
+  private final BatchPayload payload;
   private int byteCount;
+  private boolean isSealed;
 
-  ProducerBatch(int initialCapacity) {
-    bytes = new byte[initialCapacity];
+  ProducerBatch(BatchPayload payload) {
+    this.payload = payload;
   }
 
-  /** Appends json[0, length), which has no line feed, as one line. */
-  CompletableFuture<SendResult> appendLine(byte[] json, int length) {
-    int end = byteCount + length + 1;
-    if (end > bytes.length) {
-      bytes = Arrays.copyOf(bytes, 2 * end);
-    }
-    System.arraycopy(json, 0, bytes, byteCount, length);
-    bytes[end - 1] = '\n';
-    byteCount = end;
+  /** Records an event that has been appended to the payload, and returns its result. */
+  CompletableFuture<SendResult> addEvent(int eventByteCount) {
+    byteCount += eventByteCount;
     CompletableFuture<SendResult> future = new CompletableFuture<>();
     futures.add(future);
     return future;
@@ -47,8 +40,20 @@ final class ProducerBatch {
     return System.nanoTime() - creationTimeNanos;
   }
 
-  HttpRequest.BodyPublisher createBody(Compression compression) throws IOException {
-    return compression.createBody(bytes, byteCount);
+  BatchPayload getPayload() {
+    return payload;
+  }
+
+  boolean isSealed() {
+    return isSealed;
+  }
+
+  /** Ends appending. Idempotent. */
+  void seal() {
+    if (!isSealed) {
+      isSealed = true;
+      payload.seal();
+    }
   }
 
   /**

@@ -55,7 +55,7 @@ public final class ProducerOptions {
 
   /**
    * Sets the compression. It is off by default, because within a site it costs more CPU time than
-   * the rest of the client. Turn on ZSTD, for bodies a fifth of the size, on a slow or metered link
+   * the rest of the client. Turn on ZSTD on a slow or metered link
    * (journal/java-client.md).
    */
   public ProducerOptions setCompression(Compression value) {
@@ -74,7 +74,7 @@ public final class ProducerOptions {
     return this;
   }
 
-  /** Sets the size of unacknowledged JSON at which {@code send} blocks. */
+  /** Sets the size of unacknowledged events at which {@code send} blocks. */
   public ProducerOptions setMaxBufferedBytes(long byteCount) {
     maxBufferedBytes = checkRange("maxBufferedBytes", byteCount, 1, Long.MAX_VALUE);
     return this;

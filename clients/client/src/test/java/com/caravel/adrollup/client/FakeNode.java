@@ -2,6 +2,9 @@ package com.caravel.adrollup.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.caravel.adrollup.model.batch.BatchCodec;
+import java.nio.ByteBuffer;
+import java.util.stream.Collectors;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -72,6 +75,14 @@ final class FakeNode implements AutoCloseable {
     server.stop(0);
   }
 
+  /** Returns the identities of a columnar batch's events as NDJSON. */
+  private static String formatBatch(byte[] bytes) {
+    return BatchCodec.decode(ByteBuffer.wrap(bytes)).toEvents().stream()
+        .map(event -> new AdEvent(event.eventId(), event.eventTimeMs(), AdEvent.Type.valueOf(event.type().name()), event.advertiser()))
+        .map(event -> event.toJson() + "\n")
+        .collect(Collectors.joining());
+  }
+
   private void serveExchange(HttpExchange exchange) throws IOException {
     try (exchange) {
       InputStream body =
@@ -84,7 +95,8 @@ final class FakeNode implements AutoCloseable {
           new Request(
               exchange.getRequestURI(),
               exchange.getRequestHeaders().getFirst("Authorization"),
-              new String(body.readAllBytes(), UTF_8),
+              BatchCodec.MEDIA_TYPE.equals(exchange.getRequestHeaders().getFirst("Content-Type"))
+ ? formatBatch(body.readAllBytes()) : new String(body.readAllBytes(), UTF_8),
               System.nanoTime());
       requests.add(request);
       Reply reply = handler.handleRequest(request);

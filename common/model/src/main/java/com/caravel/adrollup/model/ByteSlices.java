@@ -18,6 +18,18 @@ public final class ByteSlices {
     return (long) WORD.get(bytes, offset);
   }
 
+  public static boolean isAscii(byte[] bytes, int start, int end) {
+    long bits = 0;
+    int offset = start;
+    for (; offset <= end - Long.BYTES; offset += Long.BYTES) {
+      bits |= readWord(bytes, offset);
+    }
+    for (; offset < end; offset++) {
+      bits |= bytes[offset];
+    }
+    return (bits & HIGH_BITS) == 0;
+  }
+
   /** Returns the offset of the first ASCII character value in bytes[start, end), or end. */
   public static int findByte(byte[] bytes, int start, int end, char value) {
     int offset = start;

@@ -66,6 +66,9 @@ public final class EventReader {
               reader.event,
               sink,
               warningHandler);
+      case COLUMNAR ->
+          new ColumnarEventReader(ColumnarEventReader.readBatch(input, options), reader.event)
+              .readRows(rules, sink);
     }
     reader.jsonText.releaseInput();
     POOL.release(reader);

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.ingest;
 
+import com.caravel.adrollup.model.batch.EventBatch;
 import java.util.function.Supplier;
 
 /** Receives each input record, in order, on the reading thread. */
@@ -17,6 +18,14 @@ public interface EventSink {
 
   /** Receives a valid event. The event object is reused after the call returns. */
   void acceptEvent(long line, EventRecord event);
+
+  /**
+   * Offers valid events that have no reason and no time of saving. After the result false, each is
+   * passed to {@link #acceptEvent} instead.
+   */
+  default boolean tryAcceptBatch(EventBatch batch) {
+    return false;
+  }
 
   /**
    * Receives an invalid record.

@@ -20,5 +20,11 @@ public final class IngestLimits {
   /** The uncompressed size at which a batch is closed. It exceeds this by at most one event. */
   public static final int MAX_BATCH_BYTES = 1 << 20;
 
+  /** The row limit of a columnar request. */
+  public static final int MAX_COLUMNAR_ROWS = 10_000;
+
+  /** The size limit of a columnar request, after decompression. */
+  public static final int MAX_COLUMNAR_BYTES = 2 << 20;
+
   private IngestLimits() {}
 }

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.ingest;
 
+import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.ObjectPool;
 import com.caravel.adrollup.model.batch.BatchCodec;
 import com.caravel.adrollup.model.batch.BatchCompression;
@@ -86,6 +87,17 @@ public final class IngestParser {
           || builder.getByteCount() >= IngestLimits.MAX_BATCH_BYTES) {
         closeBatch();
       }
+    }
+
+    @Override
+    public boolean tryAcceptBatch(EventBatch batch) {
+      if (batch.getRowCount() > IngestLimits.MAX_BATCH_ROWS
+          || batch.getByteCount() > IngestLimits.MAX_BATCH_BYTES) {
+        return false;
+      }
+      batches.add(new EncodedBatch(BatchCodec.encode(batch), batch.getRowCount()));
+      acceptedCount += batch.getRowCount();
+      return true;
     }
 
     @Override

@@ -30,6 +30,8 @@ public final class Fuzzer {
               PartialResultTarget::new,
               "events",
               EventsTarget::new,
+              "columnar-events",
+              ColumnarEventsTarget::new,
               "query",
               QueryTarget::new));
 

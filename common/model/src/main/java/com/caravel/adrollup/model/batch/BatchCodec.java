@@ -33,6 +33,9 @@ public final class BatchCodec {
   /** The limit of {@link EventBatch#estimateHeapBytes} for a batch that is encoded. */
   public static final int MAX_BATCH_BYTES = 256 << 20;
 
+  /** The Content-Type of a request whose body is one batch with {@link BatchCompression#NONE}. */
+  public static final String MEDIA_TYPE = "application/vnd.adrollup.batch";
+
   private static final int MAGIC = 0x41524542;
   private static final byte BASE_VERSION = 1;
   private static final byte VERSION = 2;
@@ -149,6 +152,17 @@ public final class BatchCodec {
             bodyEnd < input.limit() ? input.getLong(bodyEnd) : Event.UNKNOWN_SAVE_TIME);
     releaseBuffers(buffers);
     return batch;
+  }
+
+  /**
+   * Like {@link #decode}, for a client's batch. It must be uncompressed and have at most
+   * maxRowCount rows, so that its header cannot cause a large allocation.
+   */
+  public static EventBatch decodeUntrusted(ByteBuffer encoded, int maxRowCount) {
+    checkRange("rowCount", readRowCount(encoded), 0, maxRowCount);
+    byte expectedCode = BatchCompression.NONE.getCode();
+    checkRange("compression", encoded.slice().get(COMPRESSION_OFFSET), expectedCode, expectedCode);
+    return decode(encoded);
   }
 
   /** Returns the row count in the header of encoded, without verifying the checksum. */

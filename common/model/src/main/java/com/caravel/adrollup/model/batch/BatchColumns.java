@@ -70,8 +70,9 @@ final class BatchColumns {
     return reasons != null;
   }
 
-  long getReasonByteCount() {
-    return reasonByteCount;
+  /** Returns the size of the columns when they hold rowCount rows. */
+  long getByteCount(int rowCount) {
+    return (long) rowCount * FIXED_ROW_BYTES + idOffsets[rowCount] + reasonByteCount;
   }
 
   String getReason(int row) {

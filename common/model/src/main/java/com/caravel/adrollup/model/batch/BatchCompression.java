@@ -65,26 +65,29 @@ public enum BatchCompression {
    * @param scratch has at least expectedLength bytes, unless this is NONE
    */
   ByteBuffer decompress(byte[] source, int start, int length, byte[] scratch, int expectedLength) {
-    try {
-      long actualLength =
-          switch (this) {
-            case NONE -> length;
-            case LZ4 ->
-                Lz4Holder.FACTORY
-                    .safeDecompressor()
-                    .decompress(source, start, length, scratch, 0, expectedLength);
-            case ZSTD ->
-                Zstd.decompressByteArray(scratch, 0, expectedLength, source, start, length);
-          };
-      if (actualLength != expectedLength) {
-        throw new CorruptBatchException(
-            "the body has %d bytes; expected %d".formatted(actualLength, expectedLength));
+    long actualLength =
+        switch (this) {
+          case NONE -> length;
+          case LZ4 -> Lz4Holder.decompress(source, start, length, scratch, expectedLength);
+          case ZSTD -> ZstdHolder.decompress(source, start, length, scratch, expectedLength);
+        };
+    if (actualLength != expectedLength) {
+      throw new CorruptBatchException(
+          "the body has %d bytes; expected %d".formatted(actualLength, expectedLength));
+    }
+    return this == NONE
+        ? ByteBuffer.wrap(source, start, length)
+        : ByteBuffer.wrap(scratch, 0, expectedLength);
+  }
+
+  /** Only the holders catch a library's exception, so that NONE works without the libraries. */
+  private static final class ZstdHolder {
+    static long decompress(byte[] source, int start, int length, byte[] target, int capacity) {
+      try {
+        return Zstd.decompressByteArray(target, 0, capacity, source, start, length);
+      } catch (ZstdException e) {
+        throw new CorruptBatchException("the body is not valid ZSTD", e);
       }
-      return this == NONE
-          ? ByteBuffer.wrap(source, start, length)
-          : ByteBuffer.wrap(scratch, 0, expectedLength);
-    } catch (LZ4Exception | ZstdException e) {
-      throw new CorruptBatchException("the body is not valid " + this, e);
     }
   }
 
@@ -101,6 +104,14 @@ public enum BatchCompression {
         }
       } catch (IOException | UncheckedIOException _) {
         // Without procfs, a later process deletes the file once it is old.
+      }
+    }
+
+    static int decompress(byte[] source, int start, int length, byte[] target, int capacity) {
+      try {
+        return FACTORY.safeDecompressor().decompress(source, start, length, target, 0, capacity);
+      } catch (LZ4Exception e) {
+        throw new CorruptBatchException("the body is not valid LZ4", e);
       }
     }
   }

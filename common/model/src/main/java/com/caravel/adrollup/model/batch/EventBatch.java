@@ -142,13 +142,40 @@ public final class EventBatch {
 
   /** Returns the approximate heap size, including the derived columns. */
   public long estimateHeapBytes() {
-    long byteCount =
-        512
-            + rowCount * (BatchColumns.FIXED_ROW_BYTES + 2L * Long.BYTES)
-            + columns.idOffsets[rowCount]
-            + columns.getReasonByteCount();
+    long byteCount = 512 + rowCount * 2L * Long.BYTES + getByteCount();
     for (TupleTable tuples : tuplesByGroup) {
-      byteCount += tuples.getByteCount() + (long) Integer.BYTES * tuples.getTupleCount();
+      byteCount += (long) Integer.BYTES * tuples.getTupleCount();
+    }
+    return byteCount;
+  }
+
+  /**
+   * Returns whether each group's tuples are distinct, all used, and in order of first use, as
+   * {@link EventBatchBuilder} writes them. Decoding does not check this.
+   */
+  public boolean hasCanonicalTuples() {
+    for (DimensionGroup group : DimensionGroup.ALL) {
+      int[] codes = getCodes(group);
+      int usedCount = 0;
+      for (int row = 0; row < rowCount; row++) {
+        if (codes[row] > usedCount) {
+          return false;
+        }
+        usedCount = Math.max(usedCount, codes[row] + 1);
+      }
+      TupleTable tuples = getTuples(group);
+      if (usedCount != tuples.getTupleCount() || tuples.hasDuplicates()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the size of the rows and tuples, as {@link EventBatchBuilder#getByteCount} counts it. */
+  public long getByteCount() {
+    long byteCount = columns.getByteCount(rowCount);
+    for (TupleTable tuples : tuplesByGroup) {
+      byteCount += tuples.getByteCount();
     }
     return byteCount;
   }

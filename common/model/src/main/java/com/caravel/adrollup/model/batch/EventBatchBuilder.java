@@ -160,10 +160,7 @@ public final class EventBatchBuilder {
 
   /** Returns an upper bound of the size of the rows and tuples added so far, before encoding. */
   public long getByteCount() {
-    long byteCount =
-        (long) rowCount * BatchColumns.FIXED_ROW_BYTES
-            + columns.idOffsets[rowCount]
-            + columns.getReasonByteCount();
+    long byteCount = columns.getByteCount(rowCount);
     for (TupleDictionary dictionary : dictionaries) {
       byteCount += dictionary.getByteCount();
     }

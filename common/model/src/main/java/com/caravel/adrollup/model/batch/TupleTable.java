@@ -1,5 +1,6 @@
 package com.caravel.adrollup.model.batch;
 
+import com.caravel.adrollup.model.ObjectPool;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.Tuples;
 
@@ -8,6 +9,9 @@ import com.caravel.adrollup.model.event.Tuples;
  * with code c is {@code getBytes()[getStart(c), getEnd(c))}. Immutable.
  */
 public final class TupleTable {
+  private static final ObjectPool<TupleDictionary> DICTIONARY_POOL =
+      new ObjectPool<>(TupleDictionary::new);
+
   private final int tupleCount;
   private final byte[] bytes;
   private final int[] offsets;
@@ -43,6 +47,17 @@ public final class TupleTable {
   /** Returns a tuple's value of dimension, which must be a string and in this table's group. */
   public String getString(int code, Dimension dimension) {
     return Tuples.readString(bytes, offsets[code], dimension.getIndexInGroup());
+  }
+
+  boolean hasDuplicates() {
+    TupleDictionary dictionary = DICTIONARY_POOL.acquire();
+    int code = 0;
+    while (code < tupleCount && dictionary.internTuple(bytes, getStart(code), getEnd(code)) == code) {
+      code++;
+    }
+    dictionary.clear();
+    DICTIONARY_POOL.release(dictionary);
+    return code < tupleCount;
   }
 
   int[] getOffsets() {

@@ -116,6 +116,38 @@ public final class EventIds {
     };
   }
 
+  /** Returns whether the payload of the encoded id at bytes[start] is its text. */
+  public static boolean isText(byte[] bytes, int start) {
+    return bytes[start] == TAG_TEXT;
+  }
+
+  /**
+   * Returns whether the well-formed id bytes[start, end) is what {@link #encode} writes for its
+   * text. It does not validate UTF-8.
+   *
+   * @param scratch has {@link #MAX_ENCODED_BYTES} bytes
+   */
+  public static boolean isCanonical(byte[] bytes, int start, int end, byte[] scratch) {
+    int tag = bytes[start];
+    if (tag == TAG_TEXT) {
+      encode(bytes, start + 1, end, scratch, 0);
+      return isText(scratch, 0);
+    }
+    if ((tag & ~TAG_UPPER_CASE_BIT) == TAG_ODD_HEX && (bytes[start + 1] & 0xF0) != 0) {
+      return false;
+    }
+    return (tag & TAG_UPPER_CASE_BIT) == 0 || hasLetterDigit(bytes, start + 1, end);
+  }
+
+  private static boolean hasLetterDigit(byte[] payload, int start, int end) {
+    for (int position = start; position < end; position++) {
+      if ((payload[position] & 0x0F) > 0x09 || (payload[position] & 0xF0) > 0x90) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private static boolean hasUuidHyphens(byte[] text, int start) {
     for (int offset : UUID_HYPHEN_OFFSETS) {
       if (text[start + offset] != '-') {

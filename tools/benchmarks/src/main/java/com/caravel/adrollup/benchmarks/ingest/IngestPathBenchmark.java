@@ -83,6 +83,7 @@ public final class IngestPathBenchmark {
             .map(body -> ("[" + new String(body, UTF_8).replace('\n', ',') + "]").getBytes(UTF_8))
             .toList());
     timeParser(InputFormat.CSV, batches.stream().map(IngestPathBenchmark::formatCsv).toList());
+    timeParser(InputFormat.COLUMNAR, batches.stream().map(IngestPathBenchmark::formatColumnar).toList());
     for (BatchCompression compression : BatchCompression.values()) {
       List<ByteBuffer> encoded =
           batches.stream().map(batch -> BatchCodec.encode(batch, compression)).toList();
@@ -149,6 +150,11 @@ public final class IngestPathBenchmark {
       throw new IOException("The input has an invalid event: " + result.errors().getFirst());
     }
     return result;
+  }
+
+  @SuppressWarnings("ByteBufferBackingArray") // The encoded batch spans its whole array.
+  private static byte[] formatColumnar(EventBatch batch) {
+    return BatchCodec.encode(batch, BatchCompression.NONE).array();
   }
 
   /** Formats batch without quoting. A value that needs quotes makes parseBody fail. */
