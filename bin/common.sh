@@ -87,8 +87,8 @@ launch_class() {
 exec_java() {
   local options_file=$project_directory/app/cli/src/main/resources/jvm.options
   [[ -f $options_file ]] || options_file=$project_directory/lib/jvm.options
-  # shellcheck disable=SC2086 # ADROLLUP_JAVA_OPTS holds several options.
-  exec "$JAVA_HOME/bin/java" "@$options_file" ${ADROLLUP_JAVA_OPTS:-} \
+  # shellcheck disable=SC2086 # Each variable holds several options, and later ones win.
+  exec "$JAVA_HOME/bin/java" "@$options_file" ${ADROLLUP_HEAP_OPTS:-} ${ADROLLUP_JAVA_OPTS:-} \
     -cp "$distribution_directory/$1/*" "${@:2}"
 }
 
@@ -102,6 +102,7 @@ get_aot_cache_file() {
 }
 
 # Records cache file $1, once. The cache only shortens start-up, so a failure is ignored.
+# It holds no adapters, which are machine code that the JVM would also run on a different CPU.
 create_aot_cache() {
   local training_directory training_class=com.caravel.adrollup.cli.local.AotTraining
   [[ ! -e $1.log && -w $(dirname "$1") ]] || return 0
@@ -111,7 +112,8 @@ create_aot_cache() {
   if (
     (exec_java lib -XX:TieredStopAtLevel=1 "$training_class" "$training_directory") &&
       exec_java lib -XX:TieredStopAtLevel=1 -Xmx1g "-XX:AOTCacheOutput=$1.tmp" \
-        -XX:+UnlockDiagnosticVMOptions -XX:-AOTRecordTraining "$training_class" "$training_directory"
+        -XX:+UnlockDiagnosticVMOptions -XX:-AOTRecordTraining -XX:-AOTAdapterCaching \
+        "$training_class" "$training_directory"
   ) </dev/null >"$1.log" 2>&1; then
     mv "$1.tmp" "$1" 2>>"$1.log" || true
   fi

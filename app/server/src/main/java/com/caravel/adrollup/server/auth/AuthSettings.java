@@ -50,6 +50,23 @@ public final class AuthSettings {
           "",
           "Public keys (JWK set, RSA or EC) of the identity provider.",
           AuthSettings::parsePublicKeys);
+  public static final Setting<Optional<URI>> PROVIDER_KEYS_URL =
+      new Setting<>(
+          "identity_provider_keys_url",
+          "",
+          "HTTPS URL of the identity provider's JWK set (its jwks_uri), which nodes fetch as keys rotate.",
+          AuthSettings::parseKeysUrl);
+  public static final Setting<Set<String>> PROVIDER_SCOPE_CLAIMS =
+      new Setting<>(
+          "identity_provider_scope_claims",
+          "scope,scp",
+          "Comma-separated claims of the identity provider's tokens that list scopes.",
+          AuthSettings::parseList);
+  public static final Setting<String> PROVIDER_ADVERTISERS_CLAIM =
+      Setting.ofString(
+          "identity_provider_advertisers_claim",
+          "advertisers",
+          "The claim of the identity provider's tokens that lists advertisers.");
   public static final Setting<Set<Scope>> PROVIDER_SCOPES =
       new Setting<>(
           "identity_provider_scopes",
@@ -71,6 +88,9 @@ public final class AuthSettings {
           PROVIDER_ISSUER,
           PROVIDER_AUDIENCE,
           PROVIDER_KEYS,
+          PROVIDER_KEYS_URL,
+          PROVIDER_SCOPE_CLAIMS,
+          PROVIDER_ADVERTISERS_CLAIM,
           PROVIDER_SCOPES,
           TOPOLOGY_SIGNATURE);
 
@@ -100,11 +120,24 @@ public final class AuthSettings {
     }
   }
 
+  private static Optional<URI> parseKeysUrl(String text) {
+    if (text.isEmpty()) {
+      return Optional.empty();
+    }
+    URI url = URI.create(text);
+    boolean isLoopback = "http".equals(url.getScheme()) && "127.0.0.1".equals(url.getHost());
+    if (!isLoopback && (!"https".equals(url.getScheme()) || url.getHost() == null)) {
+      throw new IllegalArgumentException("expected an https:// URL, or http://127.0.0.1");
+    }
+    return Optional.of(url);
+  }
+
   private static Set<String> parseList(String text) {
     return parseList(text, Function.identity());
   }
 
-  private static <T> Set<T> parseList(String text, Function<String, T> elementParser) {
+  /** Parses the comma-separated elements of a setting. */
+  public static <T> Set<T> parseList(String text, Function<String, T> elementParser) {
     return Arrays.stream(text.split(","))
         .map(String::strip)
         .filter(element -> !element.isEmpty())

@@ -40,7 +40,7 @@ public final class TokenIssuer {
   /** Returns the id of token without verifying it, or throws IllegalArgumentException. */
   public static String readTokenId(String token) {
     try {
-      return Optional.ofNullable(SignedJWT.parse(token).getJWTClaimsSet().getJWTID())
+      return Optional.ofNullable(ClaimNames.findTokenId(SignedJWT.parse(token).getJWTClaimsSet()))
           .orElseThrow(
               () ->
                   new IllegalArgumentException(

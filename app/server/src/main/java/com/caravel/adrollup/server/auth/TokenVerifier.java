@@ -1,5 +1,13 @@
 package com.caravel.adrollup.server.auth;
 
+import com.nimbusds.jose.jwk.source.JWKSource;
+import com.nimbusds.jose.jwk.source.ImmutableJWKSet;
+import com.nimbusds.jose.proc.SecurityContext;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.settings.Settings;
@@ -20,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * Verifies bearer tokens against the current topology, without contacting another node.
  * Thread-safe.
  *
- * <p>A signature is checked once per topology version; expiry is checked at every request.
+ * <p>A signature is checked once per topology version, and an identity provider's again when its
+ * keys may have changed. Expiry is checked at every request.
  */
 public final class TokenVerifier {
   private static final String BEARER_PREFIX = "Bearer ";
@@ -29,14 +38,17 @@ public final class TokenVerifier {
 
   private record CacheKey(long topologyVersion, String authorization) {}
 
+  private record Verification(Principal principal, boolean isFromProvider, long monotonicTimeMs) {}
+
   private final Supplier<Topology> topologySupplier;
   private final Clock clock;
-  private final Cache<CacheKey, Principal> verifiedTokens =
+  private final Cache<CacheKey, Verification> verifiedTokens =
       Caffeine.newBuilder()
           .executor(Runnable::run)
           .maximumWeight(MAX_CACHED_TOKEN_BYTES)
-          .weigher((CacheKey key, Principal _) -> key.authorization().length())
+          .weigher((CacheKey key, Verification _) -> key.authorization().length())
           .build();
+  private final Map<URI, RemoteKeySource> keySourcesByUrl = new ConcurrentHashMap<>();
 
   public TokenVerifier(Supplier<Topology> topologySupplier, Clock clock) {
     this.topologySupplier = topologySupplier;
@@ -51,12 +63,14 @@ public final class TokenVerifier {
           "token_missing", "The request needs the header 'Authorization: Bearer TOKEN'");
     }
     Topology topology = topologySupplier.get();
-    Principal principal =
-        verifiedTokens.get(
-            new CacheKey(topology.version(), authorization),
-            key ->
-                verifyToken(
-                    key.authorization().substring(BEARER_PREFIX.length()).strip(), topology));
+    CacheKey key = new CacheKey(topology.version(), authorization);
+    // Verification can fetch keys, so it runs outside the cache's locks.
+    Verification verification = verifiedTokens.getIfPresent(key);
+    if (verification == null || isStale(verification)) {
+      verification = verifyToken(authorization.substring(BEARER_PREFIX.length()).strip(), topology);
+      verifiedTokens.put(key, verification);
+    }
+    Principal principal = verification.principal();
     if (clock.getWallTimeMs() >= principal.expiresAtMs()) {
       throw createError(
           "token_expired",
@@ -69,11 +83,17 @@ public final class TokenVerifier {
     return principal;
   }
 
-  private Principal verifyToken(String text, Topology topology) {
+  private boolean isStale(Verification verification) {
+    return verification.isFromProvider() && clock.getMonotonicMs() - verification.monotonicTimeMs() >= RemoteKeySource.MAX_AGE_MS;
+  }
+
+  private Verification verifyToken(String text, Topology topology) {
     Principal principal;
+    String issuerName;
     try {
       SignedJWT token = SignedJWT.parse(text);
-      principal = getIssuer(token.getJWTClaimsSet().getIssuer(), topology).verifyToken(token);
+      issuerName = token.getJWTClaimsSet().getIssuer();
+      principal = getIssuer(issuerName, topology).verifyToken(token);
       Date notBefore = token.getJWTClaimsSet().getNotBeforeTime();
       if (notBefore != null
           && notBefore.toInstant().toEpochMilli()
@@ -90,23 +110,26 @@ public final class TokenVerifier {
           "The token with subject=%s and id=%s is revoked"
               .formatted(principal.subject(), principal.tokenId()));
     }
-    return principal;
+    return new Verification(principal, !TokenIssuer.ISSUER.equals(issuerName), clock.getMonotonicMs());
   }
 
-  private static TrustedIssuer getIssuer(@Nullable String name, Topology topology)
+  private TrustedIssuer getIssuer(@Nullable String name, Topology topology)
       throws JOSEException {
     Settings settings = topology.settings();
     if (TokenIssuer.ISSUER.equals(name)) {
       return new TrustedIssuer(
-          topology.clusterId(), settings.get(AuthSettings.TOKEN_KEYS), EnumSet.allOf(Scope.class));
+          topology.clusterId(), List.of(new ImmutableJWKSet<>(settings.get(AuthSettings.TOKEN_KEYS))), ClaimNames.CLUSTER, EnumSet.allOf(Scope.class));
     }
     String providerName = settings.get(AuthSettings.PROVIDER_ISSUER);
     if (providerName.isEmpty() || !providerName.equals(name)) {
       throw new JOSEException("iss=%s is not trusted".formatted(name));
     }
+    List<JWKSource<SecurityContext>> keySources = new ArrayList<>();
+    keySources.add(new ImmutableJWKSet<>(settings.get(AuthSettings.PROVIDER_KEYS)));
+    settings.get(AuthSettings.PROVIDER_KEYS_URL).ifPresent(url -> keySources.add(keySourcesByUrl.computeIfAbsent(url, RemoteKeySource::new)));
     return new TrustedIssuer(
         settings.get(AuthSettings.PROVIDER_AUDIENCE),
-        settings.get(AuthSettings.PROVIDER_KEYS),
+keySources, ClaimNames.ofProvider(settings),
         settings.get(AuthSettings.PROVIDER_SCOPES));
   }
 

@@ -1,5 +1,7 @@
 package com.caravel.adrollup.server.auth;
 
+import com.nimbusds.jose.jwk.source.JWKSource;
+import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.crypto.factories.DefaultJWSVerifierFactory;
@@ -16,7 +18,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /** An issuer whose keys a node trusts for grantableScopes. */
-record TrustedIssuer(String audience, JWKSet keys, Set<Scope> grantableScopes) {
+record TrustedIssuer(String audience, List<JWKSource<SecurityContext>> keySources, ClaimNames claimNames, Set<Scope> grantableScopes) {
   /** Checks the signature and audience of token. The caller checks its times and revocation. */
   Principal verifyToken(SignedJWT token) throws ParseException, JOSEException {
     if (!hasValidSignature(token)) {
@@ -31,45 +33,22 @@ record TrustedIssuer(String audience, JWKSet keys, Set<Scope> grantableScopes) {
     }
     return new Principal(
         Objects.requireNonNullElse(claims.getSubject(), ""),
-        Objects.requireNonNullElse(claims.getJWTID(), ""),
-        readScopes(claims),
-        readAdvertisers(claims),
+        Objects.requireNonNullElse(ClaimNames.findTokenId(claims), ""),
+        claimNames.readScopes(claims, grantableScopes),
+        claimNames.readAdvertisers(claims),
         claims.getIssueTime() == null ? 0 : claims.getIssueTime().toInstant().toEpochMilli(),
         claims.getExpirationTime().toInstant().toEpochMilli());
   }
 
   private boolean hasValidSignature(SignedJWT token) throws JOSEException {
-    var selector =
-        new JWSVerificationKeySelector<>(
-            JWSAlgorithm.Family.SIGNATURE, new ImmutableJWKSet<>(keys));
-    for (Key key : selector.selectJWSKeys(token.getHeader(), null)) {
-      if (token.verify(new DefaultJWSVerifierFactory().createJWSVerifier(token.getHeader(), key))) {
-        return true;
+    for (JWKSource<SecurityContext> source : keySources) {
+      var selector = new JWSVerificationKeySelector<>(JWSAlgorithm.Family.SIGNATURE, source);
+      for (Key key : selector.selectJWSKeys(token.getHeader(), null)) {
+        if (token.verify(new DefaultJWSVerifierFactory().createJWSVerifier(token.getHeader(), key))) {
+          return true;
+        }
       }
     }
     return false;
-  }
-
-  private Set<Scope> readScopes(JWTClaimsSet claims) throws ParseException {
-    List<String> names =
-        List.of(
-            Objects.requireNonNullElse(claims.getStringClaim(TokenIssuer.SCOPE_CLAIM), "")
-                .split(" "));
-    return grantableScopes.stream()
-        .filter(scope -> names.contains(scope.toString()))
-        .collect(Collectors.toSet());
-  }
-
-  private static Set<Long> readAdvertisers(JWTClaimsSet claims)
-      throws ParseException, JOSEException {
-    List<Object> values =
-        Objects.requireNonNullElse(claims.getListClaim(TokenIssuer.ADVERTISERS_CLAIM), List.of());
-    try {
-      return values.stream()
-          .map(value -> Long.valueOf(String.valueOf(value)))
-          .collect(Collectors.toSet());
-    } catch (NumberFormatException e) {
-      throw new JOSEException("advertisers=%s is not a list of integers".formatted(values), e);
-    }
   }
 }

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.server.setup;
 
+import com.caravel.adrollup.transport.system.LocalDisk;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.server.auth.AuthSettings;
 import com.nimbusds.jose.jwk.JWK;
@@ -34,6 +35,7 @@ public record TokenKeyRotation(ClusterDirectory directory) {
   /** Signs further tokens with the next key, and destroys the previous private key. */
   public void activateNextKey() throws IOException {
     Files.move(getNextKeyFile(), directory.getTokenKeyFile(), StandardCopyOption.ATOMIC_MOVE);
+    new LocalDisk(getNextKeyFile().resolveSibling(".")).syncDirectory("");
   }
 
   /** Returns settings in which no previous key is trusted. */

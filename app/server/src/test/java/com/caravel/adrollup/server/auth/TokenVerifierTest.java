@@ -3,6 +3,15 @@ package com.caravel.adrollup.server.auth;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpServer;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.server.TestCluster;
@@ -56,7 +65,7 @@ class TokenVerifierTest {
 
               @Override
               public long getMonotonicMs() {
-                return 0;
+                return clockOffsetMs;
               }
             });
   }
@@ -122,7 +131,7 @@ class TokenVerifierTest {
                     SignedJWT.parse(cluster.createToken(Scope.REPORT)).getSignature().toString()),
             admin.serialize().replace(admin.getSignature().toString(), "A".repeat(86)),
             signClaims(
-                JWSAlgorithm.HS256,
+                new JWSHeader(JWSAlgorithm.HS256),
                 new MACSigner(publicKeys),
                 new JWTClaimsSet.Builder(admin.getJWTClaimsSet())));
     assertThat(tokens.stream().map(this::getOutcome)).containsOnly("token_invalid");
@@ -160,6 +169,78 @@ class TokenVerifierTest {
         .hasMessageNotContaining(key.getPrivateExponent().toString());
   }
 
+  @Test
+  void readsTheClaimsOfCommonIdentityProviders() throws Exception {
+    RSAKey key = new RSAKeyGenerator(2048).generate();
+    changeSetting("identity_provider_issuer", "portal");
+    changeSetting("identity_provider_keys", new JWKSet(key).toString());
+    BiFunction<String, Object, Principal> authenticate =
+        (name, value) -> verifier.authenticate("Bearer " + signProviderClaims(key, claims -> claims.claim("scope", null).claim(name, value)));
+    assertThat(List.of(authenticate.apply("scp", "report admin"), authenticate.apply("scp", List.of("openid", "report")), authenticate.apply("scope", List.of("report"))))
+        .extracting(Principal::scopes).containsOnly(Set.of(Scope.REPORT));
+    assertThat(authenticate.apply("roles", List.of("report")).scopes()).isEmpty();
+    assertThat(authenticate.apply("advertisers", 5).advertisers()).containsExactly(5L);
+    assertThat(authenticate.apply("advertisers", "5 6").advertisers()).containsExactly(5L, 6L);
+
+    changeSetting("identity_provider_scope_claims", "roles,realm_access.roles");
+    changeSetting("identity_provider_advertisers_claim", "https://portal.example/ids");
+    assertThat(authenticate.apply("roles", List.of("report")).scopes()).containsExactly(Scope.REPORT);
+    assertThat(authenticate.apply("realm_access", Map.of("roles", List.of("report"))).scopes()).containsExactly(Scope.REPORT);
+    assertThat(authenticate.apply("scp", "report").scopes()).isEmpty();
+    assertThat(authenticate.apply("https://portal.example/ids", "7").advertisers()).containsExactly(7L);
+
+    changeSetting("revoked_tokens", "abc");
+    assertThat(getOutcome(signProviderClaims(key, claims -> claims.claim("uti", "abc")))).isEqualTo("token_revoked");
+  }
+
+  @Test
+  void followsTheRotationOfPublishedKeys() throws Exception {
+    RSAKey previousKey = new RSAKeyGenerator(2048).keyID("previous").generate();
+    RSAKey nextKey = new RSAKeyGenerator(2048).keyID("next").generate();
+    AtomicReference<String> document = new AtomicReference<>(new JWKSet(previousKey).toString());
+    AtomicInteger fetchCount = new AtomicInteger();
+    HttpServer provider = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    provider.createContext("/", exchange -> {
+          try (exchange) {
+            fetchCount.incrementAndGet();
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write(String.valueOf(document.get()).getBytes(StandardCharsets.UTF_8));
+          }
+        });
+    provider.start();
+    try {
+      String url = "http://127.0.0.1:" + provider.getAddress().getPort();
+      changeSetting("identity_provider_issuer", "portal");
+      changeSetting("identity_provider_keys_url", url + "/rotation");
+      String previousToken = signProviderClaims(previousKey, claims -> claims);
+      String nextToken = signProviderClaims(nextKey, claims -> claims);
+      assertThat(getOutcome(previousToken)).isEqualTo("[report]");
+      document.set(new JWKSet(nextKey).toString());
+      assertThat(getOutcome(nextToken)).isEqualTo("[report]");
+      clockOffsetMs += RemoteKeySource.MAX_AGE_MS;
+      assertThat(Stream.generate(() -> getOutcome(previousToken)).limit(50)).containsOnly("token_invalid");
+      assertThat(fetchCount).hasValueLessThan(10);
+
+      changeSetting("identity_provider_keys_url", url + "/outage");
+      assertThat(getOutcome(nextToken)).isEqualTo("[report]");
+      document.set("<html>");
+      clockOffsetMs += RemoteKeySource.MAX_AGE_MS;
+      assertThat(getOutcome(previousToken)).isEqualTo("token_invalid");
+      assertThat(getOutcome(nextToken)).isEqualTo("[report]");
+
+      changeSetting("identity_provider_keys_url", url + "/never-fetched");
+      assertThat(getOutcome(nextToken)).isEqualTo("identity_provider_unavailable");
+      assertThat(getOutcome(cluster.createToken(Scope.INGEST))).isEqualTo("[ingest]");
+    } finally {
+      provider.stop(0);
+    }
+    assertThatThrownBy(() -> AuthSettings.PROVIDER_KEYS_URL.parseValue("http://portal.example/keys")).hasMessageContaining("expected an https:// URL");
+  }
+
+  private void changeSetting(String key, String value) {
+    topology = topology.withSettings(topology.settings().with(key, value));
+  }
+
   /** Returns the token's scopes, or the code with which it is refused. */
   private String getOutcome(String token) {
     try {
@@ -172,7 +253,7 @@ class TokenVerifierTest {
   private static String signProviderClaims(RSAKey key, UnaryOperator<JWTClaimsSet.Builder> change) {
     try {
       return signClaims(
-          JWSAlgorithm.RS256,
+          new JWSHeader.Builder(JWSAlgorithm.RS256).keyID(key.getKeyID()).build(),
           new RSASSASigner(key),
           change.apply(
               new JWTClaimsSet.Builder()
@@ -187,8 +268,8 @@ class TokenVerifierTest {
   }
 
   private static String signClaims(
-      JWSAlgorithm algorithm, JWSSigner signer, JWTClaimsSet.Builder claims) throws JOSEException {
-    SignedJWT token = new SignedJWT(new JWSHeader(algorithm), claims.build());
+      JWSHeader header, JWSSigner signer, JWTClaimsSet.Builder claims) throws JOSEException {
+    SignedJWT token = new SignedJWT(header, claims.build());
     token.sign(signer);
     return token.serialize();
   }
