@@ -2,7 +2,6 @@ package com.caravel.adrollup.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.HashMap;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
@@ -10,6 +9,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** Delivers batches with retries, hedging and failover. Confined to the scheduler's one thread. */
 final class BatchSender implements AutoCloseable {
 
+  private static final String EVENTS_PATH = "/v1/events";
   private static final long WARNING_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
   private static final long FORMAT_PROBE_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
 
@@ -38,7 +39,7 @@ final class BatchSender implements AutoCloseable {
   private final ScheduledExecutorService scheduler;
   private final HttpClient httpClient;
   private final NodeSelector selector;
-  private final String path;
+  private final String ndjsonPath;
   private final PositionUnion positions = new PositionUnion();
   private long nextWarningTimeNanos = System.nanoTime();
   private final Set<Delivery> deliveries = new HashSet<>();
@@ -57,8 +58,8 @@ final class BatchSender implements AutoCloseable {
     options.compression.createBody(new byte[0], 0);
     this.httpClient = connection.createHttpClient();
     this.selector = new NodeSelector(connection.urls(), options.failoverUrls);
-    this.path =
-        "/v1/events"
+    this.ndjsonPath =
+        EVENTS_PATH
             + (options.ignoredFields.isEmpty()
                 ? ""
                 : "?ignore_fields="
@@ -164,6 +165,7 @@ final class BatchSender implements AutoCloseable {
         body = new Body(payload.getContentType(), payload.createBody(options.compression));
         bodiesByIsColumnar.put(isColumnar, body);
       }
+      String path = batch.getPayload() instanceof NdjsonPayload ? ndjsonPath : EVENTS_PATH;
       HttpRequest request =
           connection
               .createRequestBuilder(node.getUrl(), path, options.requestTimeout)
@@ -190,7 +192,10 @@ final class BatchSender implements AutoCloseable {
     }
 
     private void handleOutcome(
-        NodeState node, boolean isColumnar, HttpResponse<byte[]> response, @Nullable Throwable error) {
+        NodeState node,
+        boolean isColumnar,
+        HttpResponse<byte[]> response,
+        @Nullable Throwable error) {
       if (isFinished) {
         return;
       }

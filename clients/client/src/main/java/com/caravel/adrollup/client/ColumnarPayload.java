@@ -1,5 +1,6 @@
 package com.caravel.adrollup.client;
 
+import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.batch.BatchCodec;
 import com.caravel.adrollup.model.batch.BatchCompression;
 import com.caravel.adrollup.model.batch.EventBatchBuilder;
@@ -7,7 +8,6 @@ import com.caravel.adrollup.model.event.Event;
 import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.nio.ByteBuffer;
-import com.caravel.adrollup.model.Json;
 
 /** Events as one columnar batch. */
 final class ColumnarPayload implements BatchPayload {

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.caravel.adrollup.model.ByteSlices;
 import com.caravel.adrollup.model.batch.EventBatchBuilder;
 import com.caravel.adrollup.model.event.Dimension;

@@ -1,12 +1,12 @@
 package com.caravel.adrollup.client;
 
 import com.caravel.adrollup.model.batch.EventBatchBuilder;
-import java.util.Iterator;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -77,10 +77,10 @@ public final class EventProducer implements AutoCloseable {
       if (!awaitSpace()) {
         return failWithFullBuffer();
       }
-      // The site words every rejection, and drops ignored fields only from text.
-      if (row.isEncodable() && options.ignoredFields.isEmpty()) {
+      if (row.isEncodable()) {
         return appendRow(row);
       }
+      // The site decides the code and detail of every rejection.
       int length = encoder.encodeEvent(event);
       return appendLine(encoder.getBytes(), length);
     } finally {
@@ -233,7 +233,8 @@ public final class EventProducer implements AutoCloseable {
         batches.remove();
         batch.seal();
         inFlightBatches.add(batch);
-        scheduler.execute(() -> sender.deliverBatch(batch, results -> completeBatch(batch, results)));
+        scheduler.execute(
+            () -> sender.deliverBatch(batch, results -> completeBatch(batch, results)));
       }
     }
   }

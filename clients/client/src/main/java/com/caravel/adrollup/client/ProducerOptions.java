@@ -55,8 +55,7 @@ public final class ProducerOptions {
 
   /**
    * Sets the compression. It is off by default, because within a site it costs more CPU time than
-   * the rest of the client. Turn on ZSTD on a slow or metered link
-   * (journal/java-client.md).
+   * the rest of the client. Turn on ZSTD on a slow or metered link (journal/java-client.md).
    */
   public ProducerOptions setCompression(Compression value) {
     compression = value;

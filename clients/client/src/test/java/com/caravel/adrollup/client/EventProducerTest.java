@@ -53,7 +53,8 @@ class EventProducerTest {
       }
       producer.flush();
       assertThat(producer.getStats()).isEqualTo(new ProducerStats(3001, 0, 0, 0));
-      assertThat(maxBufferedBytes).hasValueLessThan(30_000L + new ColumnarRow(createEvent(3000)).getByteCount());
+      assertThat(maxBufferedBytes)
+          .hasValueLessThan(30_000L + new ColumnarRow(createEvent(3000)).getByteCount());
       assertThat(
               node.requests.stream().flatMap(request -> request.body().lines()).sorted().toList())
           .isEqualTo(

@@ -3,8 +3,6 @@ package com.caravel.adrollup.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.caravel.adrollup.model.batch.BatchCodec;
-import java.nio.ByteBuffer;
-import java.util.stream.Collectors;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -12,12 +10,14 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
 import java.util.zip.GZIPInputStream;
 
 /** An HTTP server on a loopback port that records requests and answers as a test directs. */
@@ -78,7 +78,13 @@ final class FakeNode implements AutoCloseable {
   /** Returns the identities of a columnar batch's events as NDJSON. */
   private static String formatBatch(byte[] bytes) {
     return BatchCodec.decode(ByteBuffer.wrap(bytes)).toEvents().stream()
-        .map(event -> new AdEvent(event.eventId(), event.eventTimeMs(), AdEvent.Type.valueOf(event.type().name()), event.advertiser()))
+        .map(
+            event ->
+                new AdEvent(
+                    event.eventId(),
+                    event.eventTimeMs(),
+                    AdEvent.Type.valueOf(event.type().name()),
+                    event.advertiser()))
         .map(event -> event.toJson() + "\n")
         .collect(Collectors.joining());
   }
@@ -96,7 +102,8 @@ final class FakeNode implements AutoCloseable {
               exchange.getRequestURI(),
               exchange.getRequestHeaders().getFirst("Authorization"),
               BatchCodec.MEDIA_TYPE.equals(exchange.getRequestHeaders().getFirst("Content-Type"))
- ? formatBatch(body.readAllBytes()) : new String(body.readAllBytes(), UTF_8),
+                  ? formatBatch(body.readAllBytes())
+                  : new String(body.readAllBytes(), UTF_8),
               System.nanoTime());
       requests.add(request);
       Reply reply = handler.handleRequest(request);

@@ -4,8 +4,11 @@ import com.caravel.adrollup.client.ConnectionConfig;
 import com.caravel.adrollup.client.EventProducer;
 import com.caravel.adrollup.client.ProducerOptions;
 import com.caravel.adrollup.client.ProducerStats;
+import com.caravel.adrollup.client.SendResult;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -29,9 +32,17 @@ public final class KafkaSource {
 
   private final KafkaSourceConfig config;
   private final ConnectionConfig site;
+  private final BiFunction<EventProducer, byte[], CompletableFuture<SendResult>> recordSender;
   private volatile boolean isStopRequested;
 
-  public KafkaSource(KafkaSourceConfig config, ConnectionConfig site) {
+  /**
+   * Creates a source whose recordSender sends a record's value, as EventProducer::sendJson does.
+   */
+  public KafkaSource(
+      KafkaSourceConfig config,
+      ConnectionConfig site,
+      BiFunction<EventProducer, byte[], CompletableFuture<SendResult>> recordSender) {
+    this.recordSender = recordSender;
     this.config = config;
     this.site = site;
   }
@@ -64,7 +75,7 @@ public final class KafkaSource {
       PollLoop loop =
           new PollLoop(
               consumer,
-              producer::sendJson,
+              value -> recordSender.apply(producer, value),
               new DeadLetterWriter(deadLetterProducer, config.deadLetterTopic()),
               config.acceptGapsUntil());
       consumer.subscribe(config.topics(), loop);

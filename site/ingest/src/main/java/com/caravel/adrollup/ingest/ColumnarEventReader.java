@@ -1,6 +1,7 @@
 package com.caravel.adrollup.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.caravel.adrollup.model.ByteSlices;
 import com.caravel.adrollup.model.batch.BatchCodec;
 import com.caravel.adrollup.model.batch.CorruptBatchException;
@@ -9,6 +10,7 @@ import com.caravel.adrollup.model.batch.TupleTable;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.error.UnsupportedFormatException;
+import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventIds;
@@ -20,7 +22,6 @@ import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.CharsetDecoder;
-import com.caravel.adrollup.model.event.Dimension;
 
 /**
  * Validates a client's columnar batch. Not thread-safe.
@@ -93,8 +94,10 @@ final class ColumnarEventReader {
       if (batch.getVoidFlags()[row]
           || batch.getSavedTimesMs()[row] != Event.UNKNOWN_SAVE_TIME
           || !EventIds.isCanonical(ids, offsets[row], offsets[row + 1], scratchId)
-          || (EventIds.isText(ids, offsets[row]) && !isUtf8(ids, offsets[row] + 1, offsets[row + 1]))
-          || rules.checkEvent(batch.getEventTimesMs()[row], batch.getRevisions()[row], advertisers[row])
+          || (EventIds.isText(ids, offsets[row])
+              && !isUtf8(ids, offsets[row] + 1, offsets[row + 1]))
+          || rules.checkEvent(
+                  batch.getEventTimesMs()[row], batch.getRevisions()[row], advertisers[row])
               != null) {
         return false;
       }
@@ -178,7 +181,9 @@ final class ColumnarEventReader {
     } else {
       event.setText(
           field,
-          EventReader.createDecoder(UTF_8).decode(ByteBuffer.wrap(bytes, start, end - start)).toString());
+          EventReader.createDecoder(UTF_8)
+              .decode(ByteBuffer.wrap(bytes, start, end - start))
+              .toString());
     }
   }
 }

@@ -1,9 +1,9 @@
 package com.caravel.adrollup.ingest;
 
-import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.ObjectPool;
 import com.caravel.adrollup.model.batch.BatchCodec;
 import com.caravel.adrollup.model.batch.BatchCompression;
+import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.batch.EventBatchBuilder;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.github.luben.zstd.ZstdIOException;

@@ -1,13 +1,14 @@
 package com.caravel.adrollup.ingest;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static com.caravel.adrollup.ingest.IngestFixture.LIVE;
 import static com.caravel.adrollup.ingest.IngestFixture.assertRefused;
 import static com.caravel.adrollup.ingest.IngestFixture.createEvent;
 import static com.caravel.adrollup.ingest.IngestFixture.decodeEvents;
 import static com.caravel.adrollup.ingest.IngestFixture.listErrors;
 import static com.caravel.adrollup.ingest.IngestFixture.parseBody;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.caravel.adrollup.model.batch.BatchCodec;
 import com.caravel.adrollup.model.batch.BatchCompression;
 import com.caravel.adrollup.model.batch.EventBatch;
@@ -90,10 +91,15 @@ class ColumnarInputTest {
   void refusesMalformedCompressedAndOversizedBatches() {
     assertRefused("invalid_batch", () -> parseBytes(ByteBuffer.wrap("{}".getBytes(UTF_8))));
     assertRefused("invalid_batch", () -> parseBytes(BatchCodec.encode(createTwoCountryBatch())));
-    EventBatch tooManyRows = EventBatch.of(Collections.nCopies(IngestLimits.MAX_COLUMNAR_ROWS + 1, EVENT));
+    EventBatch tooManyRows =
+        EventBatch.of(Collections.nCopies(IngestLimits.MAX_COLUMNAR_ROWS + 1, EVENT));
     assertRefused("invalid_batch", () -> parseBytes(encodeBatch(tooManyRows)));
-    assertRefused("request_too_large", () -> parseBytes(ByteBuffer.allocate(IngestLimits.MAX_COLUMNAR_BYTES + 1)));
-    assertRefused("invalid_parameter", () -> parseBody(BatchCodec.MEDIA_TYPE, new byte[0], Map.of("null_text", "-"), LIVE));
+    assertRefused(
+        "request_too_large",
+        () -> parseBytes(ByteBuffer.allocate(IngestLimits.MAX_COLUMNAR_BYTES + 1)));
+    assertRefused(
+        "invalid_parameter",
+        () -> parseBody(BatchCodec.MEDIA_TYPE, new byte[0], Map.of("null_text", "-"), LIVE));
   }
 
   @Test

@@ -28,9 +28,14 @@ final class ColumnarEventsTarget implements FuzzTarget {
   public List<byte[]> createSeeds() {
     List<Event> events =
         Stream.of("0af", "0AF3", "x\u00e9", "123e4567-e89b-12d3-a456-426614174000")
-            .map(id -> Event.builder(id, 1_800_000_000_000L, EventType.CLICK, id.length()).setCountry(id.substring(0, 2)).build())
+            .map(
+                id ->
+                    Event.builder(id, 1_800_000_000_000L, EventType.CLICK, id.length())
+                        .setCountry(id.substring(0, 2))
+                        .build())
             .toList();
-    Event correction = events.getFirst().toBuilder().setRevision(1).setVoid(true).setReason("test").build();
+    Event correction =
+        events.getFirst().toBuilder().setRevision(1).setVoid(true).setReason("test").build();
     return Stream.of(events, List.of(correction))
         .map(rows -> Samples.toArray(BatchCodec.encode(EventBatch.of(rows), BatchCompression.NONE)))
         .toList();
@@ -53,7 +58,10 @@ final class ColumnarEventsTarget implements FuzzTarget {
 
   private static IngestResult parseBody(String contentType, byte[] body) {
     try {
-      return IngestParser.parse(new ByteArrayInputStream(body), IngestRequest.fromHeaders(contentType, null, ReadOptions.DEFAULTS, EventRules.UNRESTRICTED, Settings.DEFAULTS));
+      return IngestParser.parse(
+          new ByteArrayInputStream(body),
+          IngestRequest.fromHeaders(
+              contentType, null, ReadOptions.DEFAULTS, EventRules.UNRESTRICTED, Settings.DEFAULTS));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

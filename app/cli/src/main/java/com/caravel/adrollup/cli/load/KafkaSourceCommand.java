@@ -103,7 +103,8 @@ public final class KafkaSourceCommand implements Callable<Integer> {
         new KafkaSource(
             new KafkaSourceConfig(
                 clientProperties, topics, deadLetterTopic, ignoredFields, acceptGapsUntil),
-            connection.createConfig(NodeRole.SITE, Scope.INGEST));
+            connection.createConfig(NodeRole.SITE, Scope.INGEST),
+            new JsonRecordSender(ignoredFields)::sendRecord);
     CompletableFuture<Boolean> termination = new CompletableFuture<>();
     Runtime.getRuntime()
         .addShutdownHook(

@@ -1,9 +1,9 @@
 package com.caravel.adrollup.server.auth;
 
-import java.text.ParseException;
 import com.caravel.adrollup.model.settings.Settings;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jwt.JWTClaimsSet;
+import java.text.ParseException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -13,10 +13,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The claims in which an issuer lists a token's scopes and advertisers. */
 record ClaimNames(Set<String> scopeClaims, String advertisersClaim) {
-  static final ClaimNames CLUSTER = new ClaimNames(Set.of(TokenIssuer.SCOPE_CLAIM), TokenIssuer.ADVERTISERS_CLAIM);
+  static final ClaimNames CLUSTER =
+      new ClaimNames(Set.of(TokenIssuer.SCOPE_CLAIM), TokenIssuer.ADVERTISERS_CLAIM);
 
   static ClaimNames ofProvider(Settings settings) {
-    return new ClaimNames(settings.get(AuthSettings.PROVIDER_SCOPE_CLAIMS), settings.get(AuthSettings.PROVIDER_ADVERTISERS_CLAIM));
+    return new ClaimNames(
+        settings.get(AuthSettings.PROVIDER_SCOPE_CLAIMS),
+        settings.get(AuthSettings.PROVIDER_ADVERTISERS_CLAIM));
   }
 
   /** Returns jti, or uti, which Microsoft Entra issues instead. */
@@ -25,8 +28,11 @@ record ClaimNames(Set<String> scopeClaims, String advertisersClaim) {
   }
 
   Set<Scope> readScopes(JWTClaimsSet claims, Set<Scope> grantableScopes) {
-    List<String> names = scopeClaims.stream().flatMap(name -> readValues(claims, name).stream()).toList();
-    return grantableScopes.stream().filter(scope -> names.contains(scope.toString())).collect(Collectors.toSet());
+    List<String> names =
+        scopeClaims.stream().flatMap(name -> readValues(claims, name).stream()).toList();
+    return grantableScopes.stream()
+        .filter(scope -> names.contains(scope.toString()))
+        .collect(Collectors.toSet());
   }
 
   Set<Long> readAdvertisers(JWTClaimsSet claims) throws JOSEException {
@@ -34,7 +40,8 @@ record ClaimNames(Set<String> scopeClaims, String advertisersClaim) {
     try {
       return values.stream().map(Long::valueOf).collect(Collectors.toSet());
     } catch (NumberFormatException e) {
-      throw new JOSEException("%s=%s is not a list of integers".formatted(advertisersClaim, values), e);
+      throw new JOSEException(
+          "%s=%s is not a list of integers".formatted(advertisersClaim, values), e);
     }
   }
 
@@ -44,7 +51,8 @@ record ClaimNames(Set<String> scopeClaims, String advertisersClaim) {
       case null -> List.of();
       case List<?> values -> values.stream().map(String::valueOf).toList();
       case Map<?, ?> _ -> List.of();
-      case Object value -> Arrays.stream(value.toString().split(" ")).filter(part -> !part.isEmpty()).toList();
+      case Object value ->
+          Arrays.stream(value.toString().split(" ")).filter(part -> !part.isEmpty()).toList();
     };
   }
 
@@ -54,6 +62,8 @@ record ClaimNames(Set<String> scopeClaims, String advertisersClaim) {
     if (claims.containsKey(name) || dotIndex < 0) {
       return claims.get(name);
     }
-    return claims.get(name.substring(0, dotIndex)) instanceof Map<?, ?> nested ? findClaim(nested, name.substring(dotIndex + 1)) : null;
+    return claims.get(name.substring(0, dotIndex)) instanceof Map<?, ?> nested
+        ? findClaim(nested, name.substring(dotIndex + 1))
+        : null;
   }
 }

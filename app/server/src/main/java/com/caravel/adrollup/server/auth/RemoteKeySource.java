@@ -12,6 +12,7 @@ import com.nimbusds.jose.util.DefaultResourceRetriever;
 import java.io.UncheckedIOException;
 import java.net.MalformedURLException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,12 +21,13 @@ import org.slf4j.LoggerFactory;
 /**
  * The keys that an identity provider publishes. They are fetched again when they are older than
  * {@link #MAX_AGE_MS} or a token names an unknown key. While fetching fails, the last keys stay
- * trusted. Thread-safe.
+ * trusted for {@link #MAX_OUTAGE_MS}. Thread-safe.
  */
 final class RemoteKeySource implements JWKSource<SecurityContext> {
   static final long MAX_AGE_MS = 300_000;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(RemoteKeySource.class);
+  private static final long MAX_OUTAGE_MS = Duration.ofDays(7).toMillis();
   private static final int TIMEOUT_MS = 3_000;
   private static final int MAX_RESPONSE_BYTES = 1 << 20;
 
@@ -40,14 +42,20 @@ final class RemoteKeySource implements JWKSource<SecurityContext> {
     this.url = url;
     try {
       source =
-          JWKSourceBuilder.create(url.toURL(), new DefaultResourceRetriever(TIMEOUT_MS, TIMEOUT_MS, MAX_RESPONSE_BYTES))
+          JWKSourceBuilder.create(
+                  url.toURL(),
+                  new DefaultResourceRetriever(TIMEOUT_MS, TIMEOUT_MS, MAX_RESPONSE_BYTES))
               .cache(MAX_AGE_MS, 3L * TIMEOUT_MS)
               .refreshAheadCache(false)
               .rateLimited(RATE_LIMIT_INTERVAL_MS)
-              .outageTolerantForever(
+              .outageTolerant(
+                  MAX_OUTAGE_MS,
                   event -> {
                     if (event instanceof OutageTolerantJWKSetSource.OutageEvent<?> outage) {
-                      LOGGER.warn("Keeping the previous keys of identity_provider_keys_url={}: {}", url, outage.getException().toString());
+                      LOGGER.warn(
+                          "Keeping the previous keys of identity_provider_keys_url={}: {}",
+                          url,
+                          outage.getException().toString());
                     }
                   })
               .build();

@@ -1,13 +1,5 @@
 package com.caravel.adrollup.server.auth;
 
-import com.nimbusds.jose.jwk.source.JWKSource;
-import com.nimbusds.jose.jwk.source.ImmutableJWKSet;
-import com.nimbusds.jose.proc.SecurityContext;
-import java.net.URI;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.settings.Settings;
@@ -16,11 +8,19 @@ import com.caravel.adrollup.transport.Clock;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.jwk.source.ImmutableJWKSet;
+import com.nimbusds.jose.jwk.source.JWKSource;
+import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jwt.SignedJWT;
+import java.net.URI;
 import java.text.ParseException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Date;
 import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -84,7 +84,8 @@ public final class TokenVerifier {
   }
 
   private boolean isStale(Verification verification) {
-    return verification.isFromProvider() && clock.getMonotonicMs() - verification.monotonicTimeMs() >= RemoteKeySource.MAX_AGE_MS;
+    return verification.isFromProvider()
+        && clock.getMonotonicMs() - verification.monotonicTimeMs() >= RemoteKeySource.MAX_AGE_MS;
   }
 
   private Verification verifyToken(String text, Topology topology) {
@@ -110,15 +111,18 @@ public final class TokenVerifier {
           "The token with subject=%s and id=%s is revoked"
               .formatted(principal.subject(), principal.tokenId()));
     }
-    return new Verification(principal, !TokenIssuer.ISSUER.equals(issuerName), clock.getMonotonicMs());
+    return new Verification(
+        principal, !TokenIssuer.ISSUER.equals(issuerName), clock.getMonotonicMs());
   }
 
-  private TrustedIssuer getIssuer(@Nullable String name, Topology topology)
-      throws JOSEException {
+  private TrustedIssuer getIssuer(@Nullable String name, Topology topology) throws JOSEException {
     Settings settings = topology.settings();
     if (TokenIssuer.ISSUER.equals(name)) {
       return new TrustedIssuer(
-          topology.clusterId(), List.of(new ImmutableJWKSet<>(settings.get(AuthSettings.TOKEN_KEYS))), ClaimNames.CLUSTER, EnumSet.allOf(Scope.class));
+          topology.clusterId(),
+          List.of(new ImmutableJWKSet<>(settings.get(AuthSettings.TOKEN_KEYS))),
+          ClaimNames.CLUSTER,
+          EnumSet.allOf(Scope.class));
     }
     String providerName = settings.get(AuthSettings.PROVIDER_ISSUER);
     if (providerName.isEmpty() || !providerName.equals(name)) {
@@ -126,10 +130,14 @@ public final class TokenVerifier {
     }
     List<JWKSource<SecurityContext>> keySources = new ArrayList<>();
     keySources.add(new ImmutableJWKSet<>(settings.get(AuthSettings.PROVIDER_KEYS)));
-    settings.get(AuthSettings.PROVIDER_KEYS_URL).ifPresent(url -> keySources.add(keySourcesByUrl.computeIfAbsent(url, RemoteKeySource::new)));
+    settings
+        .get(AuthSettings.PROVIDER_KEYS_URL)
+        .ifPresent(
+            url -> keySources.add(keySourcesByUrl.computeIfAbsent(url, RemoteKeySource::new)));
     return new TrustedIssuer(
         settings.get(AuthSettings.PROVIDER_AUDIENCE),
-keySources, ClaimNames.ofProvider(settings),
+        keySources,
+        ClaimNames.ofProvider(settings),
         settings.get(AuthSettings.PROVIDER_SCOPES));
   }
 

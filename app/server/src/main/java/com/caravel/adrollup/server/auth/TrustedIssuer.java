@@ -1,13 +1,11 @@
 package com.caravel.adrollup.server.auth;
 
-import com.nimbusds.jose.jwk.source.JWKSource;
-import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.crypto.factories.DefaultJWSVerifierFactory;
-import com.nimbusds.jose.jwk.JWKSet;
-import com.nimbusds.jose.jwk.source.ImmutableJWKSet;
+import com.nimbusds.jose.jwk.source.JWKSource;
 import com.nimbusds.jose.proc.JWSVerificationKeySelector;
+import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import java.security.Key;
@@ -15,10 +13,13 @@ import java.text.ParseException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /** An issuer whose keys a node trusts for grantableScopes. */
-record TrustedIssuer(String audience, List<JWKSource<SecurityContext>> keySources, ClaimNames claimNames, Set<Scope> grantableScopes) {
+record TrustedIssuer(
+    String audience,
+    List<JWKSource<SecurityContext>> keySources,
+    ClaimNames claimNames,
+    Set<Scope> grantableScopes) {
   /** Checks the signature and audience of token. The caller checks its times and revocation. */
   Principal verifyToken(SignedJWT token) throws ParseException, JOSEException {
     if (!hasValidSignature(token)) {
@@ -44,7 +45,8 @@ record TrustedIssuer(String audience, List<JWKSource<SecurityContext>> keySource
     for (JWKSource<SecurityContext> source : keySources) {
       var selector = new JWSVerificationKeySelector<>(JWSAlgorithm.Family.SIGNATURE, source);
       for (Key key : selector.selectJWSKeys(token.getHeader(), null)) {
-        if (token.verify(new DefaultJWSVerifierFactory().createJWSVerifier(token.getHeader(), key))) {
+        if (token.verify(
+            new DefaultJWSVerifierFactory().createJWSVerifier(token.getHeader(), key))) {
           return true;
         }
       }

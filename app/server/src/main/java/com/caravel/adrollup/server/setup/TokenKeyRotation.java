@@ -1,8 +1,8 @@
 package com.caravel.adrollup.server.setup;
 
-import com.caravel.adrollup.transport.system.LocalDisk;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.server.auth.AuthSettings;
+import com.caravel.adrollup.transport.system.LocalDisk;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSet;
 import java.io.IOException;

@@ -46,6 +46,8 @@ paths:
             schema: {type: array, items: {$ref: "#/components/schemas/Event"}}
           text/csv:
             schema: {type: string, description: "A header of field names, then one event per row."}
+          application/vnd.adrollup.batch:
+            schema: {type: string, format: binary, description: "One columnar batch, as the Java client sends."}
       responses:
         "200":
           description: All events are saved.

@@ -3,15 +3,6 @@ package com.caravel.adrollup.server.auth;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.sun.net.httpserver.HttpServer;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.nio.charset.StandardCharsets;
-import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BiFunction;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.server.TestCluster;
@@ -29,13 +20,22 @@ import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Date;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -175,22 +175,35 @@ class TokenVerifierTest {
     changeSetting("identity_provider_issuer", "portal");
     changeSetting("identity_provider_keys", new JWKSet(key).toString());
     BiFunction<String, Object, Principal> authenticate =
-        (name, value) -> verifier.authenticate("Bearer " + signProviderClaims(key, claims -> claims.claim("scope", null).claim(name, value)));
-    assertThat(List.of(authenticate.apply("scp", "report admin"), authenticate.apply("scp", List.of("openid", "report")), authenticate.apply("scope", List.of("report"))))
-        .extracting(Principal::scopes).containsOnly(Set.of(Scope.REPORT));
+        (name, value) ->
+            verifier.authenticate(
+                "Bearer "
+                    + signProviderClaims(
+                        key, claims -> claims.claim("scope", null).claim(name, value)));
+    assertThat(
+            List.of(
+                authenticate.apply("scp", "report admin"),
+                authenticate.apply("scp", List.of("openid", "report")),
+                authenticate.apply("scope", List.of("report"))))
+        .extracting(Principal::scopes)
+        .containsOnly(Set.of(Scope.REPORT));
     assertThat(authenticate.apply("roles", List.of("report")).scopes()).isEmpty();
     assertThat(authenticate.apply("advertisers", 5).advertisers()).containsExactly(5L);
     assertThat(authenticate.apply("advertisers", "5 6").advertisers()).containsExactly(5L, 6L);
 
     changeSetting("identity_provider_scope_claims", "roles,realm_access.roles");
     changeSetting("identity_provider_advertisers_claim", "https://portal.example/ids");
-    assertThat(authenticate.apply("roles", List.of("report")).scopes()).containsExactly(Scope.REPORT);
-    assertThat(authenticate.apply("realm_access", Map.of("roles", List.of("report"))).scopes()).containsExactly(Scope.REPORT);
+    assertThat(authenticate.apply("roles", List.of("report")).scopes())
+        .containsExactly(Scope.REPORT);
+    assertThat(authenticate.apply("realm_access", Map.of("roles", List.of("report"))).scopes())
+        .containsExactly(Scope.REPORT);
     assertThat(authenticate.apply("scp", "report").scopes()).isEmpty();
-    assertThat(authenticate.apply("https://portal.example/ids", "7").advertisers()).containsExactly(7L);
+    assertThat(authenticate.apply("https://portal.example/ids", "7").advertisers())
+        .containsExactly(7L);
 
     changeSetting("revoked_tokens", "abc");
-    assertThat(getOutcome(signProviderClaims(key, claims -> claims.claim("uti", "abc")))).isEqualTo("token_revoked");
+    assertThat(getOutcome(signProviderClaims(key, claims -> claims.claim("uti", "abc"))))
+        .isEqualTo("token_revoked");
   }
 
   @Test
@@ -199,12 +212,17 @@ class TokenVerifierTest {
     RSAKey nextKey = new RSAKeyGenerator(2048).keyID("next").generate();
     AtomicReference<String> document = new AtomicReference<>(new JWKSet(previousKey).toString());
     AtomicInteger fetchCount = new AtomicInteger();
-    HttpServer provider = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
-    provider.createContext("/", exchange -> {
+    HttpServer provider =
+        HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    provider.createContext(
+        "/",
+        exchange -> {
           try (exchange) {
             fetchCount.incrementAndGet();
             exchange.sendResponseHeaders(200, 0);
-            exchange.getResponseBody().write(String.valueOf(document.get()).getBytes(StandardCharsets.UTF_8));
+            exchange
+                .getResponseBody()
+                .write(String.valueOf(document.get()).getBytes(StandardCharsets.UTF_8));
           }
         });
     provider.start();
@@ -218,7 +236,8 @@ class TokenVerifierTest {
       document.set(new JWKSet(nextKey).toString());
       assertThat(getOutcome(nextToken)).isEqualTo("[report]");
       clockOffsetMs += RemoteKeySource.MAX_AGE_MS;
-      assertThat(Stream.generate(() -> getOutcome(previousToken)).limit(50)).containsOnly("token_invalid");
+      assertThat(Stream.generate(() -> getOutcome(previousToken)).limit(50))
+          .containsOnly("token_invalid");
       assertThat(fetchCount).hasValueLessThan(10);
 
       changeSetting("identity_provider_keys_url", url + "/outage");
@@ -234,7 +253,9 @@ class TokenVerifierTest {
     } finally {
       provider.stop(0);
     }
-    assertThatThrownBy(() -> AuthSettings.PROVIDER_KEYS_URL.parseValue("http://portal.example/keys")).hasMessageContaining("expected an https:// URL");
+    assertThatThrownBy(
+            () -> AuthSettings.PROVIDER_KEYS_URL.parseValue("http://portal.example/keys"))
+        .hasMessageContaining("expected an https:// URL");
   }
 
   private void changeSetting(String key, String value) {
@@ -267,8 +288,8 @@ class TokenVerifierTest {
     }
   }
 
-  private static String signClaims(
-      JWSHeader header, JWSSigner signer, JWTClaimsSet.Builder claims) throws JOSEException {
+  private static String signClaims(JWSHeader header, JWSSigner signer, JWTClaimsSet.Builder claims)
+      throws JOSEException {
     SignedJWT token = new SignedJWT(header, claims.build());
     token.sign(signer);
     return token.serialize();

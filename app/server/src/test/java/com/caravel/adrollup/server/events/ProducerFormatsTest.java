@@ -1,7 +1,8 @@
 package com.caravel.adrollup.server.events;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.caravel.adrollup.client.AdEvent;
 import com.caravel.adrollup.client.ConnectionConfig;
 import com.caravel.adrollup.client.EventProducer;
@@ -26,10 +27,10 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
-import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -40,11 +41,49 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ProducerFormatsTest {
   private static final long NOW_MS = 1_800_000_000_000L;
   private static final List<String> EDGE_TEXTS =
-      List.of("", " ", "NULL", "0", "00", "0a", "A", "aB", "1.0", "1E+5", "a?b", "\0", "a\n\"b", "\u00e9", "\uFEFF", "\uFFFD", "\u001a",
-          "\uD83D\uDE00", "\uD83D", "?\uDE00", "f".repeat(63), "F".repeat(64), "f".repeat(65), "x".repeat(200), "x".repeat(257), "\u00e9".repeat(512), "\u00e9".repeat(513));
-  private static final List<Long> EDGE_NUMBERS = List.of(0L, -1L, Long.MIN_VALUE, Long.MAX_VALUE, NOW_MS / 1000, NOW_MS + 7_200_000, NOW_MS - 40_000_000_000L);
+      List.of(
+          "",
+          " ",
+          "NULL",
+          "0",
+          "00",
+          "0a",
+          "A",
+          "aB",
+          "1.0",
+          "1E+5",
+          "a?b",
+          "\0",
+          "a\n\"b",
+          "\u00e9",
+          "\uFEFF",
+          "\uFFFD",
+          "\u001a",
+          "\uD83D\uDE00",
+          "\uD83D",
+          "?\uDE00",
+          "f".repeat(63),
+          "F".repeat(64),
+          "f".repeat(65),
+          "x".repeat(200),
+          "x".repeat(257),
+          "\u00e9".repeat(512),
+          "\u00e9".repeat(513));
+  private static final List<Long> EDGE_NUMBERS =
+      List.of(
+          0L,
+          -1L,
+          Long.MIN_VALUE,
+          Long.MAX_VALUE,
+          NOW_MS / 1000,
+          NOW_MS + 7_200_000,
+          NOW_MS - 40_000_000_000L);
 
-  private enum Route { NDJSON, COLUMNAR, COLUMNAR_REFUSED }
+  private enum Route {
+    NDJSON,
+    COLUMNAR,
+    COLUMNAR_REFUSED
+  }
 
   private record Outcome(List<SendResult> results, List<String> savedRows) {}
 
@@ -53,13 +92,21 @@ class ProducerFormatsTest {
   void givesEqualOutcomesByEveryRoute(int seed) throws IOException {
     Random random = new Random(seed);
     List<AdEvent> events = Stream.generate(() -> createEvent(random)).limit(1500).toList();
-    EventRules rules = EventRules.create(seed > 2 ? Settings.DEFAULTS : FeatureLevel.applyInitialLevel(Settings.DEFAULTS), seed % 2 == 0, NOW_MS);
+    EventRules rules =
+        EventRules.create(
+            seed > 2 ? Settings.DEFAULTS : FeatureLevel.applyInitialLevel(Settings.DEFAULTS),
+            seed % 2 == 0,
+            NOW_MS);
     Outcome expected = sendEvents(events, rules, Route.NDJSON);
-    assertThat(expected.results()).extracting(SendResult::code).contains("", "invalid_value", "invalid_text", "invalid_event_time");
+    assertThat(expected.results())
+        .extracting(SendResult::code)
+        .contains("", "invalid_value", "invalid_text", "invalid_event_time");
     for (Route route : List.of(Route.COLUMNAR, Route.COLUMNAR_REFUSED)) {
       Outcome actual = sendEvents(events, rules, route);
       for (int index = 0; index < events.size(); index++) {
-        assertThat(actual.results().get(index)).as("%s, index=%d", route, index).isEqualTo(expected.results().get(index));
+        assertThat(actual.results().get(index))
+            .as("%s, index=%d", route, index)
+            .isEqualTo(expected.results().get(index));
       }
       assertThat(actual.savedRows()).isEqualTo(expected.savedRows());
     }
@@ -71,14 +118,33 @@ class ProducerFormatsTest {
         validEvents.add(events.get(index));
       }
     }
-    assertThat(sendEvents(validEvents, rules, Route.COLUMNAR).savedRows()).isEqualTo(expected.savedRows());
+    assertThat(sendEvents(validEvents, rules, Route.COLUMNAR).savedRows())
+        .isEqualTo(expected.savedRows());
   }
 
   private static AdEvent createEvent(Random random) {
     String uuid = new UUID(random.nextLong(), random.nextLong()).toString();
-    String id = List.of(uuid, uuid.toUpperCase(Locale.ROOT), uuid.substring(random.nextInt(36))).get(random.nextInt(3));
-    return new AdEvent(selectValue(random, id, EDGE_TEXTS), selectValue(random, NOW_MS - random.nextInt(60_000), EDGE_NUMBERS), List.of(AdEvent.Type.values()).get(random.nextInt(3)), createNumber(random))
-.setCampaign(createNumber(random)).setAdGroup(createNumber(random)).setCreative(createNumber(random)).setCostMicros(createNumber(random)).setRevenueMicros(createNumber(random)).setPublisher(createText(random)).setPlacement(createText(random)).setCountry(createText(random)).setRegion(createText(random)).setDevice(createText(random)).setOs(createText(random)).setBrowser(createText(random)).setAdFormat(createText(random))
+    String id =
+        List.of(uuid, uuid.toUpperCase(Locale.ROOT), uuid.substring(random.nextInt(36)))
+            .get(random.nextInt(3));
+    return new AdEvent(
+            selectValue(random, id, EDGE_TEXTS),
+            selectValue(random, NOW_MS - random.nextInt(60_000), EDGE_NUMBERS),
+            List.of(AdEvent.Type.values()).get(random.nextInt(3)),
+            createNumber(random))
+        .setCampaign(createNumber(random))
+        .setAdGroup(createNumber(random))
+        .setCreative(createNumber(random))
+        .setCostMicros(createNumber(random))
+        .setRevenueMicros(createNumber(random))
+        .setPublisher(createText(random))
+        .setPlacement(createText(random))
+        .setCountry(createText(random))
+        .setRegion(createText(random))
+        .setDevice(createText(random))
+        .setOs(createText(random))
+        .setBrowser(createText(random))
+        .setAdFormat(createText(random))
         .setRevision(selectValue(random, 0, List.of(-1, 1, 65_535, 65_536)))
         .setVoid(selectValue(random, false, List.of(true)))
         .setReason(selectValue(random, "", EDGE_TEXTS));
@@ -93,14 +159,20 @@ class ProducerFormatsTest {
   }
 
   private static <T> T selectValue(Random random, T commonValue, List<T> edgeValues) {
-    return random.nextInt(12) == 0 ? edgeValues.get(random.nextInt(edgeValues.size())) : commonValue;
+    return random.nextInt(12) == 0
+        ? edgeValues.get(random.nextInt(edgeValues.size()))
+        : commonValue;
   }
 
-  private static Outcome sendEvents(List<AdEvent> events, EventRules rules, Route route) throws IOException {
+  private static Outcome sendEvents(List<AdEvent> events, EventRules rules, Route route)
+      throws IOException {
     List<String> savedRows = Collections.synchronizedList(new ArrayList<>());
     AtomicInteger columnarRequestCount = new AtomicInteger();
-    HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
-    server.createContext("/", exchange -> {
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
           try (exchange) {
             String contentType = exchange.getRequestHeaders().getFirst("Content-Type");
             boolean isColumnar = BatchCodec.MEDIA_TYPE.equals(contentType);
@@ -109,24 +181,40 @@ class ProducerFormatsTest {
               exchange.getRequestBody().readAllBytes();
               exchange.sendResponseHeaders(415, -1);
             } else {
-              saveEvents(exchange, IngestRequest.fromHeaders(contentType, null, ReadOptions.DEFAULTS, rules, Settings.DEFAULTS), savedRows);
+              saveEvents(
+                  exchange,
+                  IngestRequest.fromHeaders(
+                      contentType, null, ReadOptions.DEFAULTS, rules, Settings.DEFAULTS),
+                  savedRows);
             }
           }
         });
     server.start();
     URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
-    try (EventProducer producer = new EventProducer(ConnectionConfig.of(List.of(url), "token"), new ProducerOptions().setMaxBatchEvents(100))) {
+    try (EventProducer producer =
+        new EventProducer(
+            ConnectionConfig.of(List.of(url), "token"),
+            new ProducerOptions().setMaxBatchEvents(100))) {
       List<CompletableFuture<SendResult>> futures =
-          events.stream().map(event -> route == Route.NDJSON ? producer.sendJson(event.toJson().getBytes(UTF_8)) : producer.send(event)).toList();
+          events.stream()
+              .map(
+                  event ->
+                      route == Route.NDJSON
+                          ? producer.sendJson(event.toJson().getBytes(UTF_8))
+                          : producer.send(event))
+              .toList();
       producer.flush();
       assertThat(columnarRequestCount.get() > 0).isEqualTo(route != Route.NDJSON);
-      return new Outcome(futures.stream().map(CompletableFuture::join).toList(), savedRows.stream().sorted().toList());
+      return new Outcome(
+          futures.stream().map(CompletableFuture::join).toList(),
+          savedRows.stream().sorted().toList());
     } finally {
       server.stop(0);
     }
   }
 
-  private static void saveEvents(HttpExchange exchange, IngestRequest request, List<String> savedRows) throws IOException {
+  private static void saveEvents(
+      HttpExchange exchange, IngestRequest request, List<String> savedRows) throws IOException {
     IngestResult result = IngestParser.parse(exchange.getRequestBody(), request);
     for (var encoded : result.batches()) {
       EventBatch batch = BatchCodec.decode(encoded.bytes());
@@ -134,7 +222,8 @@ class ProducerFormatsTest {
         savedRows.add(batch.getIdentityHashes()[row] + " " + batch.getEvent(row));
       }
     }
-    byte[] response = Json.toBytes(Map.of("accepted", result.acceptedCount(), "errors", result.errors()));
+    byte[] response =
+        Json.toBytes(Map.of("accepted", result.acceptedCount(), "errors", result.errors()));
     exchange.sendResponseHeaders(result.rejectedCount() == 0 ? 200 : 422, response.length);
     exchange.getResponseBody().write(response);
   }

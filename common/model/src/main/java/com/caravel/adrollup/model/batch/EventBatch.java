@@ -171,7 +171,9 @@ public final class EventBatch {
     return true;
   }
 
-  /** Returns the size of the rows and tuples, as {@link EventBatchBuilder#getByteCount} counts it. */
+  /**
+   * Returns the size of the rows and tuples, as {@link EventBatchBuilder#getByteCount} counts it.
+   */
   public long getByteCount() {
     long byteCount = columns.getByteCount(rowCount);
     for (TupleTable tuples : tuplesByGroup) {

@@ -52,7 +52,8 @@ public final class TupleTable {
   boolean hasDuplicates() {
     TupleDictionary dictionary = DICTIONARY_POOL.acquire();
     int code = 0;
-    while (code < tupleCount && dictionary.internTuple(bytes, getStart(code), getEnd(code)) == code) {
+    while (code < tupleCount
+        && dictionary.internTuple(bytes, getStart(code), getEnd(code)) == code) {
       code++;
     }
     dictionary.clear();

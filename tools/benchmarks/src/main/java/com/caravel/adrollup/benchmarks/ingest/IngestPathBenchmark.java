@@ -83,7 +83,8 @@ public final class IngestPathBenchmark {
             .map(body -> ("[" + new String(body, UTF_8).replace('\n', ',') + "]").getBytes(UTF_8))
             .toList());
     timeParser(InputFormat.CSV, batches.stream().map(IngestPathBenchmark::formatCsv).toList());
-    timeParser(InputFormat.COLUMNAR, batches.stream().map(IngestPathBenchmark::formatColumnar).toList());
+    timeParser(
+        InputFormat.COLUMNAR, batches.stream().map(IngestPathBenchmark::formatColumnar).toList());
     for (BatchCompression compression : BatchCompression.values()) {
       List<ByteBuffer> encoded =
           batches.stream().map(batch -> BatchCodec.encode(batch, compression)).toList();
