@@ -35,7 +35,6 @@
     <dependency>
       <groupId>com.github.luben</groupId>
       <artifactId>zstd-jni</artifactId>
-      <version>1.6.0-1</version>
       <optional>true</optional>
     </dependency>
   </dependencies>

@@ -34,12 +34,10 @@ final class RemoteKeySource implements JWKSource<SecurityContext> {
   /** At most two fetches start in this time, however many tokens name unknown keys. */
   private static final long RATE_LIMIT_INTERVAL_MS = 10_000;
 
-  private final URI url;
   private final JWKSource<SecurityContext> source;
   private volatile boolean hasFetchedKeys;
 
   RemoteKeySource(URI url) {
-    this.url = url;
     try {
       source =
           JWKSourceBuilder.create(

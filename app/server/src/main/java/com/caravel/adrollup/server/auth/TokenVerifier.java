@@ -101,6 +101,8 @@ public final class TokenVerifier {
               > clock.getWallTimeMs() + NOT_BEFORE_TOLERANCE_MS) {
         throw new JOSEException("nbf=%s is in the future".formatted(notBefore.toInstant()));
       }
+    } catch (ServiceException e) {
+      throw e;
     } catch (ParseException | JOSEException | RuntimeException e) {
       // The parser reports some malformed headers with unchecked exceptions.
       throw createError("token_invalid", "The token is invalid: " + e.getMessage());
