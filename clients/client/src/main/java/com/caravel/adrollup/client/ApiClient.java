@@ -3,20 +3,13 @@ package com.caravel.adrollup.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
-import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 
 /**
  * Makes blocking, untyped calls to any of a list of nodes. Thread-safe.
@@ -24,6 +17,10 @@ import java.util.concurrent.TimeoutException;
  * <p>A request moves on to the next node if the connection fails. An idempotent one also does so
  * after any other I/O error or a retryable status. Each node is tried once, and then again, after
  * its backoff or Retry-After, within retryTimeout. An error status throws {@link ApiException}.
+ *
+ * <p>If a node answers neither the request nor a health probe for about half a second, an
+ * idempotent request is also sent to the next node. Any other request goes to a node that has just
+ * answered a request or a probe.
  */
 public final class ApiClient implements AutoCloseable {
   private static final int MAX_PROBLEM_BYTES = 4 << 20;
@@ -32,11 +29,15 @@ public final class ApiClient implements AutoCloseable {
   private final Duration requestTimeout;
   private final Duration retryTimeout;
   private final HttpClient httpClient;
+  private final List<NodeProbe> probes;
   private volatile int preferredUrlIndex;
 
-  /** Creates a client with a request timeout of 60 s and a retry timeout of 5 s. */
+  /**
+   * Creates a client with a retry timeout of 5 s, and a request timeout of 70 s, which exceeds the
+   * default {@code query_timeout}.
+   */
   public ApiClient(ConnectionConfig connection) throws IOException {
-    this(connection, Duration.ofSeconds(60), Duration.ofSeconds(5));
+    this(connection, Duration.ofSeconds(70), Duration.ofSeconds(5));
   }
 
   public ApiClient(ConnectionConfig connection, Duration requestTimeout, Duration retryTimeout)
@@ -45,6 +46,8 @@ public final class ApiClient implements AutoCloseable {
     this.requestTimeout = requestTimeout;
     this.retryTimeout = retryTimeout;
     this.httpClient = connection.createHttpClient();
+    this.probes =
+        connection.urls().stream().map(url -> new NodeProbe(() -> sendProbe(url))).toList();
   }
 
   public JsonNode getJson(String path) throws IOException, InterruptedException {
@@ -57,7 +60,11 @@ public final class ApiClient implements AutoCloseable {
 
   /** Returns a successful response. requestTimeout covers each attempt, including the body. */
   public ApiResponse sendRequest(ApiRequest request) throws IOException, InterruptedException {
-    return callWithRetries(request, this::readWholeResponse);
+    return callWithRetries(
+        request,
+        retryTimeout,
+        HttpResponse.BodyHandlers.ofByteArray(),
+        ApiClient::readWholeResponse);
   }
 
   /**
@@ -68,9 +75,9 @@ public final class ApiClient implements AutoCloseable {
       throws IOException, InterruptedException {
     return callWithRetries(
         request,
-        httpRequest -> {
-          HttpResponse<InputStream> response =
-              httpClient.send(httpRequest, HttpResponse.BodyHandlers.ofInputStream());
+        retryTimeout,
+        HttpResponse.BodyHandlers.ofInputStream(),
+        response -> {
           if (isSuccessful(response)) {
             return response;
           }
@@ -86,50 +93,63 @@ public final class ApiClient implements AutoCloseable {
     httpClient.shutdownNow();
   }
 
-  private ApiResponse readWholeResponse(HttpRequest request)
+  private static ApiResponse readWholeResponse(HttpResponse<byte[]> response) throws ApiException {
+    ApiResponse result = new ApiResponse(response, response.body());
+    if (!isSuccessful(response)) {
+      throw ApiException.fromResponse(result);
+    }
+    return result;
+  }
+
+  private <B, T> T callWithRetries(
+      ApiRequest request,
+      Duration timeout,
+      HttpResponse.BodyHandler<B> handler,
+      FailoverCall.ResponseReader<HttpResponse<B>, T> reader)
       throws IOException, InterruptedException {
-    CompletableFuture<HttpResponse<byte[]>> pending =
-        httpClient.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray());
+    if (!request.isIdempotent()
+        && probes.size() > 1
+        && !probes.get(preferredUrlIndex).hasRecentResponse()) {
+      preferResponsiveNode();
+    }
+    FailoverCall.Result<T> result =
+        new FailoverCall<>(
+                connection.urls(),
+                probes,
+                request.isIdempotent(),
+                requestTimeout,
+                url -> httpClient.sendAsync(createHttpRequest(url, request), handler),
+                reader)
+            .execute(preferredUrlIndex, timeout, ApiClient::discardResponse);
+    preferredUrlIndex = result.nodeIndex();
+    return result.value();
+  }
+
+  private void preferResponsiveNode() throws InterruptedException {
     try {
-      HttpResponse<byte[]> response = pending.get(requestTimeout.toNanos(), TimeUnit.NANOSECONDS);
-      ApiResponse result = new ApiResponse(response, response.body());
-      if (!isSuccessful(response)) {
-        throw ApiException.fromResponse(result);
-      }
-      return result;
-    } catch (ExecutionException e) {
-      throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
-    } catch (TimeoutException e) {
-      throw new IOException("no complete response within " + requestTimeout.toMillis() + " ms", e);
-    } finally {
-      pending.cancel(true);
+      var _ =
+          callWithRetries(
+              ApiRequest.of("GET", NodeProbe.PATH),
+              Duration.ZERO,
+              HttpResponse.BodyHandlers.discarding(),
+              HttpResponse::statusCode);
+    } catch (IOException _) {
+      // The request itself retries, and reports the failure.
     }
   }
 
-  private <T> T callWithRetries(ApiRequest request, Exchange<T> exchange)
-      throws IOException, InterruptedException {
-    long deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
-    List<NodeState> nodes = connection.urls().stream().map(NodeState::new).toList();
-    int firstIndex = preferredUrlIndex;
-    for (int attempt = 0; ; attempt++) {
-      NodeState node =
-          attempt < nodes.size()
-              ? nodes.get((firstIndex + attempt) % nodes.size())
-              : findEarliestNode(nodes);
-      TimeUnit.NANOSECONDS.sleep(node.getRetryDelayNanos(System.nanoTime()));
+  private CompletableFuture<?> sendProbe(URI url) {
+    return httpClient.sendAsync(
+        createHttpRequest(url, ApiRequest.of("GET", NodeProbe.PATH)),
+        HttpResponse.BodyHandlers.discarding());
+  }
+
+  private static void discardResponse(HttpResponse<?> response) {
+    if (response.body() instanceof InputStream body) {
       try {
-        T result = exchange.execute(createHttpRequest(node.getUrl(), request));
-        preferredUrlIndex = nodes.indexOf(node);
-        return result;
-      } catch (IOException e) {
-        node.recordFailure(e);
-        boolean hasUntriedNode = attempt + 1 < nodes.size();
-        boolean hasTime =
-            System.nanoTime() - deadlineNanos < 0
-                && findEarliestNode(nodes).getRetryDelayNanos(deadlineNanos) <= 0;
-        if (!isRetryable(request, e) || !(hasUntriedNode || hasTime)) {
-          throw e instanceof ApiException ? e : new IOException(node.describeFailure(e), e);
-        }
+        body.close();
+      } catch (IOException _) {
+        // Another node has answered the request.
       }
     }
   }
@@ -143,25 +163,7 @@ public final class ApiClient implements AutoCloseable {
     return builder.build();
   }
 
-  private static NodeState findEarliestNode(List<NodeState> nodes) {
-    long nowNanos = System.nanoTime();
-    return Collections.min(
-        nodes, Comparator.comparingLong(node -> node.getRetryDelayNanos(nowNanos)));
-  }
-
-  private static boolean isRetryable(ApiRequest request, IOException error) {
-    if (error instanceof ConnectException || error instanceof HttpConnectTimeoutException) {
-      return true;
-    }
-    return request.isIdempotent()
-        && (!(error instanceof ApiException response) || response.isRetryable());
-  }
-
   private static boolean isSuccessful(HttpResponse<?> response) {
     return response.statusCode() / 100 == 2;
-  }
-
-  private interface Exchange<T> {
-    T execute(HttpRequest request) throws IOException, InterruptedException;
   }
 }

@@ -64,6 +64,14 @@ public final class ApiException extends IOException {
 
   /** Returns whether the same request can succeed later or on another node. */
   public boolean isRetryable() {
-    return status == 408 || status == 429 || status >= 500;
+    return (status == 408 || status == 429 || status >= 500) && !isQueryTimeout();
+  }
+
+  /**
+   * Returns whether a query takes longer than {@code query_timeout}, and so needs an asynchronous
+   * report.
+   */
+  public boolean isQueryTimeout() {
+    return code.equals("query_timeout");
   }
 }

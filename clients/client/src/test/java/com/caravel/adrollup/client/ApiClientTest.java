@@ -9,8 +9,12 @@ import com.caravel.adrollup.client.report.ReportCompleteness;
 import com.caravel.adrollup.client.report.ReportField.Metric;
 import com.caravel.adrollup.client.report.ReportRequest;
 import com.caravel.adrollup.client.report.ReportResult;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ApiClientTest {
   private static final String REPORT =
@@ -45,7 +49,60 @@ class ApiClientTest {
       assertThatThrownBy(() -> client.openStream(ApiRequest.of("POST", "/v1/change")))
           .isInstanceOf(ApiException.class)
           .hasMessageContaining("HTTP 502");
-      assertThat(node.requests).hasSize(1);
+      assertThat(listPaths(node)).containsOnlyOnce("/v1/change");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"GET", "POST"})
+  void pausedNodeDelaysARequestByLessThanASecond(String method) throws Exception {
+    try (FakeNode paused = new FakeNode(Reply::acceptAll);
+        FakeNode healthy = new FakeNode(Reply::acceptAll);
+        ApiClient client = new ApiClient(FakeNode.createConfig(paused, healthy))) {
+      // A client with one node loads the classes, and cannot change its node if that is slow.
+      try (ApiClient warmUpClient = new ApiClient(FakeNode.createConfig(paused))) {
+        warmUpClient.getJson("/v1/first");
+      }
+      paused.handler = Reply::neverRespond;
+      long startNanos = System.nanoTime();
+      client.sendRequest(ApiRequest.of(method, "/v1/second"));
+      client.getJson("/v1/third");
+
+      assertThat(Duration.ofNanos(healthy.requests.getFirst().timeNanos() - startNanos))
+          .isLessThan(Duration.ofSeconds(1));
+      assertThat(listPaths(healthy)).containsOnlyOnce("/v1/second", "/v1/third");
+      assertThat(listPaths(paused).contains("/v1/second")).isEqualTo(method.equals("GET"));
+    }
+  }
+
+  @Test
+  void doesNotRepeatASlowRequestOnAResponsiveNode() throws Exception {
+    try (FakeNode slow = new FakeNode(Reply::acceptAll);
+        ApiClient client = new ApiClient(FakeNode.createConfig(slow, slow))) {
+      client.getJson("/v1/first");
+      slow.handler =
+          request -> {
+            Thread.sleep(request.uri().getPath().equals("/healthz") ? 0 : 1_200);
+            return Reply.acceptAll(request);
+          };
+      client.getJson("/v1/second");
+
+      assertThat(listPaths(slow)).contains("/healthz").containsOnlyOnce("/v1/second");
+    }
+  }
+
+  @Test
+  void refusalDoesNotWaitForAPausedNode() throws Exception {
+    try (FakeNode paused = new FakeNode(Reply::neverRespond);
+        FakeNode busy = new FakeNode(_ -> Reply.refuse(429, "query_overloaded", 600));
+        ApiClient client = new ApiClient(FakeNode.createConfig(paused, busy))) {
+      assertThatThrownBy(() -> client.openStream(ApiRequest.of("GET", "/v1/first")))
+          .isInstanceOf(ApiException.class)
+          .hasMessageContaining("query_overloaded");
+    }
+  }
+
+  private static List<String> listPaths(FakeNode node) {
+    return node.requests.stream().map(request -> request.uri().getPath()).toList();
   }
 }

@@ -4,6 +4,7 @@ import com.caravel.adrollup.cli.ConnectionOptions;
 import com.caravel.adrollup.cli.query.ReportRequestOptions;
 import com.caravel.adrollup.client.ApiClient;
 import com.caravel.adrollup.client.ApiRequest;
+import com.caravel.adrollup.client.report.AsyncReport;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -74,7 +75,7 @@ public final class ReportCommand {
       throws IOException, InterruptedException {
     try (ApiClient client = connection.createCentralClient()) {
       ApiRequest request =
-          ApiRequest.of(method, ReportDownload.getReportPath(reportId)).asIdempotent();
+          ApiRequest.of(method, new AsyncReport(client, reportId).getPath()).asIdempotent();
       command
           .commandLine()
           .getOut()
@@ -84,6 +85,6 @@ public final class ReportCommand {
 
   private static String sendSubmission(ApiClient client, ReportRequestOptions request)
       throws IOException, InterruptedException {
-    return client.postJson("/v1/reports", request.createRequest()).path("id").asText();
+    return AsyncReport.submitRequest(client, request.createRequest()).getId();
   }
 }

@@ -1,15 +1,15 @@
 package com.caravel.adrollup.cli.export;
 
 import com.caravel.adrollup.cli.query.PartialOption;
+import com.caravel.adrollup.cli.query.ProgressPrinter;
 import com.caravel.adrollup.cli.query.ReportPrinter;
 import com.caravel.adrollup.client.ApiClient;
 import com.caravel.adrollup.client.ApiRequest;
+import com.caravel.adrollup.client.report.AsyncReport;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
-import java.net.URLEncoder;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -28,7 +28,7 @@ import picocli.CommandLine.Spec;
 final class ReportDownload {
   private static final List<String> FORMATS = List.of("csv", "ndjson", "parquet", "xlsx");
   private static final List<String> FORMATS_WITH_COMPLETENESS = List.of("parquet", "xlsx");
-  private static final long POLL_INTERVAL_MS = 500;
+  private static final long RETRY_DELAY_MS = 1_000;
   private static final int MAX_ATTEMPTS = 3;
 
   @Spec(Spec.Target.MIXEE)
@@ -47,10 +47,6 @@ final class ReportDownload {
 
   @Mixin private PartialOption partial = new PartialOption();
 
-  static String getReportPath(String reportId) {
-    return "/v1/reports/" + URLEncoder.encode(reportId, StandardCharsets.UTF_8);
-  }
-
   void checkOptions() {
     if (!FORMATS.contains(getFormat())) {
       throw createOutputError("does not end in .csv, .ndjson, .parquet or .xlsx");
@@ -65,8 +61,10 @@ final class ReportDownload {
 
   /** Waits for the report and saves it. After a failed transfer it does both again. */
   void downloadReport(ApiClient client, String reportId) throws IOException, InterruptedException {
+    AsyncReport report = new AsyncReport(client, reportId);
     for (int attempt = 1; ; attempt++) {
-      JsonNode status = waitUntilSucceeded(client, reportId);
+      JsonNode status =
+          report.waitUntilSucceeded(new ProgressPrinter(report, command.commandLine().getErr()));
       if (!FORMATS_WITH_COMPLETENESS.contains(getFormat())) {
         partial.checkStatus(status.at("/completeness/status").asText());
       }
@@ -75,7 +73,7 @@ final class ReportDownload {
             client,
             "%s/download?format=%s&run_id=%s&allow_partial=%b"
                 .formatted(
-                    getReportPath(reportId),
+                    report.getPath(),
                     getFormat(),
                     status.path("run_id").asText(),
                     partial.allowsPartial()));
@@ -89,33 +87,8 @@ final class ReportDownload {
             .commandLine()
             .getErr()
             .println("The download failed and starts again: " + e.getMessage());
-        Thread.sleep(attempt * 2L * POLL_INTERVAL_MS);
+        Thread.sleep(attempt * RETRY_DELAY_MS);
       }
-    }
-  }
-
-  private JsonNode waitUntilSucceeded(ApiClient client, String reportId)
-      throws IOException, InterruptedException {
-    String lastLine = "";
-    while (true) {
-      JsonNode status = client.getJson(getReportPath(reportId));
-      String state = status.path("state").asText();
-      if (state.equals("succeeded")) {
-        return status;
-      }
-      if (state.equals("failed") || state.equals("cancelled")) {
-        throw new IOException(
-            "Report %s has no rows: %s"
-                .formatted(reportId, status.at("/error/detail").asText("it was cancelled")));
-      }
-      String line =
-          "report %s: %s, %d%%"
-              .formatted(reportId, state, 10 * (int) (status.path("progress").asDouble() * 10));
-      if (!line.equals(lastLine)) {
-        command.commandLine().getErr().println(line);
-        lastLine = line;
-      }
-      Thread.sleep(POLL_INTERVAL_MS);
     }
   }
 

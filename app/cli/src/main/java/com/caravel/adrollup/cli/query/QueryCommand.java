@@ -2,7 +2,11 @@ package com.caravel.adrollup.cli.query;
 
 import com.caravel.adrollup.cli.ConnectionOptions;
 import com.caravel.adrollup.client.ApiClient;
+import com.caravel.adrollup.client.ApiException;
 import com.caravel.adrollup.client.ApiRequest;
+import com.caravel.adrollup.client.report.AsyncReport;
+import com.caravel.adrollup.model.Json;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpResponse;
@@ -17,7 +21,7 @@ import picocli.CommandLine.Spec;
 /** The {@code query} command. */
 @Command(
     name = "query",
-    description = "Prints a report and its completeness.",
+    description = "Prints a report and its completeness. A slow one continues asynchronously.",
     sortOptions = false,
     footer =
         "%nExample:%n  adrollup query --data-dir D --from now-7d --group-by day,country --filter device=phone")
@@ -41,24 +45,63 @@ public final class QueryCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    ApiRequest request =
-        ApiRequest.of(
-                "POST", partial.allowsPartial() ? "/v1/query?allow_partial=true" : "/v1/query")
-            .withJsonBody(report.createRequest())
-            .asIdempotent();
+    JsonNode body = report.createRequest();
     try (ApiClient client = connection.createCentralClient()) {
-      switch (format) {
-        case TABLE ->
-            ReportPrinter.printReport(
-                client.sendRequest(request).parseJson(), command.commandLine().getOut());
-        case JSON -> {
-          copyBody(client.openStream(request));
-          System.out.println();
+      try {
+        printQuery(client, body);
+      } catch (ApiException e) {
+        if (!e.isQueryTimeout()) {
+          throw e;
         }
-        case CSV -> printCsv(client.openStream(request.withHeader("Accept", "text/csv")));
+        command
+            .commandLine()
+            .getErr()
+            .printf("%s%nContinuing as an asynchronous report.%n", e.getDetail());
+        printAsyncReport(client, AsyncReport.submitRequest(client, body));
       }
     }
     return CommandLine.ExitCode.OK;
+  }
+
+  private void printQuery(ApiClient client, JsonNode body)
+      throws IOException, InterruptedException {
+    ApiRequest request =
+        ApiRequest.of(
+                "POST", partial.allowsPartial() ? "/v1/query?allow_partial=true" : "/v1/query")
+            .withJsonBody(body)
+            .asIdempotent();
+    switch (format) {
+      case TABLE ->
+          ReportPrinter.printReport(
+              client.sendRequest(request).parseJson(), command.commandLine().getOut());
+      case JSON -> {
+        copyBody(client.openStream(request));
+        System.out.println();
+      }
+      case CSV -> printCsv(client.openStream(request.withHeader("Accept", "text/csv")));
+    }
+  }
+
+  private void printAsyncReport(ApiClient client, AsyncReport asyncReport)
+      throws IOException, InterruptedException {
+    ProgressPrinter progress = new ProgressPrinter(asyncReport, command.commandLine().getErr());
+    switch (format) {
+      case TABLE ->
+          ReportPrinter.printReport(asyncReport.readJson(progress), command.commandLine().getOut());
+      case JSON -> {
+        System.out.write(Json.toBytes(asyncReport.readJson(progress)));
+        System.out.println();
+      }
+      case CSV -> {
+        String path =
+            "%s/download?format=csv&run_id=%s&allow_partial=%b"
+                .formatted(
+                    asyncReport.getPath(),
+                    asyncReport.waitUntilSucceeded(progress).path("run_id").asText(),
+                    partial.allowsPartial());
+        printCsv(client.openStream(ApiRequest.of("GET", path)));
+      }
+    }
   }
 
   private void printCsv(HttpResponse<InputStream> response) throws IOException {

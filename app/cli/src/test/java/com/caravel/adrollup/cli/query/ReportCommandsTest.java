@@ -12,11 +12,14 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the report commands against a server whose every answer is partial. */
@@ -32,6 +35,8 @@ class ReportCommandsTest {
       """;
 
   private final HttpServer server;
+  private final List<String> paths = new CopyOnWriteArrayList<>();
+  private volatile boolean timesOutQueries;
 
   @TempDir Path directory;
 
@@ -41,8 +46,11 @@ class ReportCommandsTest {
         "/",
         exchange -> {
           exchange.getResponseHeaders().add("Adrollup-Status", "partial");
-          exchange.sendResponseHeaders(200, 0);
-          exchange.getResponseBody().write(ANSWER.getBytes(StandardCharsets.UTF_8));
+          paths.add(exchange.getRequestURI().getPath());
+          boolean timesOut = timesOutQueries && paths.getLast().equals("/v1/query");
+          String body = timesOut ? "{\"code\": \"query_timeout\"}" : ANSWER;
+          exchange.sendResponseHeaders(timesOut ? 503 : 200, 0);
+          exchange.getResponseBody().write(body.getBytes(StandardCharsets.UTF_8));
           exchange.close();
         });
     server.start();
@@ -71,6 +79,17 @@ class ReportCommandsTest {
   @ValueSource(strings = {"query", "query --format json", "report run --output DIRECTORY/a.xlsx"})
   void formatsWithCompletenessAcceptAPartialAnswer(String command) {
     assertThat(runCommand(command)).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"table,rows", "json,rows", "csv,download"})
+  void queryContinuesAsynchronouslyAfterItsTimeout(String format, String expectedRoute) {
+    timesOutQueries = true;
+
+    assertThat(runCommand("query --allow-partial --format " + format)).isZero();
+    assertThat(paths)
+        .containsExactly(
+            "/v1/query", "/v1/reports", "/v1/reports/r", "/v1/reports/r/" + expectedRoute);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.client.report;
 
 import com.caravel.adrollup.client.ApiClient;
+import com.caravel.adrollup.client.ApiException;
 import com.caravel.adrollup.client.ApiRequest;
 import java.io.IOException;
 
@@ -11,6 +12,14 @@ public final class ReportClient {
   /** Creates a thread-safe client. The caller remains responsible for closing apiClient. */
   public ReportClient(ApiClient apiClient) {
     this.apiClient = apiClient;
+  }
+
+  /**
+   * Submits a report for which {@link #runQuery} is too slow, as {@link
+   * ApiException#isQueryTimeout} tells.
+   */
+  public AsyncReport submitReport(ReportRequest request) throws IOException, InterruptedException {
+    return AsyncReport.submitRequest(apiClient, request.toJson());
   }
 
   public ReportResult runQuery(ReportRequest request) throws IOException, InterruptedException {
