@@ -52,6 +52,7 @@ public final class ScenarioCommand implements Callable<Integer> {
               Map.entry("hot-advertiser", (load, _) -> SkewScenarios.addHotAdvertiser(load)),
               Map.entry("reconcile", new ReconciliationScenario()),
               Map.entry("query-flood", SkewScenarios::floodQueries),
+              Map.entry("query-results", SkewScenarios::floodLargeResults),
               Map.entry("late-burst", (load, _) -> SkewScenarios.sendLateBurst(load)),
               Map.entry("query-overload", (load, _) -> OverloadScenarios.overloadQueries(load)),
               Map.entry("ingest-overload", new IngestOverloadScenario()),
@@ -78,7 +79,7 @@ public final class ScenarioCommand implements Callable<Integer> {
       paramLabel = "SCENARIO",
       arity = "1..*",
       description =
-          "replay, narrow-link, rebuild, kill, pause, pushback, reconcile, hot-advertiser, query-flood, late-burst, query-overload, ingest-overload or slow-clients.")
+          "replay, narrow-link, rebuild, kill, pause, pushback, reconcile, hot-advertiser, query-flood, query-results, late-burst, query-overload, ingest-overload or slow-clients.")
   private List<String> names;
 
   @Override

@@ -7,6 +7,7 @@ import com.caravel.adrollup.benchmarks.load.IngestDriver;
 import com.caravel.adrollup.benchmarks.load.QueryDriver;
 import com.caravel.adrollup.benchmarks.load.QuerySelection;
 import com.caravel.adrollup.benchmarks.load.TimeWindow;
+import com.caravel.adrollup.benchmarks.load.Timing;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.workload.DeliveryPlan;
@@ -15,6 +16,7 @@ import com.caravel.adrollup.workload.GeneratedQuery;
 import com.caravel.adrollup.workload.NdjsonBuffer;
 import com.caravel.adrollup.workload.QueryClass;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -34,6 +36,7 @@ final class SkewScenarios {
   private static final Pattern ADVERTISER_FIELD = Pattern.compile("\"advertiser\":\\d+");
   private static final double HOT_SHARE = 0.3;
   private static final int FLOOD_FACTOR = 10;
+  private static final int LARGE_RESULTS_PER_SECOND = 50;
 
   private SkewScenarios() {}
 
@@ -73,21 +76,61 @@ final class SkewScenarios {
             .mapToObj(index -> load.queries.getQuery(index, QueryClass.AD_HOC))
             .filter(GeneratedQuery::isLargeAdvertiser)
             .toList();
+    return runFlood(load, baseline, queries, FLOOD_FACTOR * load.workload.queryRate);
+  }
+
+  /** Sends the large advertiser's reports of a million rows. */
+  static Supplier<String> floodLargeResults(ScenarioLoad load, TimeWindow baseline)
+      throws IOException, InterruptedException, TimeoutException {
+    ObjectNode request =
+        ScenarioCommand.createAllTimeRequest()
+            .put("advertiser", load.history.getCatalog().getAdvertiserId(0))
+            .put("limit", 1_000_000);
+    request.putArray("group_by").add("creative").add("placement");
+    request.putArray("metrics").add("impressions");
+    return runFlood(
+        load,
+        baseline,
+        List.of(new GeneratedQuery(QueryClass.AD_HOC, true, request)),
+        LARGE_RESULTS_PER_SECOND);
+  }
+
+  private static Supplier<String> runFlood(
+      ScenarioLoad load, TimeWindow baseline, List<GeneratedQuery> queries, double queriesPerSecond)
+      throws IOException, InterruptedException, TimeoutException {
     try (ClusterClient client = new ClusterClient(load.cluster.readClusterFile());
         QueryDriver flood =
             new QueryDriver(
                 client, index -> queries.get((int) (index % queries.size())), (_, _) -> {})) {
-      flood.setRate(FLOOD_FACTOR * load.workload.queryRate);
+      flood.setRate(queriesPerSecond);
       TimeWindow window = load.runPhase();
       flood.drainQueries(ScenarioLoad.TIMEOUT);
       return () ->
-          "other advertisers' p99 went from %.0f to %.0f ms; the flood %s; %s"
+          "other advertisers' p99 went from %.0f to %.0f ms; the flood %s; %s; %s"
               .formatted(
                   load.getReportP99Ms(baseline, QuerySelection.OTHER_ADVERTISERS),
                   load.getReportP99Ms(window, QuerySelection.OTHER_ADVERTISERS),
                   OverloadScenarios.describeOutcomes(flood.getSamples(), window),
+                  describeOwnDashboards(load, window),
                   load.getLatencies(window));
     }
+  }
+
+  private static String describeOwnDashboards(ScenarioLoad load, TimeWindow window) {
+    List<QueryDriver.Sample> samples =
+        window.selectSamples(load.reports.getSamples(), QueryDriver.Sample::timing).stream()
+            .filter(
+                sample ->
+                    sample.query().isLargeAdvertiser()
+                        && sample.query().queryClass() == QueryClass.DASHBOARD)
+            .toList();
+    List<Timing> answers =
+        samples.stream()
+            .filter(sample -> sample.error() == null)
+            .map(QueryDriver.Sample::timing)
+            .toList();
+    return "%d of its %d dashboards were answered (p99 %.0f ms)"
+        .formatted(answers.size(), samples.size(), Timing.getPercentileMs(answers.stream(), 99));
   }
 
   /** Sends at once two seconds' worth of the peak, each batch of which spans the last 48 hours. */
