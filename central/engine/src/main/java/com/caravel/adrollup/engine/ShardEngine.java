@@ -11,6 +11,7 @@ import com.caravel.adrollup.engine.result.ResultFinisher;
 import com.caravel.adrollup.engine.result.Subquery;
 import com.caravel.adrollup.engine.schedule.Cancellation;
 import com.caravel.adrollup.engine.schedule.Job;
+import com.caravel.adrollup.engine.schedule.JobControl;
 import com.caravel.adrollup.engine.schedule.MemoryQuota;
 import com.caravel.adrollup.engine.schedule.MorselScheduler;
 import com.caravel.adrollup.engine.schedule.Priority;
@@ -88,16 +89,13 @@ public final class ShardEngine {
     return execute(plan, selection, cancellation, Priority.NORMAL);
   }
 
-  /**
-   * Like {@link #execute(ShardPlan, GroupSelection, Cancellation)}, with the given {@code
-   * priority}.
-   */
+  /** Like {@link #execute(ShardPlan, GroupSelection, Cancellation)}, under {@code control}. */
   public CompletableFuture<PartialResult> execute(
-      ShardPlan plan, GroupSelection selection, Cancellation cancellation, Priority priority) {
+      ShardPlan plan, GroupSelection selection, Cancellation cancellation, JobControl control) {
     Job job =
         plan.mayReadArchive
-            ? archiveScheduler.createJob(cancellation)
-            : createJob(plan.query, cancellation, priority);
+            ? archiveScheduler.createJob(cancellation, control, archiveScheduler)
+            : createJob(cancellation, control);
 
     return completeOnLoop(
         plan.prefetcher
@@ -145,11 +143,7 @@ public final class ShardEngine {
       Priority priority) {
     return completeOnLoop(
         gatherer.gatherReport(
-            report,
-            maxRowCount,
-            shardCount,
-            fetcher,
-            createJob(report.query(), cancellation, priority)));
+            report, maxRowCount, shardCount, fetcher, createJob(cancellation, priority)));
   }
 
   /** Returns the memory that running queries have reserved. */
@@ -163,19 +157,8 @@ public final class ShardEngine {
         query, total.getRowCount() == 0 ? PartialResult.createEmpty(query) : total);
   }
 
-  /**
-   * A job of low priority also lowers that of its advertiser's running jobs, which began the
-   * backlog.
-   */
-  private Job createJob(ReportQuery query, Cancellation cancellation, Priority priority) {
-    Long advertiser = query.advertiser();
-    if (priority == Priority.NORMAL) {
-      return scheduler.createJob(cancellation, advertiser);
-    }
-    if (advertiser != null) {
-      scheduler.moveJobs(advertiser, lowPriorityScheduler);
-    }
-    return lowPriorityScheduler.createJob(cancellation);
+  private Job createJob(Cancellation cancellation, JobControl control) {
+    return scheduler.createJob(cancellation, control, lowPriorityScheduler);
   }
 
   private <T> CompletableFuture<T> completeOnLoop(CompletableFuture<T> future) {

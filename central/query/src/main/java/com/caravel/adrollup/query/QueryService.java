@@ -12,6 +12,7 @@ import com.caravel.adrollup.query.coordinator.QueryKind;
 import com.caravel.adrollup.query.report.GroupOperation;
 import com.caravel.adrollup.query.report.ReportComposer;
 import com.caravel.adrollup.query.result.Report;
+import com.caravel.adrollup.query.session.ProgressOperation;
 import com.caravel.adrollup.query.session.SessionManager;
 import com.caravel.adrollup.query.session.ShardOperation;
 import com.caravel.adrollup.query.session.ShardRequest;
@@ -62,13 +63,25 @@ public final class QueryService {
     groupOperation = new GroupOperation(environment, engine, admission);
     composer = new ReportComposer(engine, groupOperation);
     sessions.registerOperation(groupOperation);
+    sessions.registerOperation(ProgressOperation.INSTANCE);
   }
 
   /** Answers {@code query} whole, or fails. Cancelling the result stops the query on every node. */
   public CompletableFuture<Report> execute(ReportQuery query) {
+    return execute(query, false);
+  }
+
+  /**
+   * Like {@link #execute(ReportQuery)}. If {@code smallOnly}, it refuses a query that costs more
+   * than {@code large_query_cost}.
+   */
+  public CompletableFuture<Report> execute(ReportQuery query, boolean smallOnly) {
     QueryKind kind =
         ReportComposer.needsMultipleCalls(query) ? QueryKind.MULTIPLE_CALLS : QueryKind.SINGLE_CALL;
-    return runQuery(query, kind, attempt -> composer.composeReport(query, attempt));
+    CompletableFuture<Report> result = new CompletableFuture<>();
+    coordinator.submitQuery(
+        query, kind, smallOnly, attempt -> composer.composeReport(query, attempt), result);
+    return result;
   }
 
   /**
@@ -95,7 +108,7 @@ public final class QueryService {
   public <T> CompletableFuture<T> runQuery(
       ReportQuery query, QueryKind kind, Function<QueryAttempt, CompletableFuture<T>> body) {
     CompletableFuture<T> result = new CompletableFuture<>();
-    coordinator.submitQuery(query, kind, body, result);
+    coordinator.submitQuery(query, kind, false, body, result);
     return result;
   }
 

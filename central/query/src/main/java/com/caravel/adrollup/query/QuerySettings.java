@@ -21,11 +21,11 @@ public final class QuerySettings {
       Setting.ofDuration(
           "large_query_cost",
           "100ms",
-          "Estimated CPU time on one shard above which a query uses the queue for large reports.");
+          "Estimated time for scanning, reading and result rows on one shard above which a query uses the queue for large reports.");
   public static final Setting<Duration> MAX_QUEUE_DELAY =
       Setting.ofDuration(
           "max_queue_delay",
-          "2s",
+          "800ms",
           "Predicted wait on a replica above which a small query is refused.");
   public static final Setting<Duration> MAX_LARGE_QUEUE_DELAY =
       Setting.ofDuration(

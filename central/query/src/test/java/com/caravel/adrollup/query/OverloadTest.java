@@ -10,6 +10,7 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Drives open-loop load through admission control. All times are simulated, so they are exact. */
@@ -103,8 +104,56 @@ class OverloadTest {
         Collections.max(load.refusalTimesMs),
         cluster.simulation.getNetwork().getMessageCount());
     assertThat(goodputShare).isGreaterThan(0.8);
+    assertThat(load.getAnswerP99Ms()).isLessThan(1_000);
     assertThat(Collections.max(load.refusalTimesMs)).isLessThan(50);
     assertThat(load.otherFailures).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"300,false", "10000,true"})
+  void floodOfLargeQueriesLeavesItsAdvertisersDashboards(int floodCpuTimeMs, boolean prunes) {
+    TimedCluster cluster = new TimedCluster(2);
+    cluster.nodes.values().forEach(node -> node.prunes = prunes);
+    Load dashboards = new Load(cluster, 20, 10, 1, 1);
+    Load flood = new Load(cluster, 200, floodCpuTimeMs, 1, 1);
+    cluster.simulation.runFor(DURATION_MS);
+
+    System.out.printf(
+        "Own flood: cpuTimeMs=%s dashboardP99Ms=%s refusedCount=%s maxRefusalMs=%s%n",
+        floodCpuTimeMs,
+        dashboards.getAnswerP99Ms(),
+        dashboards.refusalTimesMs.size(),
+        Collections.max(flood.refusalTimesMs));
+    dashboards.assertAllAnswered();
+    assertThat(dashboards.getAnswerP99Ms()).isLessThan(100);
+    assertThat(Collections.max(flood.refusalTimesMs)).isLessThan(50);
+  }
+
+  @Test
+  void overstatedPlansAreNotRefused() {
+    TimedCluster cluster = new TimedCluster(2);
+    cluster.nodes.values().forEach(node -> node.prunes = true);
+    Load load = new Load(cluster, 0.7 * CAPACITY_PER_SECOND, QUERY_CPU_MS, 1, 1);
+    cluster.simulation.runFor(DURATION_MS);
+
+    load.assertAllAnswered();
+    assertThat(load.getAnswerP99Ms()).isLessThan(300);
+  }
+
+  @Test
+  void expensiveQueryIsAnsweredOrToldWithinASecond() {
+    TimedCluster cluster = new TimedCluster(1);
+    cluster.nodes.values().forEach(node -> node.prunes = true);
+    assertThat(cluster.simulation.await(cluster.runQuery("central-1", 1, 55_000)).elapsedMs())
+        .isGreaterThan(55_000);
+
+    // The estimate alone would admit it, because it assumes that the task uses both threads.
+    long startTimeMs = cluster.simulation.getTimeMs();
+    cluster.assertFailsWith(cluster.runQuery("central-1", 1, 65_000), "query_timeout");
+    assertThat(cluster.simulation.getTimeMs() - startTimeMs).isLessThan(1_000);
+    cluster.simulation.runFor(1_000);
+    assertThat(cluster.getTotalCpuTimeMs()).isLessThan(56_000);
+    assertThat(cluster.getTotalPinnedCount()).isZero();
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.caravel.adrollup.engine.result.ScanStats;
 import com.caravel.adrollup.engine.schedule.Cancellation;
+import com.caravel.adrollup.engine.schedule.JobControl;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.settings.Settings;
@@ -53,6 +54,13 @@ final class TimedCluster {
     final Map<String, Long> lagMsByGroup = new TreeMap<>(Map.of("east", 0L, "west", 0L));
     private final long[] threadFreeTimesMs = new long[2];
     boolean serving = true;
+
+    /**
+     * If set, plans overstate the cost 1,000 times, and tasks announce the real one when they
+     * start.
+     */
+    boolean prunes;
+
     int pinnedCount;
     long cpuTimeMs;
 
@@ -68,13 +76,15 @@ final class TimedCluster {
         ShardRequest<Integer> request, StoreSnapshot snapshot) {
       return CompletableFuture.completedFuture(
           new ShardTask<>(
-              1_000L * request.parameters(),
-              cancellation -> {
-                CompletableFuture<Boolean> completion = new CompletableFuture<>();
-                runSlice(request.parameters(), cancellation, completion);
-                return completion.thenApply(
-                    _ -> new Reads(List.of(environment.nodeName() + "/" + snapshot.hashCode())));
-              }));
+              1_000L * request.parameters() * (prunes ? 1_000 : 1),
+              prunes,
+              (cancellation, control) ->
+                  runPass(request.parameters(), cancellation, control)
+                      .thenApply(
+                          _ ->
+                              new Reads(
+                                  List.of(environment.nodeName() + "/" + snapshot.hashCode()))),
+              () -> {}));
     }
 
     @Override
@@ -93,8 +103,23 @@ final class TimedCluster {
       return 0;
     }
 
+    private CompletableFuture<Boolean> runPass(
+        int costMs, Cancellation cancellation, JobControl control) {
+      return control
+          .admitWork(1_000_000L * costMs)
+          .thenCompose(
+              _ -> {
+                CompletableFuture<Boolean> completion = new CompletableFuture<>();
+                runSlice(costMs, cancellation, control, completion);
+                return completion;
+              });
+    }
+
     private void runSlice(
-        int remainingMs, Cancellation cancellation, CompletableFuture<Boolean> completion) {
+        int remainingMs,
+        Cancellation cancellation,
+        JobControl control,
+        CompletableFuture<Boolean> completion) {
       if (cancellation.isCancelled()) {
         completion.cancel(false);
       } else if (remainingMs <= 0) {
@@ -104,11 +129,12 @@ final class TimedCluster {
         Arrays.sort(threadFreeTimesMs);
         threadFreeTimesMs[0] = Math.max(threadFreeTimesMs[0], nowMs) + SLICE_MS;
         cpuTimeMs += SLICE_MS;
+        control.recordWork(1_000_000L * SLICE_MS);
         environment
             .loop()
             .schedule(
                 threadFreeTimesMs[0] - nowMs,
-                () -> runSlice(remainingMs - SLICE_MS, cancellation, completion));
+                () -> runSlice(remainingMs - SLICE_MS, cancellation, control, completion));
       }
     }
 

@@ -71,7 +71,9 @@ public final class QueryRoutes {
         requests.parseReport(exchange, readRequest(exchange, ReportRequests.ALLOW_PARTIAL));
     boolean allowsPartial = ReportRequests.allowsPartial(exchange);
     ReportNames names = requests.readNames(query);
-    Report report = exchange.awaitResult(service.execute(query));
+    Report report =
+        exchange.awaitResult(
+            service.execute(query, !responseMemory.hasCapacity(query.advertiser())));
     ReportMetadata metadata = ReportMetadata.of(report, names, allowsPartial);
     // A comparison adds the low and high bits of each sum. The skipped rows stay in memory too.
     int sumColumnCount = Metric.SUMS.size() * (query.options().comparisonRange() == null ? 1 : 3);
@@ -80,16 +82,18 @@ public final class QueryRoutes {
             * Math.min(report.rowCount(), query.includeSkippedRows().limit())
             * (query.groupBy().size() + sumColumnCount);
     if (exchange.selectMediaType(JSON, CSV).equals(JSON)) {
-      responseMemory.sendResponse(
+      responseMemory.sendReport(
           exchange,
+          query.advertiser(),
           byteCount,
           JSON,
           output -> JsonReportWriter.writeReport(metadata, report.rows(), Map.of(), output));
       return;
     }
     ReportHeaders.createHeaders(metadata).forEach(exchange::setHeader);
-    responseMemory.sendResponse(
+    responseMemory.sendReport(
         exchange,
+        query.advertiser(),
         byteCount,
         CSV + "; charset=utf-8",
         output -> {

@@ -1,15 +1,23 @@
 package com.caravel.adrollup.server.query;
 
+import com.caravel.adrollup.query.admission.AdmissionController;
 import com.caravel.adrollup.query.admission.AdmissionQueue;
 import com.caravel.adrollup.server.http.Exchange;
 import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
 
-/** Bounds the memory of large responses that clients are still receiving. Thread-safe. */
+/** Bounds the memory and CPU of large responses that clients are still receiving. Thread-safe. */
 public final class ResponseMemory {
   /** The connection limit bounds smaller responses, so slow downloads never cause their refusal. */
   private static final long MIN_COUNTED_BYTES = 256 << 10;
 
   private final long capacityBytes;
+  private final Semaphore encodingPermits =
+      new Semaphore(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 4), true);
+  private final Map<Long, Long> reportBytesByFlow = new ConcurrentHashMap<>();
   private long reservedBytes;
 
   ResponseMemory(long capacityBytes) {
@@ -29,6 +37,45 @@ public final class ResponseMemory {
       exchange.sendStream(200, contentType, writer);
     } finally {
       addReservation(-countedBytes);
+    }
+  }
+
+  /**
+   * Returns whether {@code advertiser} may start a query whose result may be large. The margin is
+   * for the running queries, so that none is refused after its work.
+   */
+  synchronized boolean hasCapacity(@Nullable Long advertiser) {
+    return reservedBytes < capacityBytes / 2
+        && reportBytesByFlow.getOrDefault(AdmissionController.getFlowKey(advertiser), 0L)
+            < capacityBytes / 8;
+  }
+
+  /**
+   * Works like {@link #sendResponse}, for a report of {@code advertiser} whose rows are all in
+   * memory.
+   */
+  void sendReport(
+      Exchange exchange,
+      @Nullable Long advertiser,
+      long byteCount,
+      String contentType,
+      Exchange.BodyWriter writer)
+      throws IOException, InterruptedException {
+    if (byteCount < MIN_COUNTED_BYTES) {
+      exchange.sendStream(200, contentType, writer);
+      return;
+    }
+    long flowKey = AdmissionController.getFlowKey(advertiser);
+    reportBytesByFlow.merge(flowKey, byteCount, Long::sum);
+    try {
+      sendResponse(
+          exchange,
+          byteCount,
+          contentType,
+          output -> ThrottledOutput.writeBody(writer, output, encodingPermits));
+    } finally {
+      reportBytesByFlow.computeIfPresent(
+          flowKey, (_, bytes) -> bytes == byteCount ? null : bytes - byteCount);
     }
   }
 

@@ -3,6 +3,7 @@ package com.caravel.adrollup.engine.aggregate;
 import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.scan.ScanSet;
+import com.caravel.adrollup.engine.schedule.CostModel;
 import com.caravel.adrollup.engine.schedule.Job;
 import com.caravel.adrollup.engine.schedule.MemoryQuota;
 import com.caravel.adrollup.model.query.Metric;
@@ -36,7 +37,15 @@ public record Aggregation(
   }
 
   public CompletableFuture<PartialResult> run() {
-    return run(context -> job.runTask(context.collector::buildResult));
+    return run(context -> buildResult(context.collector));
+  }
+
+  private CompletableFuture<PartialResult> buildResult(GroupCollector collector) {
+    long costNanos = CostModel.estimateResultNanos(collector.estimateResultRowCount());
+    return job.getControl()
+        .admitWork(costNanos)
+        .thenCompose(_ -> job.runTask(collector::buildResult))
+        .whenComplete((_, _) -> job.getControl().recordWork(costNanos));
   }
 
   /**
@@ -83,7 +92,10 @@ public record Aggregation(
 
     TimePartitioning partitioning = new TimePartitioning(context, selectivity);
     if (partitioning.isApplicable()) {
-      return partitioning.collectGroups();
+      // Each of its passes announces only one time window.
+      return job.getControl()
+          .admitWork(scans.estimateScanNanos())
+          .thenCompose(_ -> partitioning.collectGroups());
     }
     Metric rankedSum = mayPruneSums ? sumPruning.findRankedSum() : null;
     if (rankedSum != null) {

@@ -184,6 +184,18 @@ final class GroupCollector {
     return acceptedGroupCount.get() > selection.maxRowCount();
   }
 
+  /** Returns about how many rows {@link #buildResult} will have. No worker may be running. */
+  long estimateResultRowCount() {
+    long rowCount = 0;
+    for (Worker worker : workers) {
+      rowCount += worker.kept.size + worker.pending.size;
+      for (GroupBuffer chunk : worker.chunks) {
+        rowCount += chunk.size;
+      }
+    }
+    return Math.min(rowCount, query.limit());
+  }
+
   /** Frees the encoder's memory for all groups that were not kept. No worker may be running. */
   void releaseUnusedKeys() {
     GroupBuffer groups = combineWorkers();

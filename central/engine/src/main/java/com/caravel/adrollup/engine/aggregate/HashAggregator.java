@@ -28,6 +28,7 @@ final class HashAggregator implements Aggregator {
   private final int partitionCount;
   private final long maxRunCount;
   private final long requiredBytes;
+  private final long recordCount;
   private final List<SpillRun> runs = new ArrayList<>();
   private long spilledRecordCount;
   private volatile boolean exceedsLimit;
@@ -35,6 +36,7 @@ final class HashAggregator implements Aggregator {
   /** Creates an aggregator for about {@code recordCount} spilled records at most. */
   HashAggregator(SumLayout layout, Resources resources, int workerCount, long recordCount) {
     this.layout = layout;
+    this.recordCount = recordCount;
     this.resources = resources;
     tuning = resources.tuning;
     workers = new Worker[workerCount];
@@ -54,6 +56,11 @@ final class HashAggregator implements Aggregator {
     requiredBytes =
         Math.min(
             resources.maxPassBytes, usableBytes * 4 / 3 + workerCount * (tableBytes + bufferBytes));
+  }
+
+  /** Returns about how many rows match the query. */
+  long getRecordCount() {
+    return recordCount;
   }
 
   @Override

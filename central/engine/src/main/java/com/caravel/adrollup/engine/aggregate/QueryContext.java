@@ -167,7 +167,7 @@ final class QueryContext {
               + " bytes for one part of its groups. Remove group_by keys, add filters or shorten the range.");
     }
     int partCount = Math.clamp((long) Math.ceil(1.2 / fittingShare), 2, cells.getMemberCount());
-    CompletableFuture<?> parts = CompletableFuture.completedFuture(cells);
+    CompletableFuture<?> parts = job.getControl().admitWork(partCount * scans.estimateScanNanos());
     for (int index = 0; index < partCount; index++) {
       int partIndex = index;
       parts =

@@ -4,6 +4,7 @@ import com.caravel.adrollup.engine.scan.Kernels;
 import com.caravel.adrollup.engine.scan.RowBatch;
 import com.caravel.adrollup.engine.scan.RowPredicate;
 import com.caravel.adrollup.engine.scan.ScanSet;
+import com.caravel.adrollup.engine.schedule.CostModel;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -51,6 +52,7 @@ final class ScanPass {
   private @Nullable Aggregator aggregator;
   private double magnitudeBound;
   private int finishedMorselCount;
+  private long morselCostNanos;
 
   ScanPass(QueryContext context, List<RowPredicate> predicates) {
     this(context, predicates, context.scans, context.workerCount);
@@ -109,6 +111,24 @@ final class ScanPass {
   }
 
   CompletableFuture<?> run() {
+    morselCostNanos = estimateCostNanos() / Math.max(1, taskCount);
+    return context
+        .job
+        .getControl()
+        .admitWork(morselCostNanos * taskCount)
+        .thenCompose(_ -> runWithMemory());
+  }
+
+  private long estimateCostNanos() {
+    long hashedRowCount = aggregator instanceof HashAggregator table ? table.getRecordCount() : 0;
+    if (cells != null) {
+      hashedRowCount = hashedRowCount * cells.getMemberCount() / cells.getCellCount();
+    }
+    return scans.estimateScanNanos() / (strideUnits / intervalUnits)
+        + CostModel.estimateHashingNanos(hashedRowCount);
+  }
+
+  private CompletableFuture<?> runWithMemory() {
     long requiredBytes =
         (bounds == null ? 0 : bounds.getRequiredBytes())
             + (aggregator == null
@@ -168,6 +188,7 @@ final class ScanPass {
       long startUnit = ((long) morselIndex * intervalCount + interval) * strideUnits;
       scans.forEachBatch(startUnit, startUnit + intervalUnits, worker.batch, worker::processBatch);
     }
+    context.job.getControl().recordWork(morselCostNanos);
     finishMorsel(worker.batch.takeMagnitudeBound());
   }
 

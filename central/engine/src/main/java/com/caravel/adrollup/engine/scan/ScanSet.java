@@ -1,6 +1,7 @@
 package com.caravel.adrollup.engine.scan;
 
 import com.caravel.adrollup.engine.result.ScanStats;
+import com.caravel.adrollup.engine.schedule.CostModel;
 import com.caravel.adrollup.engine.schedule.MemoryQuota;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.RowCondition;
@@ -92,6 +93,11 @@ public final class ScanSet {
 
   public ScanStats getStats() {
     return stats;
+  }
+
+  /** Returns the thread time of one pass, without hashing. */
+  public long estimateScanNanos() {
+    return CostModel.estimateScanNanos(getWorkUnits(), stats.byteCount());
   }
 
   public RowCondition getCondition() {

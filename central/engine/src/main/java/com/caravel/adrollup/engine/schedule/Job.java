@@ -8,10 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The scheduling identity of one query. Thread-safe. */
 public final class Job {
-  /** Changes when the job is {@linkplain MorselScheduler#moveJobs moved}. */
-  volatile MorselScheduler scheduler;
-
-  final @Nullable Long advertiser;
+  private final MorselScheduler normalScheduler;
+  private final MorselScheduler lowPriorityScheduler;
+  private final JobControl control;
   final Cancellation cancellation;
 
   /** The service attained so far. Guarded by the scheduler. */
@@ -20,14 +19,28 @@ public final class Job {
   /** The scheduler whose thread is running a continuation, and can take a task afterwards. */
   volatile @Nullable MorselScheduler continuingScheduler;
 
-  Job(MorselScheduler scheduler, Cancellation cancellation, @Nullable Long advertiser) {
-    this.advertiser = advertiser;
-    this.scheduler = scheduler;
+  Job(
+      MorselScheduler normalScheduler,
+      MorselScheduler lowPriorityScheduler,
+      JobControl control,
+      Cancellation cancellation) {
+    this.normalScheduler = normalScheduler;
+    this.lowPriorityScheduler = lowPriorityScheduler;
+    this.control = control;
     this.cancellation = cancellation;
   }
 
   public Priority getPriority() {
-    return scheduler.getPriority();
+    return selectScheduler().getPriority();
+  }
+
+  public JobControl getControl() {
+    return control;
+  }
+
+  /** Returns the scheduler of the job's next task. */
+  MorselScheduler selectScheduler() {
+    return control.getPriority() == Priority.LOW ? lowPriorityScheduler : normalScheduler;
   }
 
   /**
@@ -40,7 +53,7 @@ public final class Job {
         taskCount == 0
             ? new Stage(this, 1, 1, (_, _) -> {})
             : new Stage(this, taskCount, parallelism, task);
-    scheduler.submitStage(stage);
+    selectScheduler().submitStage(stage);
     return stage.completion;
   }
 

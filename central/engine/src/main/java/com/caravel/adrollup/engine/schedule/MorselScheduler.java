@@ -43,23 +43,16 @@ public final class MorselScheduler {
   }
 
   public Job createJob(Cancellation cancellation) {
-    return createJob(cancellation, null);
-  }
-
-  /** Creates a job that {@link #moveJobs} finds by {@code advertiser}, unless that is null. */
-  public Job createJob(Cancellation cancellation, @Nullable Long advertiser) {
-    return new Job(this, cancellation, advertiser);
+    return createJob(cancellation, Priority.NORMAL, this);
   }
 
   /**
-   * Continues the running jobs of {@code advertiser} on {@code target}, after their current tasks.
+   * Creates a job that runs on {@code lowPriorityScheduler} while {@code control} gives it the low
+   * priority.
    */
-  public synchronized void moveJobs(long advertiser, MorselScheduler target) {
-    for (Stage stage : stages) {
-      if (stage.job.advertiser != null && stage.job.advertiser == advertiser) {
-        stage.job.scheduler = target;
-      }
-    }
+  public Job createJob(
+      Cancellation cancellation, JobControl control, MorselScheduler lowPriorityScheduler) {
+    return new Job(this, lowPriorityScheduler, control, cancellation);
   }
 
   void submitStage(Stage stage) {
@@ -156,15 +149,16 @@ public final class MorselScheduler {
     } catch (RuntimeException | StackOverflowError | OutOfMemoryError | LinkageError e) {
       failure = e;
     }
+    MorselScheduler nextScheduler = stage.job.selectScheduler();
     synchronized (this) {
-      stage.isSuspended = stage.job.scheduler != this;
+      stage.isSuspended = nextScheduler != this;
       if (!stage.finishTask(assignment.workerIndex(), failure)) {
         return;
       }
       stages.remove(stage);
     }
     if (stage.hasRemainingTasks()) {
-      stage.job.scheduler.submitStage(stage);
+      nextScheduler.submitStage(stage);
       return;
     }
     stage.job.continuingScheduler = this;

@@ -8,12 +8,14 @@ import com.caravel.adrollup.transport.WorkerPool;
 import com.caravel.adrollup.transport.system.ThreadEventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -50,23 +52,26 @@ class MorselSchedulerTest {
       MorselScheduler target = new MorselScheduler(loop, WorkerPool.LOW_PRIORITY_QUERY, 2);
       for (int round = 0; round < 200; round++) {
         int movingTaskIndex = round / 2;
-        long movedAdvertiser = round % 2;
+        boolean isDemoted = round % 2 == 1;
+        AtomicReference<Priority> priority = new AtomicReference<>(Priority.NORMAL);
         Queue<Integer> taskIndexes = new ConcurrentLinkedQueue<>();
-        Job job = source.createJob(new Cancellation(), 1L);
+        Job job =
+            source.createJob(
+                new Cancellation(), () -> Objects.requireNonNull(priority.get()), target);
         CompletableFuture<String> lastThreadName =
             job.runStage(
                     100,
                     4,
                     (_, taskIndex) -> {
                       taskIndexes.add(taskIndex);
-                      if (taskIndex == movingTaskIndex) {
-                        source.moveJobs(movedAdvertiser, target);
+                      if (isDemoted && taskIndex == movingTaskIndex) {
+                        priority.set(Priority.LOW);
                       }
                     })
                 .thenCompose(_ -> job.runTask(() -> Thread.currentThread().getName()));
 
         assertThat(Futures.await(lastThreadName))
-            .startsWith(movedAdvertiser == 1 ? "low_priority_query-" : "query-");
+            .startsWith(isDemoted ? "low_priority_query-" : "query-");
         assertThat(taskIndexes).hasSize(100).doesNotHaveDuplicates();
       }
     }

@@ -11,10 +11,14 @@ import com.caravel.adrollup.export.spill.ExternalSorter;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.query.QuerySettings;
+import com.caravel.adrollup.query.admission.WorkProgress;
 import com.caravel.adrollup.query.coordinator.QueryAttempt;
 import com.caravel.adrollup.query.output.JsonReportWriter;
 import com.caravel.adrollup.query.report.ComparisonJoin;
 import com.caravel.adrollup.query.report.ReportComposer;
+import com.caravel.adrollup.query.session.ProgressOperation;
+import com.caravel.adrollup.query.session.ShardRequest;
 import com.caravel.adrollup.transport.Empty;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.Futures;
@@ -28,12 +32,19 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Computes a report of any size on the snapshots of one session. It fetches one range of group
- * hashes at a time, which holds all parts of its groups, and spills it as a sorted run. One step
- * runs at a time.
+ * hashes at a time, which holds all parts of its groups, and spills it as a sorted run. A report
+ * with a small limit is computed like a query instead, so that it is pruned. One step runs at a
+ * time.
  */
 final class ReportComputation {
-  /** The share of the progress that fetching accounts for; merging is the rest. */
-  private static final double FETCH_SHARE = 0.7;
+  // The progress at the end of the first scan, and of all fetching. Merging is the rest.
+  private static final double FIRST_SCAN_SHARE = 0.3;
+  private static final double FETCH_SHARE = 0.8;
+
+  private static final long PROGRESS_INTERVAL_MS = 500;
+
+  /** Leaves room for the further candidates that a top-N fetches from each shard. */
+  private static final int ROUND_ROWS_PER_TOP_ROW = 16;
 
   private final EventLoop loop;
   private final ReportComposer composer;
@@ -45,6 +56,7 @@ final class ReportComputation {
 
   private final ExternalSorter sorter;
   private final long maxReportRows;
+  private final int maxQueryRows;
   private final Deque<GroupSelection> pendingRanges = new ArrayDeque<>();
   private ScanStats stats = ScanStats.NONE;
   private long groupCount;
@@ -65,6 +77,7 @@ final class ReportComputation {
         query.options().comparisonRange() == null
             ? List.of(query)
             : List.of(query, ComparisonJoin.createPreviousQuery(query));
+    maxQueryRows = environment.settings().get(QuerySettings.MAX_RESULT_ROWS);
     maxReportRows = environment.settings().get(ExportSettings.MAX_REPORT_ROWS);
   }
 
@@ -72,12 +85,14 @@ final class ReportComputation {
    * Fills the sorter's output, with at most {@code maxRoundRows} rows from all shards in memory.
    */
   CompletableFuture<ResultSummary> computeReport(int maxRoundRows) {
-    pendingRanges.add(
-        GroupSelection.ofHashRange(
-            0,
-            GroupHash.LIMIT,
-            maxRoundRows / rangeQueries.size() / attempt.getSession().getTargetCount()));
-    return fetchRemainingRanges()
+    // This first call pins the snapshots, so that later ones can report progress during a scan.
+    return fetchWorkProgress()
+        .thenCompose(
+            _ -> {
+              // A report that is not complete enough fails before its work.
+              var _ = attempt.checkCompleteness();
+              return fetchGroups(maxRoundRows);
+            })
         .thenCompose(
             _ ->
                 StepLoop.repeatStep(
@@ -108,21 +123,85 @@ final class ReportComputation {
     return progress;
   }
 
+  private CompletableFuture<Empty> fetchGroups(int maxRoundRows) {
+    ReportQuery rowQuery = query.includeSkippedRows();
+    if (rowQuery.limit() <= Math.min(maxQueryRows, maxRoundRows / ROUND_ROWS_PER_TOP_ROW)) {
+      CompletableFuture<PartialResult> rows = composer.computeRows(rowQuery, attempt.getSession());
+      trackScans(rows, FETCH_SHARE, WorkProgress.NONE);
+      return rows.thenCompose(
+          topRows -> loop.offload(WorkerPool.BACKGROUND, () -> addTopRows(topRows)));
+    }
+    pendingRanges.add(
+        GroupSelection.ofHashRange(
+            0,
+            GroupHash.LIMIT,
+            maxRoundRows / rangeQueries.size() / attempt.getSession().getTargetCount()));
+    return fetchRemainingRanges();
+  }
+
+  private Empty addTopRows(PartialResult rows) throws IOException {
+    groupCount = rows.getRowCount() + rows.getOmittedGroupCount();
+    checkRowCount(groupCount);
+    sorter.addRun(rows);
+    return new Empty();
+  }
+
+  /**
+   * Until {@code scans} completes, moves the progress toward {@code endProgress} by the share of
+   * the known work that the shards have done since {@code previous}. Further passes become known
+   * only when they start, so the progress slows down, but never falls.
+   */
+  private void trackScans(CompletableFuture<?> scans, double endProgress, WorkProgress previous) {
+    loop.schedule(
+        PROGRESS_INTERVAL_MS,
+        () -> {
+          if (!scans.isDone()) {
+            // A failed call closes the session, which fails scans too.
+            var _ =
+                fetchWorkProgress()
+                    .thenAccept(current -> advanceProgress(scans, endProgress, previous, current));
+          }
+        });
+  }
+
+  private void advanceProgress(
+      CompletableFuture<?> scans, double endProgress, WorkProgress previous, WorkProgress current) {
+    double doneNanos = (double) (current.completedNanos() - previous.completedNanos());
+    if (!scans.isDone() && current.remainingNanos() > 0) {
+      progress =
+          getProgress()
+              + (endProgress - getProgress())
+                  * doneNanos
+                  / (doneNanos + (double) current.remainingNanos());
+    }
+    trackScans(scans, endProgress, current);
+  }
+
+  private CompletableFuture<WorkProgress> fetchWorkProgress() {
+    // The filters can be large, and the operation does not read them.
+    ReportQuery emptyQuery = ReportQuery.builder(query.fromMs(), query.toMs()).build();
+    return ProgressOperation.INSTANCE.gatherResult(
+        new ShardRequest<>(emptyQuery, new Empty()), attempt.getSession());
+  }
+
   private CompletableFuture<Empty> fetchRemainingRanges() {
     GroupSelection range = pendingRanges.poll();
     if (range == null) {
       return CompletableFuture.completedFuture(new Empty());
     }
-    return Futures.collectAll(
+    CompletableFuture<List<PartialResult>> groups =
+        Futures.collectAll(
             rangeQueries.stream()
                 .map(
                     rangeQuery ->
                         composer.operation().gatherGroups(rangeQuery, range, attempt.getSession()))
-                .toList())
+                .toList());
+    if (!range.restrictsHashes()) {
+      trackScans(groups, FIRST_SCAN_SHARE, WorkProgress.NONE);
+    }
+    return groups
         .thenCompose(
             results -> {
-              // A report that is not complete enough fails before most of its work.
-              var _ = attempt.checkCompleteness();
               stats =
                   results.stream()
                       .map(PartialResult::getStats)
@@ -147,7 +226,8 @@ final class ReportComputation {
       groupCount += acceptedGroups.getRowCount();
       checkRowCount(groupCount);
       sorter.addRun(acceptedGroups);
-      progress = FETCH_SHARE * range.hashEnd() / GroupHash.LIMIT;
+      progress =
+          FIRST_SCAN_SHARE + (FETCH_SHARE - FIRST_SCAN_SHARE) * range.hashEnd() / GroupHash.LIMIT;
     }
     return new Empty();
   }

@@ -8,6 +8,7 @@ import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.query.QueryService;
 import com.caravel.adrollup.query.admission.AdmissionController;
 import com.caravel.adrollup.query.admission.AdmissionQueue;
+import com.caravel.adrollup.query.admission.TaskRequest;
 import com.caravel.adrollup.query.coordinator.QueryAttempt;
 import com.caravel.adrollup.query.coordinator.QueryKind;
 import com.caravel.adrollup.query.report.ReportComposer;
@@ -61,7 +62,13 @@ final class ReportRun {
   /** Queues the run. {@code queryReader} is called when its turn comes. */
   void start(Supplier<CompletableFuture<ReportQuery>> queryReader) {
     AdmissionQueue.Ticket ticket =
-        context.queue().enqueueTask(AdmissionController.getFlowKey(descriptor.advertiser()), 1);
+        context
+            .queue()
+            .enqueueTask(
+                new TaskRequest(
+                    AdmissionController.getFlowKey(descriptor.advertiser()),
+                    1,
+                    context.environment().clock().getMonotonicMs()));
     cancelAction = ticket::cancelIfQueued;
     var _ =
         ticket

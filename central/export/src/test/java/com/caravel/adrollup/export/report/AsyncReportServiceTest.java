@@ -53,6 +53,10 @@ class AsyncReportServiceTest {
             "'advertiser': 9",
             "'group_by': ['creative'], 'offset': 9, 'limit': 700, 'row_count': true",
             "'group_by': ['type'], 'offset': 4",
+            "'group_by': ['publisher'], 'order_by': [{'field': 'cost_micros', 'direction': 'desc'}], 'offset': 3, 'limit': 10, 'totals': true",
+            "'group_by': ['publisher'], 'metrics': ['clicks'], 'order_by': [{'field': 'cpm_micros'}], 'limit': 10, 'row_count': true",
+            "'from': '2026-11-01', 'to': '2026-11-06', 'group_by': ['publisher', 'day'], 'limit': 20,"
+                + " 'compare': {'from': '2026-10-25', 'to': '2026-11-01'}, 'order_by': [{'field': 'cost_micros'}]",
             "'from': '2026-11-01', 'to': '2026-11-06', 'time_zone': 'America/Vancouver', 'group_by': ['publisher', 'day'], 'totals': true,"
                 + " 'compare': {'from': '2026-10-25', 'to': '2026-11-01'}, 'order_by': [{'field': 'cost_micros'}], 'row_count': true",
             "'advertiser': 9, 'group_by': ['day']",

@@ -44,7 +44,7 @@ public final class AdmissionQueue {
   private long lastShortTimeMs;
   private boolean dispatching;
   private double measuredTimeMs = 100;
-  private double measuredCostMicros = 100_000;
+  private double measuredCostMicros;
 
   /** A task's position in the queue, and then its slot. */
   public final class Ticket {
@@ -77,8 +77,17 @@ public final class AdmissionQueue {
     }
   }
 
+  /**
+   * Creates a queue that, until it has measured some, assumes that a task uses {@code
+   * threadsPerTask}.
+   */
   public AdmissionQueue(
-      Clock clock, int slotCount, int slotsPerAdvertiser, LongSupplier maxDelayMs) {
+      Clock clock,
+      int slotCount,
+      int slotsPerAdvertiser,
+      int threadsPerTask,
+      LongSupplier maxDelayMs) {
+    measuredCostMicros = 1_000 * measuredTimeMs * threadsPerTask;
     this.clock = clock;
     this.slotCount = slotCount;
     this.slotsPerAdvertiser = slotsPerAdvertiser;
@@ -96,9 +105,9 @@ public final class AdmissionQueue {
   /**
    * Queues a task without a capacity check. The caller must call {@link Ticket#runTask} at once.
    */
-  public Ticket enqueueTask(long advertiser, long costMicros) {
-    Ticket ticket = new Ticket(advertiser, costMicros);
-    queue.addElement(advertiser, ticket, costMicros);
+  public Ticket enqueueTask(TaskRequest request) {
+    Ticket ticket = new Ticket(request.flowKey(), request.costMicros());
+    queue.addElement(request.flowKey(), ticket, request.costMicros(), request.getRank());
     dispatchTasks();
     return ticket;
   }
@@ -129,17 +138,40 @@ public final class AdmissionQueue {
     return runningCount;
   }
 
-  void checkCapacity(long advertiser) {
+  /** Returns whether a new task of {@code advertiser} would start at once. */
+  boolean canStartTask(long advertiser) {
+    return runningCount < slotCount && hasFreeSlot(advertiser);
+  }
+
+  /**
+   * Returns the wait of a task that cannot start at once. The running tasks are half done on
+   * average.
+   */
+  long predictWaitMs(TaskRequest request) {
+    return predictQueueTimeMs(request)
+        + predictRunTimeMs(runningCostMicros / 2) / Math.max(1, runningCount);
+  }
+
+  long predictRunTimeMs(long costMicros) {
+    return (long) ((double) costMicros * measuredTimeMs / measuredCostMicros);
+  }
+
+  int getSlotsPerAdvertiser() {
+    return slotsPerAdvertiser;
+  }
+
+  /** Throws an OVERLOADED error unless the task would start soon enough. */
+  void checkCapacity(TaskRequest request) {
     if (queue.getSize() < MIN_QUEUED_TASKS) {
       lastShortTimeMs = clock.getMonotonicMs();
       return;
     }
     boolean isOverloaded = clock.getMonotonicMs() - lastShortTimeMs > MAX_BURST_DURATION_MS;
     long limitMs = maxDelayMs.getAsLong() / (isOverloaded ? OVERLOAD_DELAY_DIVISOR : 1);
-    long delayMs = predictTimeMs(queue.estimateCostAhead(advertiser));
+    long delayMs = predictQueueTimeMs(request);
     // An advertiser that already has queued tasks stops at half of the limit, which leaves the
     // other half to those that have none.
-    int ownCount = queue.getSize(advertiser);
+    int ownCount = queue.getSize(request.flowKey());
     if (delayMs > (ownCount < MIN_QUEUED_TASKS ? limitMs : limitMs / 2)
         || ownCount >= MAX_QUEUED_TASKS_PER_ADVERTISER
         || queue.getSize() >= MAX_QUEUED_TASKS) {
@@ -148,9 +180,9 @@ public final class AdmissionQueue {
     }
   }
 
-  private long predictTimeMs(long costMicros) {
-    return (long)
-        ((double) costMicros * measuredTimeMs / measuredCostMicros / Math.max(1, runningCount));
+  private long predictQueueTimeMs(TaskRequest request) {
+    return predictRunTimeMs(queue.estimateCostAhead(request.flowKey(), request.getRank()))
+        / Math.max(1, runningCount);
   }
 
   private void dispatchTasks() {

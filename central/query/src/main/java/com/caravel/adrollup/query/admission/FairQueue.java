@@ -1,6 +1,8 @@
 package com.caravel.adrollup.query.admission;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -8,11 +10,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * A queue that serves advertisers in turn, in proportion to cost (surplus round robin). In each
  * round an advertiser gains one quantum of credit and, unless it is in debt, dequeues one element.
- * An advertiser with nothing queued therefore waits for at most one element of each other one.
+ * An advertiser with nothing queued therefore waits for at most one element of each other one. One
+ * advertiser's elements leave in ascending rank.
  */
 final class FairQueue<T> {
+  private record Entry<T>(T element, long cost, long rank) {}
+
   private static final class Flow<T> {
-    final Map<T, Long> costByElement = new LinkedHashMap<>();
+    final List<Entry<T>> entries = new ArrayList<>();
     long queuedCost;
     long debt;
   }
@@ -23,9 +28,13 @@ final class FairQueue<T> {
   private int size;
   private long totalCost;
 
-  void addElement(long advertiser, T element, long cost) {
+  void addElement(long advertiser, T element, long cost, long rank) {
     Flow<T> flow = flowsByAdvertiser.computeIfAbsent(advertiser, _ -> new Flow<>());
-    flow.costByElement.put(element, cost);
+    int index = flow.entries.size();
+    while (index > 0 && flow.entries.get(index - 1).rank() > rank) {
+      index--;
+    }
+    flow.entries.add(index, new Entry<>(element, cost, rank));
     flow.queuedCost += cost;
     totalCost += cost;
     size++;
@@ -34,14 +43,20 @@ final class FairQueue<T> {
   /** Removes {@code element}, if it is queued. */
   void removeElement(long advertiser, T element) {
     Flow<T> flow = flowsByAdvertiser.get(advertiser);
-    Long cost = flow == null ? null : flow.costByElement.remove(element);
-    if (flow == null || cost == null) {
-      return;
+    for (int index = 0; flow != null && index < flow.entries.size(); index++) {
+      if (flow.entries.get(index).element().equals(element)) {
+        removeEntry(advertiser, flow, index);
+        return;
+      }
     }
+  }
+
+  private void removeEntry(long advertiser, Flow<T> flow, int index) {
+    long cost = flow.entries.remove(index).cost();
     flow.queuedCost -= cost;
     totalCost -= cost;
     size--;
-    if (flow.costByElement.isEmpty()) {
+    if (flow.entries.isEmpty()) {
       flowsByAdvertiser.remove(advertiser);
     }
   }
@@ -61,19 +76,25 @@ final class FairQueue<T> {
       // Debt above the cost of all queued elements cannot change the order any further.
       flow.debt = Math.clamp(flow.debt - quantum, 0, totalCost);
       if (flow.debt == 0 && isEligible.test(entry.getKey())) {
-        Map.Entry<T, Long> head = flow.costByElement.entrySet().iterator().next();
-        T element = head.getKey();
-        flow.debt = head.getValue();
-        removeElement(entry.getKey(), element);
-        return element;
+        Entry<T> head = flow.entries.getFirst();
+        flow.debt = head.cost();
+        removeEntry(entry.getKey(), flow, 0);
+        return head.element();
       }
     }
   }
 
   /** Estimates the cost that is dequeued before a new element of {@code advertiser}. */
-  long estimateCostAhead(long advertiser) {
+  long estimateCostAhead(long advertiser, long rank) {
     Flow<T> ownFlow = flowsByAdvertiser.get(advertiser);
-    long costPerFlow = (ownFlow == null ? 0 : ownFlow.queuedCost) + getMeanCost();
+    long costPerFlow = getMeanCost();
+    if (ownFlow != null) {
+      costPerFlow +=
+          ownFlow.entries.stream()
+              .takeWhile(entry -> entry.rank() <= rank)
+              .mapToLong(Entry::cost)
+              .sum();
+    }
     long costAhead = 0;
     for (Flow<T> flow : flowsByAdvertiser.values()) {
       costAhead += Math.min(flow.queuedCost, costPerFlow);
@@ -87,7 +108,7 @@ final class FairQueue<T> {
 
   int getSize(long advertiser) {
     Flow<T> flow = flowsByAdvertiser.get(advertiser);
-    return flow == null ? 0 : flow.costByElement.size();
+    return flow == null ? 0 : flow.entries.size();
   }
 
   int getFlowCount() {

@@ -17,15 +17,19 @@ final class ConcurrencyLimiter {
   private static final int MIN_ADVERTISER_LIMIT = 8;
   private static final int MIN_NODE_LIMIT = 16;
 
+  /** The small queries that an advertiser may run beyond its limit, which large ones can fill. */
+  private static final int MAX_SMALL_ONLY_QUERIES = 8;
+
   /** An older query is a large one, which has its own queue and must not displace small ones. */
   private static final long MAX_FIRST_QUERY_AGE_MS = 1_000;
 
-  /** A running query. */
-  record Permit(long id, long flowKey) {}
+  /** A running query. If {@code smallOnly}, replicas must refuse it unless it is small. */
+  record Permit(long id, long flowKey, boolean smallOnly) {}
 
   private static final class AdvertiserState {
     final AdaptiveLimit limit = new AdaptiveLimit(MIN_ADVERTISER_LIMIT);
     int runningCount;
+    int smallOnlyCount;
   }
 
   private final Clock clock;
@@ -52,13 +56,17 @@ final class ConcurrencyLimiter {
     if (runningCount >= MAX_QUERIES || !nodeLimit.admitsQuery(nowMs)) {
       return null;
     }
-    Permit permit = new Permit(nextId++, AdmissionController.getFlowKey(advertiser));
-    AdvertiserState state =
-        statesByFlow.computeIfAbsent(permit.flowKey(), _ -> new AdvertiserState());
-    if (state.runningCount >= MAX_QUERIES_PER_ADVERTISER || !state.limit.admitsQuery(nowMs)) {
+    long flowKey = AdmissionController.getFlowKey(advertiser);
+    AdvertiserState state = statesByFlow.computeIfAbsent(flowKey, _ -> new AdvertiserState());
+    boolean smallOnly = !state.limit.admitsQuery(nowMs);
+    if (state.runningCount >= MAX_QUERIES_PER_ADVERTISER
+        || (smallOnly && state.smallOnlyCount >= MAX_SMALL_ONLY_QUERIES)) {
       return null;
     }
-    if (!mayIdle) {
+    Permit permit = new Permit(nextId++, flowKey, smallOnly);
+    if (smallOnly) {
+      state.smallOnlyCount++;
+    } else if (!mayIdle) {
       state.limit.addQuery(permit.id(), nowMs);
       if (state.runningCount == 0) {
         nodeLimit.addQuery(permit.id(), nowMs);
@@ -82,6 +90,7 @@ final class ConcurrencyLimiter {
         permit.flowKey(),
         (_, state) -> {
           state.limit.removeQuery(permit.id(), nowMs, answered);
+          state.smallOnlyCount -= permit.smallOnly() ? 1 : 0;
           return --state.runningCount == 0 ? null : state;
         });
   }

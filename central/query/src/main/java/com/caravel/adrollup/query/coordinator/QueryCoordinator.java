@@ -49,10 +49,13 @@ public final class QueryCoordinator {
   /**
    * Runs {@code body} on the event loop and completes {@code result}. Completing {@code result}
    * earlier stops the query.
+   *
+   * @param smallOnly whether to refuse the query if it costs more than {@code large_query_cost}
    */
   public <T> void submitQuery(
       ReportQuery query,
       QueryKind kind,
+      boolean smallOnly,
       Function<QueryAttempt, CompletableFuture<T>> body,
       CompletableFuture<T> result) {
     ConcurrencyLimiter.Permit permit =
@@ -71,7 +74,15 @@ public final class QueryCoordinator {
         .execute(
             () ->
                 startQuery(
-                    new RunningQuery<>(environment, sessions, query, kind, body, result), result));
+                    new RunningQuery<>(
+                        environment,
+                        sessions,
+                        query,
+                        kind,
+                        smallOnly || permit.smallOnly(),
+                        body,
+                        result),
+                    result));
   }
 
   private void startQuery(RunningQuery<?> runningQuery, CompletableFuture<?> result) {

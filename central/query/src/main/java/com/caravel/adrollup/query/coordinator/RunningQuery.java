@@ -1,9 +1,9 @@
 package com.caravel.adrollup.query.coordinator;
 
 import com.caravel.adrollup.model.error.ErrorCategory;
-import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.query.QuerySettings;
+import com.caravel.adrollup.query.admission.AdmissionErrors;
 import com.caravel.adrollup.query.session.ClusterSession;
 import com.caravel.adrollup.query.session.SessionErrors;
 import com.caravel.adrollup.query.session.SessionManager;
@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class RunningQuery<T> {
   private static final int MAX_ATTEMPTS = 4;
-  private static final long TIMEOUT_RETRY_AFTER_MS = 10_000;
 
   private final NodeEnvironment environment;
   private final SessionManager sessions;
@@ -40,6 +39,7 @@ final class RunningQuery<T> {
       SessionManager sessions,
       ReportQuery query,
       QueryKind kind,
+      boolean smallOnly,
       Function<QueryAttempt, CompletableFuture<T>> body,
       CompletableFuture<T> result) {
     this.environment = environment;
@@ -54,6 +54,7 @@ final class RunningQuery<T> {
             query.options().requirement().minWatermarkMs(),
             query.options().requirement().minPosition(),
             background,
+            smallOnly,
             kind.hasMultipleCalls(),
             environment
                 .settings()
@@ -72,11 +73,9 @@ final class RunningQuery<T> {
                 options.timeoutMs(),
                 () ->
                     failQuery(
-                        ServiceException.unavailable(
-                            "query_timeout",
-                            "The query exceeded its timeout of %d ms. Narrow it, or submit it to /v1/reports."
-                                .formatted(options.timeoutMs()),
-                            TIMEOUT_RETRY_AFTER_MS)));
+                        AdmissionErrors.createTimeoutError(
+                            "The query exceeded its timeout of %d ms."
+                                .formatted(options.timeoutMs()))));
     startAttempt(1);
   }
 
@@ -131,7 +130,7 @@ final class RunningQuery<T> {
       closeSession();
       startAttempt(attemptNumber + 1);
     } else {
-      failQuery(cause);
+      failQuery(AdmissionErrors.translateFailure(cause));
     }
   }
 

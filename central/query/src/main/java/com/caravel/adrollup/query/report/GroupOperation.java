@@ -104,12 +104,13 @@ public final class GroupOperation extends ShardOperation<GroupSelection, Partial
             plan ->
                 new ShardTask<>(
                     plan.estimateCpuNanos() / 1_000,
-                    cancellation ->
+                    plan.maySkipRows(request.parameters()),
+                    (cancellation, control) ->
                         engine.execute(
                             retainPlan(key, plan, cancellation),
                             request.parameters(),
                             cancellation,
-                            admission.selectPriority(request.query().advertiser())),
+                            control),
                     plan::close));
   }
 

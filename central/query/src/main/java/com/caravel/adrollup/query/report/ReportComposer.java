@@ -126,7 +126,8 @@ public record ReportComposer(ShardEngine engine, GroupOperation operation) {
         .limit(ReportQuery.NO_LIMIT);
   }
 
-  private CompletableFuture<PartialResult> computeRows(ReportQuery query, ClusterSession session) {
+  /** Returns the rows of {@code query}, with its comparison, before its offset is applied. */
+  public CompletableFuture<PartialResult> computeRows(ReportQuery query, ClusterSession session) {
     return query.options().comparisonRange() == null
         ? operation.gatherRows(query, session)
         : new ComparisonJoin(engine, operation, session, query).gatherRows();

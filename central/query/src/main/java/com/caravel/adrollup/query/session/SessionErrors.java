@@ -3,6 +3,7 @@ package com.caravel.adrollup.query.session;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.query.admission.AdmissionErrors;
 import com.caravel.adrollup.query.result.Completeness;
 import com.caravel.adrollup.transport.Futures;
 import java.util.List;
@@ -48,7 +49,9 @@ public final class SessionErrors {
     }
     return switch (error.getCategory()) {
       case OVERLOADED, INTERNAL -> true;
-      case UNAVAILABLE -> !error.getCode().equals(Completeness.WATERMARK_NOT_REACHED);
+      case UNAVAILABLE ->
+          !error.getCode().equals(Completeness.WATERMARK_NOT_REACHED)
+              && !error.getCode().equals(AdmissionErrors.QUERY_TIMEOUT);
       default -> false;
     };
   }

@@ -87,6 +87,7 @@ public final class SessionManager {
             options.minWatermarkMs(),
             options.minPosition(),
             options.background(),
+            options.smallOnly(),
             true,
             options.timeoutMs()));
   }

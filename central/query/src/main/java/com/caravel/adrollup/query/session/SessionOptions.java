@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param minWatermarkMs a replica waits for this watermark before it pins its snapshot
  * @param minPosition a replica also waits for these batches, unless they are declared lost
  * @param background whether no client waits for the result
+ * @param smallOnly whether replicas refuse the query if it costs more than {@code large_query_cost}
  * @param multipleCalls keeps the snapshots pinned after the first call
  * @param timeoutMs the maximum lifetime of the session
  */
@@ -18,5 +19,6 @@ public record SessionOptions(
     @Nullable Long minWatermarkMs,
     Coverage minPosition,
     boolean background,
+    boolean smallOnly,
     boolean multipleCalls,
     long timeoutMs) {}

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.query.session;
 
+import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.query.result.SnapshotWatermarks;
 import java.util.List;
@@ -78,7 +79,8 @@ final class SessionTarget {
 
   /** No other replica has the same snapshot, so a failed later call cannot fail over. */
   private static Throwable translateFailure(ReplicaSession session, Throwable failure) {
-    if (!SessionErrors.allowsFailover(failure)) {
+    if (!SessionErrors.allowsFailover(failure)
+        || SessionErrors.hasCategory(failure, ErrorCategory.OVERLOADED)) {
       return failure;
     }
     session.getNode().recordFailure();

@@ -1,7 +1,9 @@
 package com.caravel.adrollup.query.session;
 
+import com.caravel.adrollup.query.admission.SessionAdmission;
 import com.caravel.adrollup.store.StoreSnapshot;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A read that runs on every shard. Methods are called on the event loop. Parameters of type {@code
@@ -43,6 +45,11 @@ public abstract class ShardOperation<P, R> {
    */
   public long estimateResultBytes(R result) {
     return ShardProtocol.MAX_INLINE_BYTES + 1;
+  }
+
+  /** Returns the result if it needs no read of the snapshot, and otherwise null. */
+  @Nullable R answerWithoutTask(SessionAdmission admission) {
+    return null;
   }
 
   final String getName() {

@@ -6,8 +6,7 @@ import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.query.QuerySettings;
 import com.caravel.adrollup.query.admission.AdmissionController;
-import com.caravel.adrollup.query.admission.AdmissionQueue;
-import com.caravel.adrollup.query.admission.QueryClass;
+import com.caravel.adrollup.query.admission.SessionAdmission;
 import com.caravel.adrollup.query.result.Completeness;
 import com.caravel.adrollup.query.result.SnapshotWatermarks;
 import com.caravel.adrollup.query.session.ShardProtocol.Activity;
@@ -15,11 +14,10 @@ import com.caravel.adrollup.store.CorruptStoreException;
 import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CancellationException;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -29,14 +27,17 @@ final class SnapshotSource implements SessionSource {
 
   private final NodeEnvironment environment;
   private final Supplier<StoreSnapshot> snapshotSupplier;
-  private final AdmissionController admission;
+  private final SessionAdmission admission;
   private final SessionOptions options;
   private final Cancellation cancellation = new Cancellation();
   private final CompletableFuture<StoreSnapshot> pinnedSnapshot = new CompletableFuture<>();
-  private final Map<AdmissionQueue.Ticket, QueryClass> classByTicket = new LinkedHashMap<>();
+
+  /** The results of the calls that may still read the snapshot, even if they have been aborted. */
+  private final Map<Integer, CompletableFuture<?>> pendingCalls = new TreeMap<>();
+
+  private int nextCallNumber;
+
   private List<SnapshotWatermarks> watermarks = List.of();
-  private int pendingCallCount;
-  private boolean admitted;
 
   SnapshotSource(
       NodeEnvironment environment,
@@ -45,7 +46,7 @@ final class SnapshotSource implements SessionSource {
       SessionOptions options) {
     this.environment = environment;
     this.snapshotSupplier = snapshotSupplier;
-    this.admission = admission;
+    this.admission = new SessionAdmission(environment, admission, options, this::abortCalls);
     this.options = options;
     pinSnapshot(
         environment.clock().getMonotonicMs()
@@ -55,15 +56,23 @@ final class SnapshotSource implements SessionSource {
   @Override
   public <P, R> CompletableFuture<R> runOperation(
       ShardOperation<P, R> operation, ShardRequest<P> request) {
-    pendingCallCount++;
-    return pinnedSnapshot
-        .thenCompose(snapshot -> planAndRun(operation, request, snapshot))
-        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(translateFailure(failure)))
-        .whenComplete(
-            (_, _) -> {
-              pendingCallCount--;
-              releaseSnapshotIfUnused();
-            });
+    CompletableFuture<R> result = new CompletableFuture<>();
+    int callNumber = nextCallNumber++;
+    pendingCalls.put(callNumber, result);
+    var _ =
+        pinnedSnapshot
+            .thenCompose(snapshot -> planAndRun(operation, request, snapshot))
+            .whenComplete(
+                (_, _) -> {
+                  pendingCalls.remove(callNumber);
+                  releaseSnapshotIfUnused();
+                })
+            .handle(
+                (value, failure) ->
+                    failure == null
+                        ? result.complete(value)
+                        : result.completeExceptionally(translateFailure(failure)));
+    return result;
   }
 
   @Override
@@ -73,62 +82,43 @@ final class SnapshotSource implements SessionSource {
 
   @Override
   public Activity getActivity() {
-    if (classByTicket.containsValue(QueryClass.LARGE)
-        || classByTicket.containsValue(QueryClass.BACKGROUND)) {
+    if (admission.hasLargeTask()) {
       return Activity.LARGE_TASK;
     }
-    if (classByTicket.keySet().stream().anyMatch(ticket -> !ticket.isQueued())) {
+    if (admission.hasRunningTask()) {
       return Activity.SMALL_TASK;
     }
-    return pendingCallCount > 0 ? Activity.WAITING : Activity.NONE;
+    return pendingCalls.isEmpty() ? Activity.NONE : Activity.WAITING;
   }
 
   @Override
   public void close() {
     cancellation.cancel();
     pinnedSnapshot.cancel(false);
-    List.copyOf(classByTicket.keySet()).forEach(AdmissionQueue.Ticket::cancelIfQueued);
+    admission.close();
     releaseSnapshotIfUnused();
   }
 
   private <P, R> CompletableFuture<R> planAndRun(
       ShardOperation<P, R> operation, ShardRequest<P> request, StoreSnapshot snapshot) {
+    R immediateResult = operation.answerWithoutTask(admission);
+    if (immediateResult != null) {
+      return CompletableFuture.completedFuture(immediateResult);
+    }
     boolean mayReadArchive =
-        !options.background()
-            && snapshot.hasArchivedRows(request.query().fromMs(), request.query().toMs());
-    return runAdmitted(
-            mayReadArchive ? QueryClass.ARCHIVE : QueryClass.PLANNING,
-            0,
-            () -> operation.planTask(request, snapshot))
-        .thenApply(
+        snapshot.hasArchivedRows(request.query().fromMs(), request.query().toMs());
+    return admission
+        .runPlanning(mayReadArchive, () -> operation.planTask(request, snapshot))
+        .thenCompose(
             task -> {
               cancellation.addListener(task.release());
-              return task;
-            })
-        .thenCompose(
-            task ->
-                runAdmitted(
-                    mayReadArchive
-                        ? QueryClass.ARCHIVE
-                        : admission.classifyTask(task.costMicros(), options.background()),
-                    task.costMicros(),
-                    () -> task.action().apply(cancellation)));
+              return admission.runTask(mayReadArchive, task, cancellation);
+            });
   }
 
-  private <T> CompletableFuture<T> runAdmitted(
-      QueryClass queryClass, long costMicros, Supplier<CompletableFuture<T>> task) {
-    if (cancellation.isCancelled()) {
-      throw new CancellationException();
-    }
-    // Refusing a later round would discard the work of the earlier ones.
-    if (!admitted) {
-      admission.checkCapacity(queryClass, options.advertiser());
-      admitted = queryClass != QueryClass.PLANNING;
-    }
-    AdmissionQueue.Ticket ticket =
-        admission.enqueueTask(queryClass, options.advertiser(), costMicros);
-    classByTicket.put(ticket, queryClass);
-    return ticket.runTask(task).whenComplete((_, _) -> classByTicket.remove(ticket));
+  /** Fails the pending calls at once. A failed call closes its session, which stops the work. */
+  private void abortCalls(ServiceException error) {
+    List.copyOf(pendingCalls.values()).forEach(call -> call.completeExceptionally(error));
   }
 
   /** Corruption that a scan discovers is repaired from a peer, so the query can succeed later. */
@@ -187,7 +177,7 @@ final class SnapshotSource implements SessionSource {
   }
 
   private void releaseSnapshotIfUnused() {
-    if (cancellation.isCancelled() && pendingCallCount == 0 && !watermarks.isEmpty()) {
+    if (cancellation.isCancelled() && pendingCalls.isEmpty() && !watermarks.isEmpty()) {
       pinnedSnapshot.resultNow().close();
     }
   }

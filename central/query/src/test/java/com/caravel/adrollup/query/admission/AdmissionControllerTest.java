@@ -2,15 +2,23 @@ package com.caravel.adrollup.query.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.caravel.adrollup.engine.schedule.Cancellation;
+import com.caravel.adrollup.engine.schedule.JobControl;
 import com.caravel.adrollup.engine.schedule.Priority;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.query.session.SessionOptions;
+import com.caravel.adrollup.query.session.ShardTask;
 import com.caravel.adrollup.simulation.Simulation;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class AdmissionControllerTest {
   private final Simulation simulation = new Simulation(1);
-  private final AdmissionController admission =
-      new AdmissionController(simulation.getMachine("central-1").start());
+  private final NodeEnvironment environment = simulation.getMachine("central-1").start();
+  private final AdmissionController admission = new AdmissionController(environment);
   private final CompletableFuture<Boolean> taskResult = new CompletableFuture<>();
 
   @Test
@@ -47,9 +55,66 @@ class AdmissionControllerTest {
     assertThat(admission.selectPriority(1L)).isEqualTo(Priority.NORMAL);
   }
 
+  @Test
+  void largeBacklogLeavesItsAdvertisersSmallTasksAtNormalPriority() {
+    List<JobControl> largeTasks = List.of(startTask(), startTask());
+    largeTasks.forEach(
+        task -> {
+          var _ = task.admitWork(500_000_000);
+        });
+    simulation.runFor(10);
+
+    assertThat(largeTasks).extracting(JobControl::getPriority).containsOnly(Priority.LOW);
+    assertThat(startTask().getPriority()).isEqualTo(Priority.NORMAL);
+  }
+
+  @Test
+  void attainedServiceMovesATaskToSpareCapacity() {
+    JobControl task = startTask();
+    List<String> states = new ArrayList<>();
+    for (int pass = 0; pass < 100; pass++) {
+      simulation.await(task.admitWork(90_000_000));
+      task.recordWork(90_000_000);
+      for (QueryClass queryClass : QueryClass.values()) {
+        if (admission.getQueue(queryClass).getRunningCount() > 0) {
+          states.add(queryClass + " " + task.getPriority());
+        }
+      }
+    }
+
+    assertThat(states).hasSize(100);
+    assertThat(states.stream().distinct())
+        .containsExactly("small NORMAL", "large NORMAL", "spare LOW");
+    taskResult.complete(true);
+    assertThat(admission.getQueue(QueryClass.SPARE).getRunningCount()).isZero();
+  }
+
+  /** Starts a task of advertiser 1 whose plan has 100 s of work before pruning. */
+  private JobControl startTask() {
+    List<JobControl> controls = new ArrayList<>();
+    SessionOptions options =
+        new SessionOptions(1L, null, Coverage.EMPTY, false, false, false, 60_000);
+    ShardTask<Boolean> task =
+        new ShardTask<>(
+            100_000_000,
+            true,
+            (_, control) -> {
+              controls.add(control);
+              return taskResult;
+            },
+            () -> {});
+    var _ =
+        new SessionAdmission(environment, admission, options, _ -> {})
+            .runTask(false, task, new Cancellation());
+    return controls.getFirst();
+  }
+
   private void addTasks(long advertiser, int taskCount) {
     for (int index = 0; index < taskCount; index++) {
-      var _ = admission.enqueueTask(QueryClass.SMALL, advertiser, 50_000).runTask(() -> taskResult);
+      var _ =
+          admission
+              .enqueueTask(QueryClass.SMALL, new TaskRequest(advertiser, 50_000, 0))
+              .runTask(() -> taskResult);
     }
   }
 }

@@ -1,0 +1,23 @@
+package com.caravel.adrollup.engine.schedule;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Lets admission control follow a job, whose cost becomes known one pass at a time. Costs are those
+ * of {@link CostModel}. Implementations are thread-safe, and do not block.
+ */
+public interface JobControl {
+  /** Returns the priority of the job's next task. */
+  Priority getPriority();
+
+  /**
+   * Announces that at least {@code costNanos} of work remain. That work starts when the result
+   * completes, and the job ends if it fails.
+   */
+  default CompletableFuture<?> admitWork(long costNanos) {
+    return CompletableFuture.completedFuture(true);
+  }
+
+  /** Records that {@code costNanos} of the announced work are done. */
+  default void recordWork(long costNanos) {}
+}

@@ -1,0 +1,47 @@
+package com.caravel.adrollup.query.admission;
+
+import com.caravel.adrollup.model.error.ErrorCategory;
+import com.caravel.adrollup.model.error.ServiceException;
+
+/** The errors of a query that costs more than it may. No other replica would decide otherwise. */
+public final class AdmissionErrors {
+  public static final String QUERY_TIMEOUT = "query_timeout";
+
+  /** Passes only from a replica to the coordinator. */
+  private static final String QUERY_NOT_SMALL = "query_not_small";
+
+  private static final long TIMEOUT_RETRY_AFTER_MS = 10_000;
+
+  private AdmissionErrors() {}
+
+  /**
+   * Returns the error of a query that has exceeded its timeout, or would. {@code reason} is a
+   * sentence.
+   */
+  public static ServiceException createTimeoutError(String reason) {
+    return ServiceException.unavailable(
+        QUERY_TIMEOUT,
+        reason
+            + " Shorten its range, remove group_by keys or add filters; or submit the same request to /v1/reports.",
+        TIMEOUT_RETRY_AFTER_MS);
+  }
+
+  /** Returns what the client sees of a replica's {@code failure}. */
+  public static Throwable translateFailure(Throwable failure) {
+    return failure instanceof ServiceException error && error.getCode().equals(QUERY_NOT_SMALL)
+        ? AdmissionQueue.createOverloadError(
+            "only small queries of this advertiser are accepted until earlier ones end", 0)
+        : failure;
+  }
+
+  static ServiceException createPredictedTimeoutError(long durationMs, long timeoutMs) {
+    return createTimeoutError(
+        "The query would take about %d s, above query_timeout=%dms."
+            .formatted(Math.ceilDiv(durationMs, 1_000), timeoutMs));
+  }
+
+  static ServiceException createNotSmallError() {
+    return new ServiceException(
+        ErrorCategory.TOO_LARGE, QUERY_NOT_SMALL, "The query costs more than large_query_cost");
+  }
+}

@@ -1,0 +1,202 @@
+package com.caravel.adrollup.query.admission;
+
+import com.caravel.adrollup.engine.schedule.Cancellation;
+import com.caravel.adrollup.engine.schedule.JobControl;
+import com.caravel.adrollup.engine.schedule.Priority;
+import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.query.session.SessionOptions;
+import com.caravel.adrollup.query.session.ShardTask;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * The admission policy for one query on one replica. Cost alone selects each task's class and
+ * priority, and decides whether the query is refused. Confined to the event loop, except where
+ * stated.
+ */
+public final class SessionAdmission {
+  /** The cost of a task that scans nothing: planning, messages and thread handoffs. */
+  private static final long FIXED_COST_MICROS = 500;
+
+  /** An older query is never refused: that would discard its work, and its client's wait. */
+  private static final long MAX_REFUSAL_AGE_MS = 500;
+
+  final NodeEnvironment environment;
+  final AdmissionController controller;
+  private final SessionOptions options;
+  private final Consumer<ServiceException> abortAction;
+  private final long arrivalTimeMs;
+  private final long largeCostNanos;
+  private final Set<AdmittedTask> tasks = new LinkedHashSet<>();
+  private final AtomicLong attainedNanos = new AtomicLong();
+  private long refusalDeadlineMs = Long.MAX_VALUE;
+  private boolean hasStarted;
+  private boolean closed;
+
+  /** Creates the policy. {@code abortAction} fails a running query that cannot meet its timeout. */
+  public SessionAdmission(
+      NodeEnvironment environment,
+      AdmissionController controller,
+      SessionOptions options,
+      Consumer<ServiceException> abortAction) {
+    this.environment = environment;
+    this.controller = controller;
+    this.options = options;
+    this.abortAction = abortAction;
+    arrivalTimeMs = environment.clock().getMonotonicMs();
+    largeCostNanos = 1_000 * controller.getLargeCostMicros();
+  }
+
+  /** Runs {@code planner} once it has a slot. */
+  public <T> CompletableFuture<T> runPlanning(
+      boolean mayReadArchive, Supplier<CompletableFuture<T>> planner) {
+    return runInClass(
+        mayReadArchive && !options.background() ? QueryClass.ARCHIVE : QueryClass.PLANNING,
+        0,
+        _ -> planner.get());
+  }
+
+  /** Runs {@code task} once it has a slot. One that may skip rows starts as a small task. */
+  public <T> CompletableFuture<T> runTask(
+      boolean mayReadArchive, ShardTask<T> task, Cancellation cancellation) {
+    long costNanos =
+        Math.min(1_000 * task.costMicros(), task.maySkipRows() ? largeCostNanos : Long.MAX_VALUE);
+    QueryClass queryClass =
+        options.background()
+            ? QueryClass.BACKGROUND
+            : mayReadArchive ? QueryClass.ARCHIVE : classifyCost(0, costNanos);
+    return runInClass(queryClass, costNanos, control -> task.action().apply(cancellation, control));
+  }
+
+  /** Returns whether a task that is not worth repeating on another replica is queued or running. */
+  public boolean hasLargeTask() {
+    return tasks.stream().anyMatch(task -> task.getQueryClass().isLarge());
+  }
+
+  public boolean hasRunningTask() {
+    return tasks.stream().anyMatch(AdmittedTask::isRunning);
+  }
+
+  public WorkProgress getProgress() {
+    return new WorkProgress(
+        attainedNanos.get(),
+        tasks.stream().mapToLong(task -> task.getProgress().remainingNanos()).sum());
+  }
+
+  /** Cancels the tasks that wait for a slot, now or later. */
+  public void close() {
+    closed = true;
+    List.copyOf(tasks).forEach(AdmittedTask::cancelIfQueued);
+  }
+
+  /** Returns the class of a task that has done {@code completedNanos} of work. Thread-safe. */
+  QueryClass classifyCost(long completedNanos, long remainingNanos) {
+    if (completedNanos + remainingNanos <= largeCostNanos) {
+      return QueryClass.SMALL;
+    }
+    return needsSpareCapacity(remainingNanos) ? QueryClass.SPARE : QueryClass.LARGE;
+  }
+
+  /** Returns the priority of a task that has {@code remainingNanos} of work left. Thread-safe. */
+  Priority selectPriority(QueryClass queryClass, long remainingNanos) {
+    return needsSpareCapacity(remainingNanos) || controller.hasBacklog(queryClass, getFlowKey())
+        ? Priority.LOW
+        : Priority.NORMAL;
+  }
+
+  /** Adds to the service that all of the query's tasks have attained. Thread-safe. */
+  void recordWork(long costNanos) {
+    attainedNanos.addAndGet(costNanos);
+  }
+
+  /** Returns the request of a task that enters {@code queryClass}, or throws its refusal. */
+  TaskRequest admitTask(QueryClass queryClass, long costNanos) {
+    if (closed) {
+      throw new CancellationException();
+    }
+    TaskRequest request =
+        new TaskRequest(getFlowKey(), FIXED_COST_MICROS + costNanos / 1_000, arrivalTimeMs);
+    AdmissionQueue queue = controller.getQueue(queryClass);
+    // A task that starts at once is judged by its measured speed instead.
+    boolean needsPrediction = queryClass == QueryClass.SPARE && !queue.canStartTask(getFlowKey());
+    long runTimeMs = queue.predictRunTimeMs(request.costMicros());
+    if (needsPrediction) {
+      checkRemainingTime(runTimeMs);
+    }
+    if (environment.clock().getMonotonicMs() < refusalDeadlineMs) {
+      checkCapacity(queryClass, request);
+    }
+    if (needsPrediction) {
+      checkRemainingTime(queue.predictWaitMs(request) + runTimeMs);
+    }
+    return request;
+  }
+
+  /** Returns whether the query meets its timeout if it ends {@code remainingMs} from now. */
+  boolean endsInTime(long remainingMs) {
+    return getAgeMs() + remainingMs <= options.timeoutMs();
+  }
+
+  /** Fails the query, which would end only {@code remainingMs} from now. */
+  void abortQuery(long remainingMs) {
+    abortAction.accept(createTimeoutError(remainingMs));
+  }
+
+  /** No client waits for background work, so all of it but the smallest uses spare capacity. */
+  private boolean needsSpareCapacity(long remainingNanos) {
+    return attainedNanos.get() + remainingNanos
+        > (options.background() ? largeCostNanos : 1_000 * controller.getSpareCostMicros());
+  }
+
+  private void checkCapacity(QueryClass queryClass, TaskRequest request) {
+    boolean isCheap = queryClass == QueryClass.PLANNING || queryClass == QueryClass.SMALL;
+    if (isCheap && hasStarted) {
+      return;
+    }
+    if (!isCheap && options.smallOnly()) {
+      throw AdmissionErrors.createNotSmallError();
+    }
+    controller.getQueue(queryClass).checkCapacity(request);
+    if (queryClass == QueryClass.PLANNING) {
+      // Most queries are small, and a refusal before planning costs almost nothing.
+      controller.getQueue(QueryClass.SMALL).checkCapacity(request);
+    } else {
+      hasStarted = true;
+      refusalDeadlineMs = environment.clock().getMonotonicMs() + (isCheap ? MAX_REFUSAL_AGE_MS : 0);
+    }
+  }
+
+  private void checkRemainingTime(long remainingMs) {
+    if (!endsInTime(remainingMs)) {
+      throw createTimeoutError(remainingMs);
+    }
+  }
+
+  private ServiceException createTimeoutError(long remainingMs) {
+    return AdmissionErrors.createPredictedTimeoutError(
+        getAgeMs() + remainingMs, options.timeoutMs());
+  }
+
+  private <T> CompletableFuture<T> runInClass(
+      QueryClass queryClass, long costNanos, Function<JobControl, CompletableFuture<T>> action) {
+    AdmittedTask task = new AdmittedTask(this, queryClass);
+    tasks.add(task);
+    return task.run(costNanos, action).whenComplete((_, _) -> tasks.remove(task));
+  }
+
+  private long getAgeMs() {
+    return environment.clock().getMonotonicMs() - arrivalTimeMs;
+  }
+
+  private long getFlowKey() {
+    return AdmissionController.getFlowKey(options.advertiser());
+  }
+}
