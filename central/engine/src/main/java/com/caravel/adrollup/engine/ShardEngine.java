@@ -140,10 +140,10 @@ public final class ShardEngine {
       int shardCount,
       ShardFetcher fetcher,
       Cancellation cancellation,
-      Priority priority) {
+      JobControl control) {
     return completeOnLoop(
         gatherer.gatherReport(
-            report, maxRowCount, shardCount, fetcher, createJob(cancellation, priority)));
+            report, maxRowCount, shardCount, fetcher, createJob(cancellation, control)));
   }
 
   /** Returns the memory that running queries have reserved. */

@@ -25,7 +25,7 @@ public final class QuerySettings {
   public static final Setting<Duration> MAX_QUEUE_DELAY =
       Setting.ofDuration(
           "max_queue_delay",
-          "800ms",
+          "700ms",
           "Predicted wait on a replica above which a small query is refused.");
   public static final Setting<Duration> MAX_LARGE_QUEUE_DELAY =
       Setting.ofDuration(

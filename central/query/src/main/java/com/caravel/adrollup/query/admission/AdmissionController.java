@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * the selection of priorities.
  */
 public final class AdmissionController {
-  /** The number of one advertiser's small tasks, or of waiting advertisers, that is a backlog. */
+  /** The number of one advertiser's tasks, or of waiting advertisers, that is a backlog. */
   private static final int BACKLOG_SIZE = 8;
 
   /** A backlog's size fluctuates, so its tasks keep the low priority for this long. */
@@ -108,13 +108,15 @@ public final class AdmissionController {
   void updateBacklog(QueryClass queryClass, long flowKey) {
     long nowMs = environment.clock().getMonotonicMs();
     backlogEndMsByFlow.values().removeIf(endMs -> endMs <= nowMs);
-    AdmissionQueue queue = getQueue(queryClass);
-    boolean isSmall = queryClass == QueryClass.SMALL;
-    if (queue.getTaskCount(flowKey)
-        >= (isSmall ? BACKLOG_SIZE : queue.getSlotsPerAdvertiser() + 1)) {
+    AdmissionQueue smallQueue = getQueue(QueryClass.SMALL);
+    // Small tasks count toward the backlog of larger ones, but not the reverse.
+    int taskCount =
+        smallQueue.getTaskCount(flowKey)
+            + (queryClass.isLarge() ? getQueue(queryClass).getTaskCount(flowKey) : 0);
+    if (taskCount >= BACKLOG_SIZE) {
       backlogEndMsByFlow.put(new Flow(queryClass, flowKey), nowMs + LOW_PRIORITY_DURATION_MS);
     }
-    if (isSmall && queue.getWaitingAdvertiserCount() >= BACKLOG_SIZE) {
+    if (smallQueue.getWaitingAdvertiserCount() >= BACKLOG_SIZE) {
       recordOverload();
     }
   }
@@ -129,7 +131,8 @@ public final class AdmissionController {
         || nowMs < backlogEndMsByFlow.getOrDefault(new Flow(queryClass, flowKey), Long.MIN_VALUE);
   }
 
-  long getLargeCostMicros() {
+  /** Returns {@code large_query_cost}. Thread-safe. */
+  public long getLargeCostMicros() {
     return 1_000 * environment.settings().getMillis(QuerySettings.LARGE_QUERY_COST);
   }
 

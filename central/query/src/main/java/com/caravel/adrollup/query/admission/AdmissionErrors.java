@@ -34,7 +34,7 @@ public final class AdmissionErrors {
         : failure;
   }
 
-  static ServiceException createPredictedTimeoutError(long durationMs, long timeoutMs) {
+  public static ServiceException createPredictedTimeoutError(long durationMs, long timeoutMs) {
     return createTimeoutError(
         "The query would take about %d s, above query_timeout=%dms."
             .formatted(Math.ceilDiv(durationMs, 1_000), timeoutMs));
@@ -42,6 +42,6 @@ public final class AdmissionErrors {
 
   static ServiceException createNotSmallError() {
     return new ServiceException(
-        ErrorCategory.TOO_LARGE, QUERY_NOT_SMALL, "The query costs more than large_query_cost");
+        ErrorCategory.TOO_LARGE, QUERY_NOT_SMALL, "The query costs more than its maxCostMicros");
   }
 }

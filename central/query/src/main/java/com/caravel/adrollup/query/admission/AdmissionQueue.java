@@ -156,10 +156,6 @@ public final class AdmissionQueue {
     return (long) ((double) costMicros * measuredTimeMs / measuredCostMicros);
   }
 
-  int getSlotsPerAdvertiser() {
-    return slotsPerAdvertiser;
-  }
-
   /** Throws an OVERLOADED error unless the task would start soon enough. */
   void checkCapacity(TaskRequest request) {
     if (queue.getSize() < MIN_QUEUED_TASKS) {

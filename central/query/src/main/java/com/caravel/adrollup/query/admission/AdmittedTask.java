@@ -56,6 +56,9 @@ final class AdmittedTask implements JobControl {
   public synchronized CompletableFuture<?> admitWork(long costNanos) {
     long remainingNanos = Math.max(progress.remainingNanos(), costNanos);
     progress = new WorkProgress(progress.completedNanos(), remainingNanos);
+    if (session.exceedsCostLimit(progress.completedNanos() + remainingNanos)) {
+      return CompletableFuture.failedFuture(AdmissionErrors.createNotSmallError());
+    }
     QueryClass requiredClass = session.classifyCost(progress.completedNanos(), remainingNanos);
     if (requiredClass.compareTo(queryClass) > 0) {
       queryClass = requiredClass;

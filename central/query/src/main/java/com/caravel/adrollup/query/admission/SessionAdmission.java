@@ -29,6 +29,8 @@ public final class SessionAdmission {
   /** An older query is never refused: that would discard its work, and its client's wait. */
   private static final long MAX_REFUSAL_AGE_MS = 500;
 
+  private static final int TINY_COST_DIVISOR = 8;
+
   final NodeEnvironment environment;
   final AdmissionController controller;
   private final SessionOptions options;
@@ -37,7 +39,7 @@ public final class SessionAdmission {
   private final long largeCostNanos;
   private final Set<AdmittedTask> tasks = new LinkedHashSet<>();
   private final AtomicLong attainedNanos = new AtomicLong();
-  private long refusalDeadlineMs = Long.MAX_VALUE;
+  private volatile long refusalDeadlineMs = Long.MAX_VALUE;
   private boolean hasStarted;
   private boolean closed;
 
@@ -67,6 +69,9 @@ public final class SessionAdmission {
   /** Runs {@code task} once it has a slot. One that may skip rows starts as a small task. */
   public <T> CompletableFuture<T> runTask(
       boolean mayReadArchive, ShardTask<T> task, Cancellation cancellation) {
+    if (!task.maySkipRows() && exceedsCostLimit(1_000 * task.costMicros())) {
+      throw AdmissionErrors.createNotSmallError();
+    }
     long costNanos =
         Math.min(1_000 * task.costMicros(), task.maySkipRows() ? largeCostNanos : Long.MAX_VALUE);
     QueryClass queryClass =
@@ -107,6 +112,11 @@ public final class SessionAdmission {
 
   /** Returns the priority of a task that has {@code remainingNanos} of work left. Thread-safe. */
   Priority selectPriority(QueryClass queryClass, long remainingNanos) {
+    // The coordinator bounds the number of these, and they must not wait behind the flood.
+    if (options.maxCostMicros() != SessionOptions.NO_COST_LIMIT
+        && attainedNanos.get() + remainingNanos <= largeCostNanos / TINY_COST_DIVISOR) {
+      return Priority.NORMAL;
+    }
     return needsSpareCapacity(remainingNanos) || controller.hasBacklog(queryClass, getFlowKey())
         ? Priority.LOW
         : Priority.NORMAL;
@@ -131,7 +141,7 @@ public final class SessionAdmission {
     if (needsPrediction) {
       checkRemainingTime(runTimeMs);
     }
-    if (environment.clock().getMonotonicMs() < refusalDeadlineMs) {
+    if (mayRefuse()) {
       checkCapacity(queryClass, request);
     }
     if (needsPrediction) {
@@ -161,9 +171,7 @@ public final class SessionAdmission {
     if (isCheap && hasStarted) {
       return;
     }
-    if (!isCheap && options.smallOnly()) {
-      throw AdmissionErrors.createNotSmallError();
-    }
+
     controller.getQueue(queryClass).checkCapacity(request);
     if (queryClass == QueryClass.PLANNING) {
       // Most queries are small, and a refusal before planning costs almost nothing.
@@ -172,6 +180,15 @@ public final class SessionAdmission {
       hasStarted = true;
       refusalDeadlineMs = environment.clock().getMonotonicMs() + (isCheap ? MAX_REFUSAL_AGE_MS : 0);
     }
+  }
+
+  /** Returns whether the coordinator's limit refuses a task of {@code costNanos}. Thread-safe. */
+  boolean exceedsCostLimit(long costNanos) {
+    return costNanos / 1_000 > options.maxCostMicros() && mayRefuse();
+  }
+
+  private boolean mayRefuse() {
+    return environment.clock().getMonotonicMs() < refusalDeadlineMs;
   }
 
   private void checkRemainingTime(long remainingMs) {

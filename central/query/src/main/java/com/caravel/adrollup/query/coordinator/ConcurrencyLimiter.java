@@ -23,8 +23,11 @@ final class ConcurrencyLimiter {
   /** An older query is a large one, which has its own queue and must not displace small ones. */
   private static final long MAX_FIRST_QUERY_AGE_MS = 1_000;
 
-  /** A running query. If {@code smallOnly}, replicas must refuse it unless it is small. */
-  record Permit(long id, long flowKey, boolean smallOnly) {}
+  /**
+   * A running query. {@code excessCount} counts its advertiser's queries beyond the limit, or is 0
+   * if it is not one.
+   */
+  record Permit(long id, long flowKey, int excessCount) {}
 
   private static final class AdvertiserState {
     final AdaptiveLimit limit = new AdaptiveLimit(MIN_ADVERTISER_LIMIT);
@@ -63,7 +66,7 @@ final class ConcurrencyLimiter {
         || (smallOnly && state.smallOnlyCount >= MAX_SMALL_ONLY_QUERIES)) {
       return null;
     }
-    Permit permit = new Permit(nextId++, flowKey, smallOnly);
+    Permit permit = new Permit(nextId++, flowKey, smallOnly ? state.smallOnlyCount + 1 : 0);
     if (smallOnly) {
       state.smallOnlyCount++;
     } else if (!mayIdle) {
@@ -90,7 +93,7 @@ final class ConcurrencyLimiter {
         permit.flowKey(),
         (_, state) -> {
           state.limit.removeQuery(permit.id(), nowMs, answered);
-          state.smallOnlyCount -= permit.smallOnly() ? 1 : 0;
+          state.smallOnlyCount -= permit.excessCount() > 0 ? 1 : 0;
           return --state.runningCount == 0 ? null : state;
         });
   }

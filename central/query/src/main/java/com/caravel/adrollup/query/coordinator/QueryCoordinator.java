@@ -7,6 +7,7 @@ import com.caravel.adrollup.query.admission.AdmissionController;
 import com.caravel.adrollup.query.admission.AdmissionQueue;
 import com.caravel.adrollup.query.session.SessionErrors;
 import com.caravel.adrollup.query.session.SessionManager;
+import com.caravel.adrollup.query.session.SessionOptions;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -68,6 +69,12 @@ public final class QueryCoordinator {
           AdmissionQueue.createOverloadError("too many queries are running", 0));
       return;
     }
+    // The further an advertiser is beyond its limit, the cheaper its queries must be.
+    int costDivisor = Math.max(permit.excessCount(), smallOnly ? 1 : 0);
+    long maxCostMicros =
+        costDivisor == 0
+            ? SessionOptions.NO_COST_LIMIT
+            : admission.getLargeCostMicros() / costDivisor;
     var _ = result.whenComplete((_, failure) -> limiter.release(permit, failure == null));
     environment
         .loop()
@@ -75,13 +82,7 @@ public final class QueryCoordinator {
             () ->
                 startQuery(
                     new RunningQuery<>(
-                        environment,
-                        sessions,
-                        query,
-                        kind,
-                        smallOnly || permit.smallOnly(),
-                        body,
-                        result),
+                        environment, sessions, query, kind, maxCostMicros, body, result),
                     result));
   }
 

@@ -39,7 +39,7 @@ final class RunningQuery<T> {
       SessionManager sessions,
       ReportQuery query,
       QueryKind kind,
-      boolean smallOnly,
+      long maxCostMicros,
       Function<QueryAttempt, CompletableFuture<T>> body,
       CompletableFuture<T> result) {
     this.environment = environment;
@@ -54,7 +54,7 @@ final class RunningQuery<T> {
             query.options().requirement().minWatermarkMs(),
             query.options().requirement().minPosition(),
             background,
-            smallOnly,
+            maxCostMicros,
             kind.hasMultipleCalls(),
             environment
                 .settings()
@@ -103,6 +103,10 @@ final class RunningQuery<T> {
         Futures.invokeSafely(
                 () -> {
                   session = sessions.openSession(options);
+                  if (!options.background()) {
+                    session.setMergeListener(
+                        new MergeTimeoutCheck(this::getElapsedMs, options.timeoutMs()));
+                  }
                   return body.apply(
                       new QueryAttempt(environment, query, session, this::getElapsedMs));
                 })

@@ -12,6 +12,8 @@ import com.caravel.adrollup.engine.result.ResultMerger;
 import com.caravel.adrollup.engine.result.ScanStats;
 import com.caravel.adrollup.engine.result.Subquery;
 import com.caravel.adrollup.engine.schedule.Cancellation;
+import com.caravel.adrollup.engine.schedule.JobControl;
+import com.caravel.adrollup.engine.schedule.Priority;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.query.QuerySettings;
 import com.caravel.adrollup.query.admission.AdmissionController;
@@ -30,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 /** Aggregates a query's events into groups, on one shard or across a session. */
 public final class GroupOperation extends ShardOperation<GroupSelection, PartialResult> {
   private static final int TYPICAL_ROW_BYTES = 96;
+  private static final long MAX_SMALL_MERGE_BYTES = 4 << 20;
 
   private final NodeEnvironment environment;
   private final ShardEngine engine;
@@ -69,7 +72,7 @@ public final class GroupOperation extends ShardOperation<GroupSelection, Partial
         sourceCount,
         fetcher,
         session.getCancellation(),
-        admission.selectPriority(query.advertiser()));
+        createMergeControl(query, session));
   }
 
   /**
@@ -114,6 +117,17 @@ public final class GroupOperation extends ShardOperation<GroupSelection, Partial
                     plan::close));
   }
 
+  /**
+   * A small merge keeps the normal priority, so that it does not wait behind its advertiser's
+   * backlog.
+   */
+  private JobControl createMergeControl(ReportQuery query, ClusterSession session) {
+    return () ->
+        session.getReceivedBytes() > MAX_SMALL_MERGE_BYTES
+            ? admission.selectPriority(query.advertiser())
+            : Priority.NORMAL;
+  }
+
   private ShardPlan retainPlan(PlanKey key, ShardPlan plan, Cancellation sessionEnd) {
     ShardPlan knownPlan = plans.putIfAbsent(key, plan);
     if (knownPlan != null) {
@@ -136,7 +150,7 @@ public final class GroupOperation extends ShardOperation<GroupSelection, Partial
               subtree.getTargetCount(),
               new SessionFetcher(this, subtree, request.query()),
               subtree.getCancellation(),
-              admission.selectPriority(query.advertiser()));
+              createMergeControl(query, subtree));
       // A condition applies to the whole subtree's part of a group.
       case UNORDERED, PROBE ->
           query.having().isEmpty()

@@ -9,6 +9,7 @@ import com.caravel.adrollup.transport.Futures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ public final class ClusterSession {
   private final int shardCount;
   private @Nullable Throwable closeCause;
   private int pendingCallCount;
+  private final AtomicLong receivedBytes = new AtomicLong();
   private Consumer<MergeProgress> mergeListener = _ -> {};
 
   ClusterSession(SessionManager manager, List<Shard> shards, SessionOptions options) {
@@ -58,6 +60,11 @@ public final class ClusterSession {
     return targets.size();
   }
 
+  /** Returns about how many bytes of results the session has received. Thread-safe. */
+  public long getReceivedBytes() {
+    return receivedBytes.get();
+  }
+
   /** Returns the flag that is set when the session closes. */
   public Cancellation getCancellation() {
     return cancellation;
@@ -80,6 +87,7 @@ public final class ClusterSession {
         .callOperation(operation, request)
         .thenApply(
             result -> {
+              receivedBytes.addAndGet(operation.estimateResultBytes(result));
               // Background work sizes its own rounds.
               if (!background && closeCause == null) {
                 resultMemory.reserveBytes(this, operation.estimateResultBytes(result));

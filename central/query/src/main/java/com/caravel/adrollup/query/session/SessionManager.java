@@ -87,7 +87,7 @@ public final class SessionManager {
             options.minWatermarkMs(),
             options.minPosition(),
             options.background(),
-            options.smallOnly(),
+            options.maxCostMicros(),
             true,
             options.timeoutMs()));
   }

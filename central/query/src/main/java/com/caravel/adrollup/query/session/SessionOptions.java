@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param minWatermarkMs a replica waits for this watermark before it pins its snapshot
  * @param minPosition a replica also waits for these batches, unless they are declared lost
  * @param background whether no client waits for the result
- * @param smallOnly whether replicas refuse the query if it costs more than {@code large_query_cost}
+ * @param maxCostMicros a replica refuses the query if it costs more there
  * @param multipleCalls keeps the snapshots pinned after the first call
  * @param timeoutMs the maximum lifetime of the session
  */
@@ -19,6 +19,8 @@ public record SessionOptions(
     @Nullable Long minWatermarkMs,
     Coverage minPosition,
     boolean background,
-    boolean smallOnly,
+    long maxCostMicros,
     boolean multipleCalls,
-    long timeoutMs) {}
+    long timeoutMs) {
+  public static final long NO_COST_LIMIT = Long.MAX_VALUE;
+}

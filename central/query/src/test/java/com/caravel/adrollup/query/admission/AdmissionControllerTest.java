@@ -57,12 +57,12 @@ class AdmissionControllerTest {
 
   @Test
   void largeBacklogLeavesItsAdvertisersSmallTasksAtNormalPriority() {
-    List<JobControl> largeTasks = List.of(startTask(), startTask());
-    largeTasks.forEach(
-        task -> {
-          var _ = task.admitWork(500_000_000);
-        });
-    simulation.runFor(10);
+    List<JobControl> largeTasks = new ArrayList<>();
+    while (largeTasks.size() < 8) {
+      largeTasks.add(startTask());
+      var _ = largeTasks.getLast().admitWork(500_000_000);
+      simulation.runFor(10);
+    }
 
     assertThat(largeTasks).extracting(JobControl::getPriority).containsOnly(Priority.LOW);
     assertThat(startTask().getPriority()).isEqualTo(Priority.NORMAL);
@@ -93,7 +93,8 @@ class AdmissionControllerTest {
   private JobControl startTask() {
     List<JobControl> controls = new ArrayList<>();
     SessionOptions options =
-        new SessionOptions(1L, null, Coverage.EMPTY, false, false, false, 60_000);
+        new SessionOptions(
+            1L, null, Coverage.EMPTY, false, SessionOptions.NO_COST_LIMIT, false, 60_000);
     ShardTask<Boolean> task =
         new ShardTask<>(
             100_000_000,

@@ -6,6 +6,7 @@ import com.caravel.adrollup.benchmarks.load.TimeWindow;
 import com.caravel.adrollup.benchmarks.load.Timing;
 import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.workload.QueryClass;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -58,12 +59,20 @@ final class OverloadScenarios {
                     Collectors.mapping(QueryDriver.Sample::timing, Collectors.toList())));
     List<Timing> answers = timingsByError.getOrDefault("", List.of());
     List<Timing> refusals = timingsByError.getOrDefault("query_overloaded", List.of());
-    return "sent %.0f/s, with %.0f answers/s (p99 %.0f ms), %d failures and %s"
+    return "sent %.0f/s, with %.0f answers/s (p99 %.0f ms, dashboards %.0f), %d failures and %s"
         .formatted(
             samples.size() / seconds,
             answers.stream().filter(timing -> timing.getEndMs() <= window.endMs()).count()
                 / seconds,
             Timing.getPercentileMs(answers.stream(), 99),
+            Timing.getPercentileMs(
+                samples.stream()
+                    .filter(
+                        sample ->
+                            sample.error() == null
+                                && sample.query().queryClass() == QueryClass.DASHBOARD)
+                    .map(QueryDriver.Sample::timing),
+                99),
             samples.size() - answers.size() - refusals.size(),
             describeRefusals(refusals));
   }
