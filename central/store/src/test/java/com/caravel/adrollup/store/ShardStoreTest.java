@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,7 +88,7 @@ class ShardStoreTest {
     assertThat(planRowCounts(dayMs, dayMs + 86_400_000, false)).containsExactly(1);
     // 00:10 to 05:35 is 5 raw minutes, 3 quarter hours, 4 hours, 2 quarter hours and 5 raw minutes.
     assertThat(planRowCounts(dayMs + 600_000, dayMs + 20_100_000, false))
-        .containsExactly(30, 3, 4, 2, 30);
+        .containsExactly(4, 3 + 2, 30, 30);
   }
 
   @Test
@@ -117,8 +118,8 @@ class ShardStoreTest {
                     new ScanRequest(
                         advertiser, fromMs, toMs, dimensions, ScanRequest.SINGLE_BUCKET, false)))
             .as("%s", dimensions)
-            .singleElement()
-            .matches(Scan::isRollup);
+            .hasSize(EventType.COUNT)
+            .allMatch(Scan::isRollup);
       }
     }
   }
@@ -192,8 +193,16 @@ class ShardStoreTest {
               new ScanRequest(
                   EVENT.advertiser(), fromMs, toMs, Set.of(), ScanRequest.SINGLE_BUCKET, rawOnly))
           .stream()
-          .map(Scan::getRowCount)
+          .map(ShardStoreTest::countMatchingRows)
           .toList();
     }
+  }
+
+  private static int countMatchingRows(Scan scan) {
+    ReadBuffers buffers = new ReadBuffers();
+    int[] flags = new int[Scan.MAX_BATCH_ROW_COUNT];
+    return IntStream.range(0, scan.getRowCount())
+        .map(row -> scan.matchRows(buffers, row, 1, flags) ? flags[0] : 1)
+        .sum();
   }
 }

@@ -21,8 +21,11 @@ final class TableBuilder {
   /** What all tables may take, in a partition that spans most of its day. */
   private static final double MAX_BYTES_PER_EVENT = 11.5;
 
-  /** The budget of rollups in other partitions, and in sections without {@link Cuboid#BASE}. */
+  /** The budget of rollups in other partitions. */
   private static final double MIN_ROLLUP_ROWS_PER_EVENT = 0.2;
+
+  /** The budget without {@link Cuboid#BASE}, where a query that no rollup covers reads raw rows. */
+  private static final double ROLLUP_ROWS_PER_RAW_ROW = 0.5;
 
   /** Raw rows are ordered only by time, so all boxes of one time range read the same rows. */
   private static final int MAX_READS_PER_RAW_ROW = 8;
@@ -93,7 +96,8 @@ final class TableBuilder {
             eventCount,
             translations);
     double baseRowCount = hasBase ? rowCounts[Cuboid.BASE.getId()] : eventCount;
-    double budgetRows = MIN_ROLLUP_ROWS_PER_EVENT * eventCount;
+    double budgetRows =
+        (hasBase ? MIN_ROLLUP_ROWS_PER_EVENT : ROLLUP_ROWS_PER_RAW_ROW) * eventCount;
     if (owner.needsBase(section) && owner.spansMostOfDay()) {
       budgetRows =
           Math.max(
