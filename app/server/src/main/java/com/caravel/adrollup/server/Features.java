@@ -13,6 +13,7 @@ import com.caravel.adrollup.server.dashboard.DashboardFeature;
 import com.caravel.adrollup.server.events.EventsFeature;
 import com.caravel.adrollup.server.export.ExportFeature;
 import com.caravel.adrollup.server.health.HealthFeature;
+import com.caravel.adrollup.server.metadata.CubeZoneFeature;
 import com.caravel.adrollup.server.metadata.MetadataFeature;
 import com.caravel.adrollup.server.node.Feature;
 import com.caravel.adrollup.server.openapi.OpenApiFeature;
@@ -37,6 +38,7 @@ public final class Features {
           new ReplicaFeature(),
           new TopologyFeature(),
           new MetadataFeature(),
+          new CubeZoneFeature(),
           new DashboardFeature(),
           new TimeZoneFeature(),
           new QueryFeature(),

@@ -2,6 +2,7 @@ package com.caravel.adrollup.replica;
 
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.store.AdvertiserZones;
 import com.caravel.adrollup.store.CorruptStoreException;
 import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.store.StoreSnapshot;
@@ -24,6 +25,7 @@ public final class Replica {
   private final ObjectStorage.Factory storageFactory;
   private volatile @Nullable ReplicaNode node;
   private volatile ReplicaStatus status;
+  private volatile AdvertiserZones zones = AdvertiserZones.UTC;
 
   /** Creates a replica that cannot reach an archive. */
   public Replica(NodeEnvironment environment) {
@@ -57,6 +59,8 @@ public final class Replica {
     return ShardStore.open(environment, storageFactory)
         .thenAcceptAsync(
             store -> {
+              store.setAdvertiserZones(
+                  (advertiser, timeMs) -> zones.getOffsetMs(advertiser, timeMs));
               ReplicaNode started =
                   new ReplicaNode(
                       new ReplicaContext(environment, shard.id(), shard.range(), store),
@@ -66,6 +70,11 @@ public final class Replica {
               started.start();
             },
             environment.loop());
+  }
+
+  /** Works like {@link ShardStore#setAdvertiserZones}, also before the store is open. */
+  public void setAdvertiserZones(AdvertiserZones newZones) {
+    zones = newZones;
   }
 
   /**

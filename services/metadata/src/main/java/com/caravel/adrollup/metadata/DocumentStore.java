@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -166,6 +167,11 @@ public final class DocumentStore implements AutoCloseable {
   /** Returns this node's revisions of kind, in name order, without blocking. */
   List<DocumentId> listLocalDocuments(String kind) {
     return documents.listIds(kind + '.');
+  }
+
+  /** Returns this node's revision of a document, however old, without blocking. */
+  public Optional<DocumentId> findStoredRevision(String kind, String name) {
+    return documents.listIds(DocumentId.createKey(kind, name)).stream().findFirst();
   }
 
   /** Returns the content of a listed revision, or null if this node no longer has it. */

@@ -2,17 +2,30 @@ package com.caravel.adrollup.server.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.caravel.adrollup.model.batch.EventBatch;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.topology.NodeSpec;
+import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.server.Features;
 import com.caravel.adrollup.server.TestCluster;
 import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.node.Feature;
+import com.caravel.adrollup.server.node.NodeContext;
+import com.caravel.adrollup.store.ShardStore;
+import com.caravel.adrollup.store.StoreSnapshot;
+import com.caravel.adrollup.transport.Futures;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -102,6 +115,49 @@ class CatalogTest {
 
       assertThat(querySpend(cluster, "country")).isEqualTo("400 mixed_currencies");
       assertThat(querySpend(cluster, "advertiser")).isEqualTo("200");
+    }
+  }
+
+  @Test
+  void alignsCubesWithTheAdvertisersZoneWhileAllPeersAreDown(@TempDir Path root) throws Exception {
+    try (TestCluster cluster = new TestCluster(root, "http")) {
+      List<String> nodeNames = List.of("central-1", "central-2", "central-3");
+      for (String nodeName : nodeNames) {
+        cluster.startNode(nodeName, Features.ALL);
+      }
+      TestCluster.waitUntil(
+          () -> uploadCatalog(cluster, UPLOAD.formatted("First")).statusCode() == 200);
+      nodeNames.forEach(cluster::stopNode);
+      NodeContext node = cluster.startNode("central-1", Features.ALL).getContext();
+      Replica replica = node.getComponent(Replica.class);
+      TestCluster.waitUntil(() -> replica.getStatus().store() != null);
+      ShardStore store = replica.getStore();
+      long dayStartMs = Instant.parse("2026-07-01T00:00:00Z").toEpochMilli();
+      EventBatch batch =
+          EventBatch.of(
+              LongStream.range(0, 300)
+                  .mapToObj(
+                      index -> Event.builder("a", dayStartMs + index, EventType.CLICK, 7).build())
+                  .toList());
+
+      Futures.composeOn(
+              node.getEnvironment().loop(),
+              () ->
+                  store
+                      .fold(List.of(batch), Coverage.EMPTY, Map.of())
+                      .thenCompose(_ -> store.compact()))
+          .get();
+
+      try (StoreSnapshot snapshot = store.pinSnapshot()) {
+        assertThat(
+                snapshot
+                    .listRollupSets(dayStartMs, Set.of())
+                    .getFirst()
+                    .rollups()
+                    .getFirst()
+                    .cellStartsMs())
+            .containsExactly(dayStartMs, Instant.parse("2026-07-02T00:00:00+02:00").toEpochMilli());
+      }
     }
   }
 

@@ -1,0 +1,19 @@
+package com.caravel.adrollup.server.metadata;
+
+import com.caravel.adrollup.metadata.DocumentStore;
+import com.caravel.adrollup.metadata.catalog.CatalogZones;
+import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.replica.Replica;
+import com.caravel.adrollup.server.node.Feature;
+import com.caravel.adrollup.server.node.NodeContext;
+
+/** Makes the replica's cubes follow the time zones of the catalog. */
+public final class CubeZoneFeature implements Feature {
+  @Override
+  public void install(NodeContext node) {
+    if (node.getRole() == NodeRole.CENTRAL) {
+      CatalogZones zones = new CatalogZones(node.getComponent(DocumentStore.class));
+      node.getComponent(Replica.class).setAdvertiserZones(zones::getOffsetMs);
+    }
+  }
+}
