@@ -1,17 +1,20 @@
 package com.caravel.adrollup.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.simulation.SimulatedDisk;
 import com.caravel.adrollup.store.row.Grain;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -100,6 +103,38 @@ class CubeTest {
       assertThat(complement).anyMatch(Scan::isRetraction);
       assertThat(countReadRows(complement)).isLessThan(EVENT_COUNT / 3);
     }
+  }
+
+  @Test
+  void leavesNoFileBehindOnAFullDiskOrAtClose() {
+    List<Event> events = createEvents(new SplittableRandom(4));
+    StoreFixture fixture = createStore(events, AdvertiserZones.UTC);
+    ShardStore store = fixture.getStore();
+    List<String> paths = fixture.listPaths("");
+    SimulatedDisk disk = fixture.getMachine().getDisk();
+    long usedBytes = disk.getTotalBytes() - disk.getUsableBytes();
+
+    for (int share = 0; share < 4; share++) {
+      disk.setTotalBytes(usedBytes + store.getStatus().rollupBytes() * share / 4);
+      CompletableFuture<Integer> rebuild = store.rebuildRollups(0, Long.MAX_VALUE);
+      fixture.getSimulation().runFor(60_000);
+      assertThatThrownBy(() -> rebuild.getNow(0)).hasMessageContaining("No space left");
+      assertThat(fixture.listPaths("")).isEqualTo(paths);
+    }
+    assertThat(store.getCorruption()).isNull();
+
+    disk.setTotalBytes(100 * usedBytes);
+    store.setAdvertiserZones(
+        (_, _) -> {
+          var _ = store.close();
+          return 0;
+        });
+    CompletableFuture<Integer> rebuild = store.rebuildRollups(0, Long.MAX_VALUE);
+    fixture.getSimulation().runFor(60_000);
+    assertThatThrownBy(() -> rebuild.getNow(0)).hasMessageContaining("closed");
+    assertThat(fixture.listPaths("")).isEqualTo(paths);
+    fixture.restartAfterPowerCut();
+    fixture.assertContents(events);
   }
 
   private static List<Scan> planScans(

@@ -10,6 +10,7 @@ import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.store.ShardStore;
+import com.caravel.adrollup.store.StoreSettings;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -23,6 +24,8 @@ final class Samples {
   static final StreamId STREAM = new StreamId("east", "east-1", 1);
   static final Topology TOPOLOGY = Simulation.createTopology(List.of("east"), 1, Settings.DEFAULTS);
 
+  static final int ADVERTISER_COUNT = 3;
+
   private Samples() {}
 
   static EventBatch createBatch(int rowCount) {
@@ -34,7 +37,7 @@ final class Samples {
                             row % 2 == 0 ? new UUID(row, -row).toString() : "event " + row,
                             1_800_000_000_000L + 997L * row,
                             row % 9 == 0 ? EventType.CLICK : EventType.IMPRESSION,
-                            row % 3)
+                            row % ADVERTISER_COUNT)
                         .setCampaign(row % 7)
                         .setPublisher("publisher-" + row % 5)
                         .setCostMicros(row % 100 == 1 ? Long.MAX_VALUE : row)
@@ -44,7 +47,11 @@ final class Samples {
 
   /** Returns a simulated node whose disk holds a flushed store. */
   static NodeEnvironment createStore() {
-    Simulation simulation = new Simulation(1, TOPOLOGY);
+    Simulation simulation =
+        new Simulation(
+            1,
+            TOPOLOGY.withSettings(
+                TOPOLOGY.settings().with(StoreSettings.ROLLUP_MIN_ROWS.key(), "2")));
     NodeEnvironment environment = simulation.getMachine("central-1").start();
     ShardStore store = simulation.await(ShardStore.open(environment));
     simulation.await(

@@ -11,6 +11,7 @@ import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.server.Features;
 import com.caravel.adrollup.server.TestCluster;
 import com.caravel.adrollup.server.auth.AuthSettings;
@@ -20,6 +21,8 @@ import com.caravel.adrollup.server.backup.NodeRestore;
 import com.caravel.adrollup.server.setup.ClusterDirectory;
 import com.caravel.adrollup.server.setup.ClusterInitializer;
 import com.caravel.adrollup.server.setup.NodeOptions;
+import com.caravel.adrollup.store.StoreSnapshot;
+import com.caravel.adrollup.store.row.Grain;
 import com.caravel.adrollup.transport.StateFile;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nimbusds.jose.jwk.ECKey;
@@ -86,17 +89,12 @@ class ReleaseFixtureTest {
     // Without the site nodes, a discarded store cannot be rebuilt from their logs.
     startNodes(NodeRole.CENTRAL);
     JsonNode exchanges = Json.MAPPER.readTree(root.resolve("responses.json").toFile());
-    assertThat(exchanges).hasSize(9);
-    // The last one reads an asynchronous report, which has expired.
-    for (JsonNode exchange : exchanges.valueStream().limit(8).toList()) {
-      String path = exchange.get("path").asText();
-      JsonNode expected = exchange.get("response");
-      JsonNode actual = fetchJson(path, exchange.get("body").textValue());
-      assertContains(actual, expected, path);
-      assertThat(usesRollups(actual))
-          .as(exchange.get("body").asText())
-          .isEqualTo(usesRollups(expected));
+    assertResponses(exchanges);
+    // December and January get cubes. The archived day keeps its rollups.
+    for (NodeSpec node : directory.readTopology().getCentralNodes()) {
+      TestCluster.waitUntil(() -> countDaysWithOnlyCubes(node.name()) == 2);
     }
+    assertResponses(exchanges);
 
     startNodes(NodeRole.SITE);
     assertTotals();
@@ -151,6 +149,33 @@ class ReleaseFixtureTest {
     assertTotals();
     assertThat(fetchJson("/v1/statements", null).findValues("id")).hasSize(2);
     assertThat(fetchJson("/v1/catalog/7", null).path("name").asText()).isEqualTo("Thé");
+  }
+
+  private void assertResponses(JsonNode exchanges) throws Exception {
+    assertThat(exchanges).hasSize(9);
+    // The last one reads an asynchronous report, which has expired.
+    for (JsonNode exchange : exchanges.valueStream().limit(8).toList()) {
+      String path = exchange.get("path").asText();
+      JsonNode expected = exchange.get("response");
+      JsonNode actual = fetchJson(path, exchange.get("body").textValue());
+      assertContains(actual, expected, path);
+      assertThat(usesRollups(actual))
+          .as(exchange.get("body").asText())
+          .isEqualTo(usesRollups(expected));
+    }
+  }
+
+  private long countDaysWithOnlyCubes(String nodeName) {
+    try (StoreSnapshot snapshot =
+        cluster.getContext(nodeName).getComponent(Replica.class).getStore().pinSnapshot()) {
+      return snapshot.computeHourDigests().stream()
+          .map(hour -> Grain.DAY.getCellStart(hour.hourStartMs()))
+          .distinct()
+          .map(dayStartMs -> snapshot.listRollupFiles(dayStartMs, Grain.DAY.getCellEnd(dayStartMs)))
+          .filter(
+              names -> !names.isEmpty() && names.stream().allMatch(name -> name.endsWith(".cube")))
+          .count();
+    }
   }
 
   private void startNodes(NodeRole role) throws Exception {
