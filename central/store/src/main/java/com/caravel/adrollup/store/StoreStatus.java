@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param filterBytes size of the deduplication filters
  * @param runningJobCount compactions and rollup builds in progress
  * @param compactionBacklog partitions whose merge waits for a worker
- * @param pendingDayCount UTC days whose merges and rollups are running, waiting or not yet due
+ * @param pendingDayCount UTC days whose merges and rollups are running, waiting or due soon
  * @param foldTotals the sum of all fold results
  * @param writeError why the store cannot flush or commit at present, as on a full disk; it keeps
  *     trying

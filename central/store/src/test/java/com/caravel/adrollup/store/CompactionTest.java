@@ -5,26 +5,37 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.Timer;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class CompactionTest {
   private static final long DAY_MS = Duration.ofDays(1).toMillis();
+  private static final Settings SMALL_SETTINGS =
+      Settings.DEFAULTS
+          .with(StoreSettings.SEGMENT_ROWS.key(), "2400")
+          .with(StoreSettings.ROLLUP_MIN_ROWS.key(), "16");
+  private static final Retention PURGE = new Retention(Long.MIN_VALUE, Long.MIN_VALUE, Set.of(8L));
 
-  /** A loop whose background tasks start only after backgroundStart completes. */
-  private record SlowBackgroundLoop(EventLoop loop, CompletableFuture<Boolean> backgroundStart)
-      implements EventLoop {
+  /** A loop whose background tasks each wait for a result of backgroundStart. */
+  private record SlowBackgroundLoop(
+      EventLoop loop, Supplier<CompletableFuture<Boolean>> backgroundStart) implements EventLoop {
     @Override
     public <T> CompletableFuture<T> offload(WorkerPool pool, Callable<T> task) {
       return pool == WorkerPool.BACKGROUND
-          ? backgroundStart.thenCompose(_ -> loop.offload(pool, task))
+          ? backgroundStart.get().thenCompose(_ -> loop.offload(pool, task))
           : loop.offload(pool, task);
     }
 
@@ -98,7 +109,7 @@ class CompactionTest {
     CompletableFuture<Boolean> backgroundStart = new CompletableFuture<>();
     StoreFixture fixture =
         new StoreFixture(
-            1, Settings.DEFAULTS, loop -> new SlowBackgroundLoop(loop, backgroundStart));
+            1, Settings.DEFAULTS, loop -> new SlowBackgroundLoop(loop, () -> backgroundStart));
     ShardStore store = fixture.getStore();
     int offset = 0;
     int bulkFoldCount = 0;
@@ -122,6 +133,122 @@ class CompactionTest {
     fixture.await(flushed);
     assertThat(capacity).isDone();
     assertThat(store.getStatus().eventCount()).isEqualTo(20L * offset);
+  }
+
+  @Test
+  void rebuildsAClosedDayOnceAfterItsCorrectionsEnd() {
+    StoreFixture fixture = new StoreFixture(1, SMALL_SETTINGS);
+    List<Event> events = new ArrayList<>(createEvents(0, 6000, 14_000));
+    fixture.foldEvents(0, events);
+    fixture.await(fixture.getStore().compact());
+    String dayCube = fixture.listPaths(".cube").getFirst();
+
+    for (int offset = 1; offset <= 40; offset++) {
+      List<Event> voids =
+          events.subList(100 * offset, 100 * offset + 3).stream()
+              .map(event -> event.toBuilder().setRevision(1).setVoid(true).build())
+              .toList();
+      events.addAll(voids);
+      fixture.foldEvents(offset, voids);
+      fixture.getSimulation().runFor(600_000);
+
+      assertThat(fixture.listPaths(".cube")).contains(dayCube).hasSizeLessThanOrEqualTo(4);
+      assertThat(fixture.getStore().getStatus().pendingDayCount()).isZero();
+    }
+    fixture.getSimulation().runFor(DAY_MS / 12);
+
+    assertThat(fixture.listPaths(".cube")).hasSize(1).doesNotContain(dayCube);
+    fixture.assertContents(events);
+  }
+
+  @Test
+  void rebuildsALargeDayOnlyWhenABackfillHasDoubledItOrEnded() {
+    StoreFixture fixture = new StoreFixture(1, SMALL_SETTINGS);
+    fixture.foldEvents(0, createEvents(0, 6000, 1));
+    fixture.await(fixture.getStore().compact());
+    String dayCube = fixture.listPaths(".cube").getFirst();
+
+    for (int offset = 1; offset <= 10; offset++) {
+      fixture.foldEvents(offset, createEvents(6000L * offset, 500, 1));
+      fixture.getSimulation().runFor(60_000);
+    }
+    assertThat(fixture.listPaths(".cube")).contains(dayCube);
+    fixture.getSimulation().runFor(900_000);
+
+    assertThat(fixture.listPaths(".cube")).hasSize(1).doesNotContain(dayCube);
+  }
+
+  @Test
+  void buildsAnEndedDayWhileLateEventsArrive() {
+    StoreFixture fixture =
+        new StoreFixture(1, SMALL_SETTINGS.with(StoreSettings.ROLLUP_MIN_ROWS.key(), "256"));
+    long yesterdayOffsetMs = Simulation.START_TIME_MS - DAY_MS - RandomEvents.FIRST_TIME_MS;
+
+    for (int offset = 0; offset < 45; offset++) {
+      fixture.foldEvents(
+          offset, createEvents(yesterdayOffsetMs + 5000L * offset, offset < 5 ? 4000 : 1, 1));
+      fixture.getSimulation().runFor(11_000);
+      if (offset == 20) {
+        assertThat(fixture.listPaths(".cube")).hasSize(5);
+      }
+    }
+
+    assertThat(fixture.listPaths(".cube")).hasSize(1);
+  }
+
+  @Test
+  void purgeRewritesOnlyTheFilesOfTheAdvertiser() {
+    StoreFixture fixture = new StoreFixture(1, SMALL_SETTINGS);
+    List<Event> events = new ArrayList<>(createEvents(0, 500, 1));
+    events.addAll(createEvents(DAY_MS, 500, 1));
+    fixture.foldEvents(0, events);
+    fixture.foldEvents(1, List.of(events.getFirst().toBuilder().setAdvertiser(8).build()));
+    assertThat(fixture.await(fixture.getStore().compact()).segmentCount()).isGreaterThan(2);
+    fixture.getSimulation().runFor(1000);
+    List<String> replacedPaths = new ArrayList<>(fixture.listPaths(".segment"));
+    replacedPaths.addAll(fixture.listPaths(".cube"));
+
+    fixture.await(fixture.getStore().applyRetention(PURGE));
+    fixture.await(fixture.getStore().compact());
+
+    fixture.getSimulation().runFor(1000);
+    replacedPaths.removeAll(fixture.listPaths(""));
+    assertThat(replacedPaths)
+        .map(path -> path.substring(path.indexOf('.')))
+        .containsExactly(".segment", ".cube");
+    assertThat(fixture.getStore().getStatus().eventCount()).isEqualTo(events.size());
+    fixture.assertContents(events);
+  }
+
+  @Test
+  void mergesFlushesWhileLongJobsRunAndAPauseWaitsForThem() {
+    AtomicReference<CompletableFuture<Boolean>> backgroundStart =
+        new AtomicReference<>(CompletableFuture.completedFuture(true));
+    StoreFixture fixture =
+        new StoreFixture(
+            1,
+            Settings.DEFAULTS,
+            loop ->
+                new SlowBackgroundLoop(loop, () -> Objects.requireNonNull(backgroundStart.get())));
+    ShardStore store = fixture.getStore();
+    fixture.foldEvents(0, createEvents(0, 8, DAY_MS));
+    fixture.await(store.compact());
+    CompletableFuture<Boolean> purgeStart = new CompletableFuture<>();
+    backgroundStart.set(purgeStart);
+    fixture.await(store.applyRetention(PURGE));
+    backgroundStart.set(CompletableFuture.completedFuture(true));
+    CompletableFuture<Integer> rebuild = store.rebuildRollups(0, 1);
+
+    for (int offset = 1; offset <= 40; offset++) {
+      fixture.foldEvents(offset, createEvents(offset, 1, 1));
+      fixture.await(store.flush());
+      fixture.getSimulation().runFor(1000);
+    }
+
+    assertThat(store.getStatus().segmentCount()).isLessThanOrEqualTo(8 + 8);
+    assertThat(rebuild).isNotDone();
+    purgeStart.complete(true);
+    fixture.await(rebuild);
   }
 
   private static List<Event> createEvents(long offsetMs, int count, long stepMs) {

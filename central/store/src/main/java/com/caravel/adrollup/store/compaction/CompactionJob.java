@@ -7,12 +7,14 @@ import java.util.List;
 public record CompactionJob(List<Partition> inputs, Kind kind) {
   /** What replaces the inputs. */
   public enum Kind {
-    /** New segments without cancelled or purged rows, each with its rollups. */
+    /** One partition of new segments without cancelled or purged rows, with its cube. */
     MERGE_SEGMENTS,
-    /** The same without rollups, because the result will soon be merged again. */
+    /** The same without a cube, because the result will soon be merged again. */
     MERGE_SEGMENTS_ONLY,
-    /** One partition of the same segments, with new rollups. */
-    MERGE_ROLLUPS,
+    /** One partition of the same segments, with a new cube. */
+    BUILD_CUBE,
+    /** The one input, with new files instead of those that have rows of purged advertisers. */
+    PURGE,
     /** One partition of long-term rollups, without segments or purged advertisers. */
     EXPIRE_SEGMENTS,
     /** Nothing. */

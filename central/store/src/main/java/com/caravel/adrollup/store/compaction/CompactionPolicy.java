@@ -12,7 +12,9 @@ import java.util.function.ToLongFunction;
 
 /**
  * Size-tiered compaction within one UTC day. Small segments are merged, mostly in one pass. Large
- * ones, such as those of a full memtable, are not rewritten; only their rollups are merged.
+ * ones, such as those of a full memtable, are not rewritten; they only get a common cube. Every
+ * cube is built from raw rows, so a row's cost is the number of builds that include it.
+ * journal/cube-compaction.md models that.
  */
 public record CompactionPolicy(int maxSegmentRows, int minRollupRows) {
   /** While a day receives rows, a merge must be this many times its largest input. */
@@ -40,8 +42,8 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows) {
 
   private static final int MAX_MERGE_WIDTH = 64;
 
-  /** A closed day's cube is built again once the rows outside it reach this share, as a divisor. */
-  private static final int CLOSED_DELTA_DIVISOR = 512;
+  /** A cube of more than maxSegmentRows must grow by this factor until its day is stable. */
+  private static final double UNSTABLE_GROWTH_FACTOR = 2;
 
   /** A day is rewritten if more than one row in this many is a retraction. */
   private static final int ROWS_PER_RETRACTION = 20;
@@ -61,48 +63,84 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows) {
     List<Partition> dense = filterPartitions(small, this::isDense);
     List<Partition> sparse = filterPartitions(small, Predicate.not(this::isDense));
     boolean hasManyRawRows =
-        Partition.countRows(listWithoutRollups(large)) >= maxSegmentRows / FIRST_ROLLUP_DIVISOR;
+        Partition.countRows(listWithoutCube(large)) >= maxSegmentRows / FIRST_ROLLUP_DIVISOR;
     return selectSegmentMerge(dense, DENSE_GROWTH_FACTOR, maxSegmentRows / 2)
         .or(() -> selectSegmentMerge(sparse, BUSY_GROWTH_FACTOR, maxSegmentRows))
-        .or(() -> selectFirstRollups(large, isOverdue.or(_ -> hasManyRawRows)))
-        .or(() -> selectFirstRollups(dense, isOverdue))
-        .or(() -> selectFirstRollups(sparse, isOverdue))
+        .or(() -> selectFirstCube(large, isOverdue.or(_ -> hasManyRawRows)))
+        .or(() -> selectFirstCube(dense, isOverdue))
+        .or(() -> selectFirstCube(sparse, isOverdue))
         .or(
             () ->
-                createRollupJob(
-                    selectRollupTier(
+                createCubeJob(
+                    selectCubeTier(
                         filterPartitions(large, partition -> partition.hasCube()),
                         BUSY_GROWTH_FACTOR)));
   }
 
   /** Works like {@link #selectBusyJob} for a day that has stopped receiving rows. */
-  public Optional<CompactionJob> selectIdleJob(List<Partition> partitions, boolean isClosed) {
+  public Optional<CompactionJob> selectIdleJob(List<Partition> partitions, DayAge age) {
     List<Partition> tiny =
         filterPartitions(
             partitions,
             partition -> partition.getRowCount() < maxSegmentRows / TINY_PARTITION_DIVISOR);
     return selectSegmentMerge(tiny, IDLE_GROWTH_FACTOR, maxSegmentRows)
         .or(() -> selectSurplusMerge(filterPartitions(partitions, Predicate.not(this::isLarge))))
-        .or(() -> isClosed ? selectClosedJob(partitions) : Optional.empty())
-        .or(() -> selectIdleRollups(partitions));
+        .or(() -> selectDayBuild(partitions, age))
+        .or(() -> selectIdleCube(partitions));
   }
 
   /**
-   * Returns a job that gives a day which gets no more live events one cube. Rollups shrink with
-   * density, so even a partition of a few late rows adds much to every query.
+   * Returns a job that gives all partitions of an ended day one cube, even if it still receives a
+   * few rows. Rollups shrink with density, so every further partition adds much to each query. The
+   * fewer rows are outside the largest partition, the longer the day must have been stable.
    */
-  private Optional<CompactionJob> selectClosedJob(List<Partition> partitions) {
+  public Optional<CompactionJob> selectDayBuild(List<Partition> partitions, DayAge age) {
     long largestRowCount = partitions.stream().mapToLong(Partition::getRowCount).max().orElse(0);
-    return (Partition.countRows(partitions) - largestRowCount) * CLOSED_DELTA_DIVISOR
-            > largestRowCount
-        ? createRollupJob(partitions)
+    long otherRowCount = Partition.countRows(partitions) - largestRowCount;
+    boolean hasGrown =
+        age.isClosed()
+            ? DayAge.isSignificantGrowth(otherRowCount, largestRowCount)
+            : largestRowCount + otherRowCount >= IDLE_GROWTH_FACTOR * largestRowCount;
+    return hasGrown
+            && age.hasEnded()
+            && age.isStable()
+            && otherRowCount * age.stablePeriodCount() >= largestRowCount
+        ? createCubeJob(partitions)
         : Optional.empty();
+  }
+
+  /** Returns whether job may run for minutes, or be one of very many, without serving new rows. */
+  public boolean isLongJob(CompactionJob job) {
+    return switch (job.kind()) {
+      case PURGE, EXPIRE_SEGMENTS -> true;
+      case DELETE -> false;
+      case MERGE_SEGMENTS, MERGE_SEGMENTS_ONLY ->
+          Partition.countRows(job.inputs()) > maxSegmentRows;
+      case BUILD_CUBE ->
+          Partition.countRows(filterPartitions(job.inputs(), input -> input.rollups() != null))
+              > maxSegmentRows;
+    };
+  }
+
+  /**
+   * Returns the number of job's inputs that count as a backlog of flushes while it cannot start.
+   */
+  public int countBacklog(CompactionJob job) {
+    return isLongJob(job)
+        ? 0
+        : switch (job.kind()) {
+          case MERGE_SEGMENTS, MERGE_SEGMENTS_ONLY -> job.inputs().size();
+          default -> filterPartitions(job.inputs(), input -> input.rollups() == null).size();
+        };
   }
 
   /**
    * Returns a job that rewrites all partitions of a day, if that cancels or separates many rows.
    */
-  public Optional<CompactionJob> selectRewrite(List<Partition> day) {
+  public Optional<CompactionJob> selectRewrite(List<Partition> day, DayAge age) {
+    if (!age.isStable() && Partition.countRows(day) > maxSegmentRows) {
+      return Optional.empty();
+    }
     long retractionCount = day.stream().mapToLong(Partition::getRetractionCount).sum();
     boolean worthwhile =
         retractionCount * ROWS_PER_RETRACTION > Partition.countRows(day) || hasDeepOverlap(day);
@@ -114,10 +152,6 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows) {
   /** Returns the size from which a dense segment is not rewritten. */
   public int getLargeSegmentRows() {
     return Math.ceilDiv(maxSegmentRows, LARGE_SEGMENT_DIVISOR);
-  }
-
-  public boolean needsRollups(Partition partition) {
-    return !partition.hasCube() && partition.getRowCount() >= minRollupRows;
   }
 
   private Optional<CompactionJob> selectSurplusMerge(List<Partition> small) {
@@ -137,28 +171,35 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows) {
   }
 
   /** Joins the partitions without rollups, those that are no larger, and any complete tier. */
-  private Optional<CompactionJob> selectIdleRollups(List<Partition> partitions) {
+  private Optional<CompactionJob> selectIdleCube(List<Partition> partitions) {
+    long totalRowCount = Partition.countRows(partitions);
+    List<Partition> candidates =
+        filterPartitions(
+            partitions,
+            partition ->
+                partition.getRowCount()
+                    <= Math.max(maxSegmentRows, totalRowCount / UNSTABLE_GROWTH_FACTOR));
     long maxRowCount =
-        selectRollupTier(partitions, IDLE_GROWTH_FACTOR).stream()
+        selectCubeTier(candidates, IDLE_GROWTH_FACTOR).stream()
             .mapToLong(Partition::getRowCount)
-            .reduce(Partition.countRows(listWithoutRollups(partitions)), Math::max);
-    return createRollupJob(
+            .reduce(Partition.countRows(listWithoutCube(partitions)), Math::max);
+    return createCubeJob(
         filterPartitions(partitions, partition -> partition.getRowCount() <= maxRowCount));
   }
 
-  private Optional<CompactionJob> selectFirstRollups(
+  private Optional<CompactionJob> selectFirstCube(
       List<Partition> candidates, Predicate<Partition> isDue) {
-    List<Partition> inputs = listWithoutRollups(candidates);
-    return inputs.stream().anyMatch(isDue) ? createRollupJob(inputs) : Optional.empty();
+    List<Partition> inputs = listWithoutCube(candidates);
+    return inputs.stream().anyMatch(isDue) ? createCubeJob(inputs) : Optional.empty();
   }
 
-  private Optional<CompactionJob> createRollupJob(List<Partition> inputs) {
+  private Optional<CompactionJob> createCubeJob(List<Partition> inputs) {
     return inputs.isEmpty() || Partition.countRows(inputs) < minRollupRows
         ? Optional.empty()
-        : Optional.of(new CompactionJob(inputs, CompactionJob.Kind.MERGE_ROLLUPS));
+        : Optional.of(new CompactionJob(inputs, CompactionJob.Kind.BUILD_CUBE));
   }
 
-  private static List<Partition> listWithoutRollups(List<Partition> partitions) {
+  private static List<Partition> listWithoutCube(List<Partition> partitions) {
     return filterPartitions(partitions, partition -> !partition.hasCube());
   }
 
@@ -206,11 +247,11 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows) {
   private Optional<CompactionJob> selectSegmentMerge(
       List<Partition> candidates, double growthFactor, long triggerRowCount) {
     boolean triggered = Partition.countRows(candidates) >= triggerRowCount;
-    List<Partition> sorted = listSmallest(candidates, CompactionPolicy::getMeanSegmentRows);
+    List<Partition> sorted = sortBySize(candidates, CompactionPolicy::getMeanSegmentRows);
     long totalRowCount = 0;
     long totalWeight = 0;
     int selectedCount = 0;
-    for (int index = 0; index < sorted.size(); index++) {
+    for (int index = 0; index < Math.min(sorted.size(), MAX_MERGE_WIDTH); index++) {
       Partition candidate = sorted.get(index);
       long weight = Math.max(getMeanSegmentRows(candidate), maxSegmentRows / SMALLEST_TIER_DIVISOR);
       totalRowCount += candidate.getRowCount();
@@ -224,7 +265,7 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows) {
     }
     List<Partition> inputs = sorted.subList(0, selectedCount);
     boolean hadRollups =
-        2 * Partition.countRows(listWithoutRollups(inputs)) < Partition.countRows(inputs);
+        2 * Partition.countRows(listWithoutCube(inputs)) < Partition.countRows(inputs);
     return Optional.of(
         new CompactionJob(
             inputs,
@@ -236,8 +277,8 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows) {
   /**
    * Returns as many of the smallest candidates as possible whose union grows the largest enough.
    */
-  private static List<Partition> selectRollupTier(List<Partition> candidates, double growthFactor) {
-    List<Partition> tier = listSmallest(candidates, Partition::getRowCount);
+  private static List<Partition> selectCubeTier(List<Partition> candidates, double growthFactor) {
+    List<Partition> tier = sortBySize(candidates, Partition::getRowCount);
     long totalRowCount = Partition.countRows(tier);
     while (!tier.isEmpty() && totalRowCount < growthFactor * tier.getLast().getRowCount()) {
       totalRowCount -= tier.getLast().getRowCount();
@@ -246,11 +287,8 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows) {
     return tier;
   }
 
-  private static List<Partition> listSmallest(
+  private static List<Partition> sortBySize(
       List<Partition> candidates, ToLongFunction<Partition> size) {
-    return candidates.stream()
-        .sorted(Comparator.comparingLong(size))
-        .limit(MAX_MERGE_WIDTH)
-        .toList();
+    return candidates.stream().sorted(Comparator.comparingLong(size)).toList();
   }
 }

@@ -36,7 +36,8 @@ public record JobRunner(
       return writer.finishPartitions(
           switch (job.kind()) {
             case MERGE_SEGMENTS, MERGE_SEGMENTS_ONLY -> mergeSegments(job, writer);
-            case MERGE_ROLLUPS -> List.of(mergeRollups(job.inputs(), writer));
+            case BUILD_CUBE -> List.of(buildCube(job.inputs(), writer));
+            case PURGE -> purgePartition(job.inputs().getFirst(), writer);
             case EXPIRE_SEGMENTS -> List.of(expireSegments(job.inputs(), writer));
             case DELETE -> List.of();
           });
@@ -45,16 +46,41 @@ public record JobRunner(
 
   private List<Partition> mergeSegments(CompactionJob job, PartitionWriter writer)
       throws IOException {
-    List<Partition> outputs = new ArrayList<>();
-    for (Segment segment : writeMergedSegments(Partition.listSegments(job.inputs()), writer)) {
-      Partition merged =
-          new Partition(List.of(segment), null, retention.purgedAdvertisers().size());
-      outputs.add(
-          job.kind() == CompactionJob.Kind.MERGE_SEGMENTS && policy.needsRollups(merged)
-              ? mergeRollups(List.of(merged), writer)
-              : merged);
+    return createOutputs(
+        writeMergedSegments(Partition.listSegments(job.inputs()), writer),
+        job.kind() == CompactionJob.Kind.MERGE_SEGMENTS,
+        writer);
+  }
+
+  private List<Partition> purgePartition(Partition input, PartitionWriter writer)
+      throws IOException {
+    List<Segment> segments = new ArrayList<>();
+    for (Segment segment : input.segments()) {
+      cubes.cancellationCheck().run();
+      boolean hasPurgedRows =
+          segment.createRuns(null).stream()
+              .anyMatch(run -> retention.isPurged(run.getAdvertiser()));
+      segments.addAll(
+          hasPurgedRows ? writeMergedSegments(List.of(segment), writer) : List.of(segment));
     }
-    return outputs;
+    return segments.equals(input.segments())
+        ? List.of(
+            new Partition(input.segments(), input.rollups(), retention.purgedAdvertisers().size()))
+        : createOutputs(segments, input.rollups() != null, writer);
+  }
+
+  /** Returns one partition of segments, which have no purged rows, or none if there are none. */
+  private List<Partition> createOutputs(
+      List<Segment> segments, boolean withCube, PartitionWriter writer) throws IOException {
+    if (segments.isEmpty()) {
+      return List.of();
+    }
+    Partition output =
+        new Partition(List.copyOf(segments), null, retention.purgedAdvertisers().size());
+    return List.of(
+        withCube && output.getRowCount() >= policy.minRollupRows()
+            ? buildCube(List.of(output), writer)
+            : output);
   }
 
   private List<Segment> writeMergedSegments(List<Segment> inputs, PartitionWriter writer)
@@ -95,8 +121,7 @@ public record JobRunner(
     }
   }
 
-  private Partition mergeRollups(List<Partition> inputs, PartitionWriter writer)
-      throws IOException {
+  private Partition buildCube(List<Partition> inputs, PartitionWriter writer) throws IOException {
     List<Segment> segments = Partition.listSegments(inputs);
     return new Partition(
         segments,

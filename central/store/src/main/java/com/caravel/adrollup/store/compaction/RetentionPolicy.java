@@ -21,7 +21,7 @@ public final class RetentionPolicy {
             .findFirst();
     if (dayStartMs >= retention.rawFloorMs()) {
       return unpurged.map(
-          partition -> new CompactionJob(List.of(partition), CompactionJob.Kind.MERGE_SEGMENTS));
+          partition -> new CompactionJob(List.of(partition), CompactionJob.Kind.PURGE));
     }
     boolean hasSegments = !Partition.listSegments(partitions).isEmpty();
     return hasSegments || unpurged.isPresent()

@@ -10,12 +10,14 @@ import java.util.List;
 /**
  * What building a cube needs besides its segments.
  *
+ * @param threadCount the caller's thread plus the background threads that a build may use
  * @param cancellationCheck runs between tasks, and throws to end the build
  */
 public record CubeFactory(
     StoreDirectory directory,
     CubeLimits limits,
     AdvertiserZones zones,
+    int threadCount,
     Runnable cancellationCheck) {
   /**
    * Writes, syncs and opens the cube of segments, which share a UTC day and a dictionary. Blocks.
@@ -26,7 +28,7 @@ public record CubeFactory(
             new CubeBuilder(
                 directory,
                 limits,
-                new ParallelTasks(directory.environment().loop(), cancellationCheck),
+                new ParallelTasks(directory.environment().loop(), threadCount, cancellationCheck),
                 file,
                 segments)) {
       return CubeFile.open(

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cancellationCheck runs before each task, and throws to end the job
  */
-record ParallelTasks(EventLoop loop, Runnable cancellationCheck) {
+record ParallelTasks(EventLoop loop, int threadCount, Runnable cancellationCheck) {
   /** A task for one item. */
   @FunctionalInterface
   interface Action<T> {
@@ -27,9 +27,7 @@ record ParallelTasks(EventLoop loop, Runnable cancellationCheck) {
   /** Applies action to each item. Returns or throws only once no task is running. */
   <T> void processAll(List<T> items, Action<T> action) throws IOException {
     Batch<T> batch = new Batch<>(this, items, action);
-    for (int index = 1;
-        index < Math.min(items.size(), loop.getParallelism(WorkerPool.BACKGROUND));
-        index++) {
+    for (int index = 1; index < Math.min(items.size(), threadCount); index++) {
       batch.startWorker();
     }
     batch.runToCompletion();

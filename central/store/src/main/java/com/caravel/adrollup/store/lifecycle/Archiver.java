@@ -22,6 +22,9 @@ import java.util.concurrent.CompletableFuture;
  * meanwhile. For the event loop only.
  */
 final class Archiver {
+  /** Further threads would be compaction's, and would wait for the storage. */
+  private static final int BUILD_THREAD_COUNT = 1;
+
   private final StoreState state;
   private final Compactor compactor;
 
@@ -56,7 +59,7 @@ final class Archiver {
                         state.getDirectory(),
                         partition,
                         policy.retention(),
-                        state.createCubeFactory())))
+                        state.createCubeFactory(BUILD_THREAD_COUNT))))
         .orElseGet(() -> CompletableFuture.completedFuture(false));
   }
 

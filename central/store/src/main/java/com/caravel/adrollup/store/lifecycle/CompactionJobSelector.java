@@ -4,6 +4,7 @@ import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.compaction.CompactionJob;
 import com.caravel.adrollup.store.compaction.CompactionPolicy;
+import com.caravel.adrollup.store.compaction.DayAge;
 import com.caravel.adrollup.store.compaction.RetentionPolicy;
 import com.caravel.adrollup.store.row.Grain;
 import com.caravel.adrollup.store.version.Partition;
@@ -12,6 +13,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -50,36 +52,52 @@ final class CompactionJobSelector {
         .findFirst();
   }
 
-  /** Returns a merge of available partitions of one day; settled means idle and without a job. */
-  Optional<CompactionJob> selectMerge(
-      List<Partition> available, boolean settled, Predicate<Partition> isRollupDue) {
-    if (available.stream().anyMatch(Partition::hasExpired)) {
-      return Optional.empty();
-    }
+  /** Returns a merge of the available partitions of a day whose other partitions are in a job. */
+  Optional<CompactionJob> selectPartialMerge(
+      List<Partition> available, Predicate<Partition> isCubeDue) {
     CompactionPolicy policy = state.getLimits().compactionPolicy();
-    Collection<List<Partition>> generations = groupByDictionary(available);
-    Optional<CompactionJob> rewrite =
-        settled && generations.size() == 1 && !hasArchivedRows(available.getFirst().getDayStartMs())
-            ? policy.selectRewrite(available)
-            : Optional.empty();
-    return rewrite.or(
-        () ->
-            generations.stream()
-                .map(
-                    partitions ->
-                        settled
-                            ? policy.selectIdleJob(
-                                partitions, isClosed(partitions.getFirst().getDayStartMs()))
-                            : policy.selectBusyJob(partitions, isRollupDue))
-                .flatMap(Optional::stream)
-                .findFirst());
+    return selectInGenerations(
+        available, partitions -> policy.selectBusyJob(partitions, isCubeDue));
+  }
+
+  /** Returns a merge of some partitions of day, none of which is in a job. */
+  Optional<CompactionJob> selectMerge(
+      List<Partition> day, boolean idle, DayAge age, Predicate<Partition> isCubeDue) {
+    CompactionPolicy policy = state.getLimits().compactionPolicy();
+    return selectInGenerations(
+        day,
+        partitions -> {
+          if (!idle) {
+            return policy
+                .selectBusyJob(partitions, isCubeDue)
+                .or(() -> policy.selectDayBuild(partitions, age));
+          }
+          Optional<CompactionJob> rewrite =
+              partitions.size() == day.size() && !hasArchivedRows(day.getFirst().getDayStartMs())
+                  ? policy.selectRewrite(day, age)
+                  : Optional.empty();
+          return rewrite.or(() -> policy.selectIdleJob(partitions, age));
+        });
   }
 
   /** The last late events arrive shortly before a day closes. A wrong clock costs only speed. */
-  private boolean isClosed(long dayStartMs) {
+  DayAge getDayAge(long dayStartMs, double stablePeriodCount) {
     NodeEnvironment environment = state.getDirectory().environment();
-    return environment.clock().getWallTimeMs() - Grain.DAY.getCellEnd(dayStartMs)
-        >= environment.settings().getMillis(CommonSettings.MAX_LATENESS) * 63 / 64;
+    long ageMs = environment.clock().getWallTimeMs() - Grain.DAY.getCellEnd(dayStartMs);
+    return new DayAge(
+        ageMs >= 0,
+        ageMs >= environment.settings().getMillis(CommonSettings.MAX_LATENESS) * 63 / 64,
+        stablePeriodCount);
+  }
+
+  private static Optional<CompactionJob> selectInGenerations(
+      List<Partition> partitions, Function<List<Partition>, Optional<CompactionJob>> selection) {
+    return partitions.stream().anyMatch(Partition::hasExpired)
+        ? Optional.empty()
+        : groupByDictionary(partitions).stream()
+            .map(selection)
+            .flatMap(Optional::stream)
+            .findFirst();
   }
 
   private static Collection<List<Partition>> groupByDictionary(List<Partition> partitions) {

@@ -3,10 +3,12 @@ package com.caravel.adrollup.store.lifecycle;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.compaction.CompactionJob;
 import com.caravel.adrollup.store.compaction.CompactionPolicy;
+import com.caravel.adrollup.store.compaction.DayAge;
 import com.caravel.adrollup.store.compaction.JobRunner;
 import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.version.Partition;
 import com.caravel.adrollup.transport.WorkerPool;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -20,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,16 +31,16 @@ import org.slf4j.LoggerFactory;
 final class Compactor {
   private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
 
-  /** A day is idle once no flush has written to it for this many flush intervals. */
-  private static final int IDLE_INTERVAL_COUNT = 2;
-
   private static final int CHECKS_PER_INTERVAL = 4;
 
   /** A new partition of a busy day gets rollups if it stays unmerged for this many intervals. */
   private static final int ROLLUP_DELAY_INTERVAL_COUNT = 6;
 
-  /** Bounds the memory of concurrent rollup builds. */
+  /** Bounds the memory of concurrent jobs. Long jobs get half, so that flushes are still merged. */
   private static final int MAX_RUNNING_JOBS = 4;
+
+  /** After a long job fails, as on a full disk, none starts for this many times its duration. */
+  private static final int LONG_JOB_BACKOFF_FACTOR = 4;
 
   /** Bulk folds wait while at least this many partitions are inputs of jobs that cannot start. */
   private static final int BULK_BACKLOG_LIMIT = 256;
@@ -51,14 +54,11 @@ final class Compactor {
   private final AtomicLong completedJobCount = new AtomicLong();
   private final AtomicInteger runningJobCount = new AtomicInteger();
 
-  /** The days that may need a job, each with the monotonic time from which it counts as idle. */
-  private final NavigableMap<Long, Long> idleTimesByDay = new TreeMap<>();
+  /** The days that may need a job, by their start. */
+  private final NavigableMap<Long, DayActivity> activityByDay = new TreeMap<>();
 
   /** For new partitions, the monotonic time until which a merge is expected instead. */
   private final Map<Partition, Long> rollupTimesMs = new HashMap<>();
-
-  /** The inputs of the merges that are due, but wait for a worker. */
-  private final Set<Partition> waitingPartitions = new HashSet<>();
 
   private volatile int backlogSize;
   private volatile int pendingDayCount;
@@ -70,6 +70,8 @@ final class Compactor {
   /** The monotonic time from which all days are idle, provided that the memtables are empty. */
   private long storeIdleTimeMs;
 
+  private long longJobTimeMs = Long.MIN_VALUE;
+  private int runningLongJobCount;
   private boolean timerScheduled;
   private boolean awaitingRetry;
 
@@ -93,7 +95,7 @@ final class Compactor {
     return backlogSize;
   }
 
-  /** Returns the number of days that have a running job or may yet get one. Thread-safe. */
+  /** Returns the number of days that have a running job or may soon get one. Thread-safe. */
   int getPendingDayCount() {
     return pendingDayCount;
   }
@@ -108,28 +110,35 @@ final class Compactor {
     return capacity;
   }
 
-  /** Considers the days of partitions, which were just flushed or opened. */
+  /**
+   * Considers the days of a store that was just opened, after a delay in which its owner can set
+   * the zones.
+   */
+  void start() {
+    recordPartitions(state.getView().version().getContents().partitions());
+    pendingDayCount = activityByDay.size();
+    scheduleCheck();
+  }
+
+  /** Considers the days of partitions, which were just flushed or imported. */
   void addPartitions(List<Partition> partitions) {
-    long intervalMs = state.getLimits().flushIntervalMs();
-    storeIdleTimeMs = state.getMonotonicMs() + intervalMs / CHECKS_PER_INTERVAL;
-    for (Partition partition : partitions) {
-      idleTimesByDay.put(
-          partition.getDayStartMs(), state.getMonotonicMs() + IDLE_INTERVAL_COUNT * intervalMs);
-      rollupTimesMs.put(partition, getRollupTimeMs());
-    }
+    recordPartitions(partitions);
     startJobs();
   }
 
-  /** Treats every day as idle until no job is left, and then completes the result. */
+  /** Treats every day as idle and stable until no job is left, and then completes the result. */
   CompletableFuture<Boolean> compactFully() {
     CompletableFuture<Boolean> result =
         Objects.requireNonNullElseGet(fullCompaction, CompletableFuture::new);
     fullCompaction = result;
+    activityByDay.values().forEach(DayActivity::cancelDeferral);
     startJobs();
     return result;
   }
 
-  /** Starts nothing until {@link #resume}. The result completes once no job is running. */
+  /**
+   * The result completes once no job is running, and none starts from then until {@link #resume}.
+   */
   CompletableFuture<Boolean> pause() {
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     pause = result;
@@ -151,7 +160,7 @@ final class Compactor {
             limits.compactionPolicy(),
             limits.rollupMemoryBytes(),
             state.getView().getDurableRetention(),
-            state.createCubeFactory());
+            state.createCubeFactory(state.getLoop().getParallelism(WorkerPool.BACKGROUND)));
     return state
         .runPinned(_ -> state.getLoop().offload(WorkerPool.BACKGROUND, () -> runner.runJob(job)))
         .thenCompose(
@@ -170,7 +179,7 @@ final class Compactor {
 
   /** Returns whether the day has no job, and will get none until it changes. */
   boolean isSettled(long dayStartMs) {
-    return !idleTimesByDay.containsKey(dayStartMs);
+    return !activityByDay.containsKey(dayStartMs);
   }
 
   /** Looks again for data that retention no longer keeps. */
@@ -204,6 +213,24 @@ final class Compactor {
             });
   }
 
+  private void recordPartitions(List<Partition> partitions) {
+    storeIdleTimeMs =
+        state.getMonotonicMs() + state.getLimits().flushIntervalMs() / CHECKS_PER_INTERVAL;
+    partitions.forEach(partition -> rollupTimesMs.put(partition, getRollupTimeMs()));
+    partitions.stream()
+        .collect(
+            Collectors.groupingBy(
+                Partition::getDayStartMs, Collectors.summingLong(Partition::getRowCount)))
+        .forEach(
+            (dayStartMs, rowCount) ->
+                getActivity(dayStartMs)
+                    .addRows(rowCount, Partition.countRows(selector.listCompactable(dayStartMs))));
+  }
+
+  private DayActivity getActivity(long dayStartMs) {
+    return activityByDay.computeIfAbsent(dayStartMs, _ -> new DayActivity(state));
+  }
+
   private boolean isRollupDue(Partition partition) {
     return !rollupTimesMs.containsKey(partition);
   }
@@ -214,30 +241,32 @@ final class Compactor {
   }
 
   private void startJobs() {
-    waitingPartitions.clear();
-    selectJobs();
-    pendingDayCount = idleTimesByDay.size();
-    backlogSize = waitingPartitions.size();
+    backlogSize = selectJobs();
+    long nowMs = state.getMonotonicMs();
+    pendingDayCount =
+        (int) activityByDay.values().stream().filter(day -> !day.isDeferred(nowMs)).count();
     if (backlogSize < BULK_BACKLOG_LIMIT) {
       capacity.complete(true);
     } else if (capacity.isDone()) {
       capacity = new CompletableFuture<>();
     }
-    if (pause == null && idleTimesByDay.isEmpty()) {
+    if (pause == null && pendingDayCount == 0) {
       finishFullCompaction(null);
     }
   }
 
-  private void selectJobs() {
-    if (pause != null) {
+  /** Starts the jobs that are due and have a worker, and returns the backlog of the others. */
+  private int selectJobs() {
+    // Flushes are still merged while a pause waits for a long job.
+    if (pause != null && runningLongJobCount == 0) {
       if (runningJobCount.get() == 0) {
         pause.complete(true);
       }
-      return;
+      return 0;
     }
     if (!state.isUsable()) {
       finishFullCompaction(state.createFailure());
-      return;
+      return 0;
     }
     if (!consideredRetention.equals(state.getView().getDurableRetention())) {
       consideredRetention = state.getView().getDurableRetention();
@@ -246,7 +275,7 @@ final class Compactor {
           .version()
           .getDays(Long.MIN_VALUE, Long.MAX_VALUE)
           .keySet()
-          .forEach(dayStartMs -> idleTimesByDay.putIfAbsent(dayStartMs, Long.MIN_VALUE));
+          .forEach(dayStartMs -> getActivity(dayStartMs).cancelDeferral());
     }
     long nowMs = fullCompaction == null ? state.getMonotonicMs() : Long.MAX_VALUE;
     rollupTimesMs.values().removeIf(timeMs -> timeMs <= nowMs);
@@ -254,12 +283,24 @@ final class Compactor {
         storeIdleTimeMs <= nowMs
             && state.getView().listMemtables().stream()
                 .allMatch(memtable -> memtable.getRowCount() == 0);
-    new TreeMap<>(idleTimesByDay)
-        .reversed()
-        .forEach(
-            (dayStartMs, idleTimeMs) ->
-                startDayJobs(dayStartMs, isStoreIdle || idleTimeMs <= nowMs));
-    if (!idleTimesByDay.isEmpty() && !timerScheduled) {
+    int backlog = 0;
+    for (long dayStartMs : List.copyOf(activityByDay.descendingKeySet())) {
+      DayActivity activity = getActivity(dayStartMs);
+      if (!activity.isDeferred(nowMs) && !awaitingRetry && backlog < MAX_BACKLOG) {
+        activity.cancelDeferral();
+        backlog +=
+            startDayJobs(
+                dayStartMs,
+                isStoreIdle || activity.isIdle(nowMs),
+                selector.getDayAge(dayStartMs, activity.countStablePeriods(nowMs)));
+      }
+    }
+    scheduleCheck();
+    return backlog;
+  }
+
+  private void scheduleCheck() {
+    if (!activityByDay.isEmpty() && !timerScheduled) {
       timerScheduled = true;
       state
           .getLoop()
@@ -273,45 +314,63 @@ final class Compactor {
     }
   }
 
-  private void startDayJobs(long dayStartMs, boolean idle) {
+  /** Returns the backlog of the day's jobs that cannot start. */
+  private int startDayJobs(long dayStartMs, boolean idle, DayAge age) {
+    CompactionPolicy policy = state.getLimits().compactionPolicy();
     List<Partition> day = selector.listCompactable(dayStartMs);
-    while (!awaitingRetry && waitingPartitions.size() < MAX_BACKLOG) {
-      List<Partition> available =
-          day.stream()
-              .filter(
-                  partition ->
-                      !busyPartitions.contains(partition) && !waitingPartitions.contains(partition))
-              .toList();
-      Optional<CompactionJob> removal = selector.selectRemoval(available);
-      // While a job runs, its output may soon be merged with the rest, so marginal jobs wait for
-      // it.
+    List<Partition> available = new ArrayList<>(day);
+    available.removeAll(busyPartitions);
+    int backlog = 0;
+    while (true) {
+      // While a job runs, its output may soon be merged with the rest, so marginal jobs wait.
+      boolean hasJob = available.size() < day.size();
       Optional<CompactionJob> job =
-          removal.or(
-              () ->
-                  selector.selectMerge(
-                      available, idle && available.size() == day.size(), this::isRollupDue));
+          selector
+              .selectRemoval(available)
+              .or(
+                  () ->
+                      hasJob
+                          ? selector.selectPartialMerge(available, this::isRollupDue)
+                          : selector.selectMerge(day, idle, age, this::isRollupDue));
       if (job.isEmpty()) {
-        if (idle
-            && available.size() == day.size()
-            && busyPartitions.stream()
-                .noneMatch(partition -> partition.getDayStartMs() == dayStartMs)) {
-          idleTimesByDay.remove(dayStartMs);
+        if (idle && !hasJob) {
+          settleDay(dayStartMs, day);
         }
-        return;
+        return backlog;
       }
-      if (runningJobCount.get()
-          < Math.min(MAX_RUNNING_JOBS, state.getLoop().getParallelism(WorkerPool.BACKGROUND))) {
-        startJob(job.get());
-      } else if (removal.isEmpty()) {
-        waitingPartitions.addAll(job.get().inputs());
+      available.removeAll(job.get().inputs());
+      boolean isLong = policy.isLongJob(job.get());
+      if (hasFreeWorker(isLong)) {
+        startJob(job.get(), isLong);
       } else {
-        // A purge rewrites every file, but adds none, so folds do not wait for it.
-        return;
+        backlog += policy.countBacklog(job.get());
       }
     }
   }
 
-  private void startJob(CompactionJob job) {
+  /** Stops checking an idle day, or defers it if time alone will give it a job. */
+  private void settleDay(long dayStartMs, List<Partition> day) {
+    if (selector.selectMerge(day, true, DayAge.FINAL, this::isRollupDue).isPresent()) {
+      getActivity(dayStartMs).deferJobs();
+    } else if (busyPartitions.stream()
+        .noneMatch(partition -> partition.getDayStartMs() == dayStartMs)) {
+      activityByDay.remove(dayStartMs);
+    }
+  }
+
+  private boolean hasFreeWorker(boolean isLong) {
+    int maxJobCount =
+        Math.min(MAX_RUNNING_JOBS, state.getLoop().getParallelism(WorkerPool.BACKGROUND));
+    boolean allowsLongJob =
+        pause == null
+            && runningLongJobCount < Math.max(1, maxJobCount / 2)
+            && state.getMonotonicMs() >= longJobTimeMs;
+    return runningJobCount.get() < maxJobCount && (!isLong || allowsLongJob);
+  }
+
+  private void startJob(CompactionJob job, boolean isLong) {
+    long startMs = state.getMonotonicMs();
+    runningLongJobCount += isLong ? 1 : 0;
     busyPartitions.addAll(job.inputs());
     runningJobCount.incrementAndGet();
     state
@@ -321,6 +380,7 @@ final class Compactor {
                 .handleAsync(
                     (_, failure) -> {
                       job.inputs().forEach(busyPartitions::remove);
+                      runningLongJobCount -= isLong ? 1 : 0;
                       runningJobCount.decrementAndGet();
                       if (failure != null) {
                         LOG.warn(
@@ -328,6 +388,10 @@ final class Compactor {
                             Partition.countRows(job.inputs()),
                             failure);
                         awaitingRetry = true;
+                        if (isLong) {
+                          long nowMs = state.getMonotonicMs();
+                          longJobTimeMs = nowMs + LONG_JOB_BACKOFF_FACTOR * (nowMs - startMs);
+                        }
                         finishFullCompaction(failure);
                       }
                       startJobs();

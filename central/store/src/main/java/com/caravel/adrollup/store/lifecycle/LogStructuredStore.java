@@ -62,7 +62,7 @@ public final class LogStructuredStore implements ShardStore {
     compactor = new Compactor(state);
     flusher = new Flusher(state, compactor::addPartitions);
     scheduler = new WriteScheduler(state, foldExecutor, flusher, compactor);
-    compactor.addPartitions(state.getView().version().getContents().partitions());
+    compactor.start();
     Archiver archiver = new Archiver(state, compactor);
     new PeriodicTask(state, "archiving of a segment", archiver::runStep).scheduleStep();
     new PeriodicTask(state, "scrub of the archive", archiver::runScrubStep).scheduleStep();
@@ -316,7 +316,7 @@ public final class LogStructuredStore implements ShardStore {
               CompactionJob job =
                   new CompactionJob(
                       List.of(new Partition(partition.segments(), null, partition.purgedCount())),
-                      CompactionJob.Kind.MERGE_ROLLUPS);
+                      CompactionJob.Kind.BUILD_CUBE);
               rebuiltCount =
                   rebuiltCount.thenCompose(
                       count -> compactor.runJob(job, List.of(partition)).thenApply(_ -> count + 1));

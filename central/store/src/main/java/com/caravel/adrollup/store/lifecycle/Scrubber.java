@@ -15,6 +15,9 @@ import java.util.function.UnaryOperator;
  * Verifies the files that a store has at one moment, one after another. For the event loop only.
  */
 final class Scrubber {
+  /** Leaves the disk to queries, and still verifies 7 TB in half a day. */
+  private static final long MAX_BYTES_PER_MS = 200_000;
+
   private final StoreState state;
   private final Iterator<FileEntry> remainingFiles;
   private final CompletableFuture<Boolean> result = new CompletableFuture<>();
@@ -57,7 +60,9 @@ final class Scrubber {
                           .anyMatch(current -> current.name().equals(entry.name()))) {
                     state.reportCorruption(corruption.get());
                   }
-                  verifyNextFile();
+                  state
+                      .getLoop()
+                      .schedule(entry.sizeBytes() / MAX_BYTES_PER_MS, this::verifyNextFile);
                 })
             .exceptionally(
                 failure -> {

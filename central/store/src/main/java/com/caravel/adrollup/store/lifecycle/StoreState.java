@@ -40,8 +40,6 @@ final class StoreState {
   /** All cube builds together take at most this share of the heap, as a divisor. */
   private static final int CUBE_HEAP_DIVISOR = 6;
 
-  private volatile AdvertiserZones advertiserZones = AdvertiserZones.UTC;
-
   private static final Logger LOG = LoggerFactory.getLogger(StoreState.class);
 
   private static final long COMMIT_RETRY_DELAY_MS = 1000;
@@ -55,6 +53,7 @@ final class StoreState {
   private volatile @Nullable String corruption;
   private volatile @Nullable String commitError;
   private volatile boolean closed;
+  private volatile AdvertiserZones advertiserZones = AdvertiserZones.UTC;
   private CompletableFuture<?> lastCommit = CompletableFuture.completedFuture(true);
   private CompletableFuture<?> markerWrite = CompletableFuture.completedFuture(true);
   private Settings settings;
@@ -91,12 +90,12 @@ final class StoreState {
     return directory;
   }
 
-  /** Returns the limits of the current topology. For the event loop only. */
   void setAdvertiserZones(AdvertiserZones zones) {
     advertiserZones = zones;
   }
 
-  CubeFactory createCubeFactory() {
+  /** Returns a factory whose builds use up to threadCount threads. For the event loop only. */
+  CubeFactory createCubeFactory(int threadCount) {
     StoreLimits storeLimits = getLimits();
     long taskBytes =
         Runtime.getRuntime().maxMemory()
@@ -107,9 +106,11 @@ final class StoreState {
         new CubeLimits(
             Math.clamp(storeLimits.compactionPolicy().minRollupRows(), 1, 1 << 24), taskBytes),
         advertiserZones,
+        threadCount,
         this::checkUsable);
   }
 
+  /** Returns the limits of the current topology. For the event loop only. */
   StoreLimits getLimits() {
     if (!settings.equals(environment.settings())) {
       settings = environment.settings();

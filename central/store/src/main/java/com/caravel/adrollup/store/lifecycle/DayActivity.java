@@ -1,0 +1,64 @@
+package com.caravel.adrollup.store.lifecycle;
+
+import com.caravel.adrollup.store.compaction.DayAge;
+
+/**
+ * When a UTC day that may need compaction received rows. Times are monotonic. For the event loop
+ * only.
+ */
+final class DayActivity {
+  /** A day is idle once no flush has written to it for this many flush intervals. */
+  private static final int IDLE_INTERVAL_COUNT = 2;
+
+  /** The flush intervals in a stability period of {@link DayAge}. */
+  private static final int PERIOD_INTERVAL_COUNT = 30;
+
+  private final StoreState state;
+  private long idleTimeMs = Long.MIN_VALUE;
+  private long checkTimeMs = Long.MIN_VALUE;
+  private long growthTimeMs;
+
+  /** The rows added since growthTimeMs. */
+  private long addedRowCount;
+
+  DayActivity(StoreState state) {
+    this.state = state;
+    growthTimeMs = state.getMonotonicMs();
+  }
+
+  /** Records that the day got rowCount rows, with which it has dayRowCount. */
+  void addRows(long rowCount, long dayRowCount) {
+    idleTimeMs = state.getMonotonicMs() + IDLE_INTERVAL_COUNT * state.getLimits().flushIntervalMs();
+    addedRowCount += rowCount;
+    if (DayAge.isSignificantGrowth(addedRowCount, dayRowCount)) {
+      addedRowCount = 0;
+      growthTimeMs = state.getMonotonicMs();
+    }
+    cancelDeferral();
+  }
+
+  boolean isIdle(long nowMs) {
+    return idleTimeMs <= nowMs;
+  }
+
+  double countStablePeriods(long nowMs) {
+    return ((double) nowMs - growthTimeMs) / getPeriodMs();
+  }
+
+  /** Skips the day for one period, because its only jobs are those that need more stability. */
+  void deferJobs() {
+    checkTimeMs = state.getMonotonicMs() + getPeriodMs();
+  }
+
+  void cancelDeferral() {
+    checkTimeMs = Long.MIN_VALUE;
+  }
+
+  boolean isDeferred(long nowMs) {
+    return checkTimeMs > nowMs;
+  }
+
+  private long getPeriodMs() {
+    return PERIOD_INTERVAL_COUNT * state.getLimits().flushIntervalMs();
+  }
+}
