@@ -182,3 +182,62 @@ store, and the benchmark took 2 s of that for completion. The status now counts 
 
 **Unbounded files.** With its workers held back in a test, a store now stops folding below 700 segments. The backlog is the inputs of
 the merges that the policy would start now. A plain segment count would stop a store that holds many days and has nothing to merge.
+
+## Measured costs of release 0.1.0
+
+All figures are single runs on a 32-core AMD EPYC virtual machine that also generated the events.
+`benchmarks.store.StoreBenchmark DIRECTORY EVENTS SPAN` loads one store in batches of 2,000.
+
+| | 28.6M events in 2 days | 30M in 20 s |
+|---|---|---|
+| Cores | 32 | 32 |
+| CPU per event, through compaction, without GC and JIT threads | 1.23 µs | 1.23 µs |
+| Events folded per second | 3.3M | 3.4M |
+| Compaction after the last flush | 3.6 s | 2.9 s |
+| CPU per repeated event that is already flushed | 2.5–2.6 µs | 3.0–4.3 µs |
+| Raw bytes per event, with a random 16-byte id | 26.9 | 25.6 |
+| Filter, rollup and dictionary bytes per event | 2.0, 4.8, 0.8 | 2.0, 1.3, 0.8 |
+| Live heap afterwards, with the generator | 173 MiB | 174 MiB |
+| Large advertiser's dashboard and ad hoc queries that use a rollup | 96%, 21% | 98%, 21% |
+
+That table is from an earlier version. With 0.1.0, in a cluster of 21 nodes on 24 cores at 1.2M events/s, a central node takes 0.62 µs per event
+to decode, fold and flush, and 0.26 µs for rollups and merges. On a 2-core machine, a repeated event that is already flushed takes 1.1 to 1.4 µs,
+about 1.5 times a new one.
+
+In a 100 s run of 21 nodes that was offered 1.5M events/s, at most two compactions were seen running at once, and the replicas'
+lag was under 1 s after the first 15 s. The sites accepted only 1.33M events/s in that run, for a reason that was not found.
+
+### Replay
+
+`bin/benchmark replay --data-dir DIRECTORY --events 35000000` starts one site and one shard. It cuts the link, fills
+the site's log, and times from the heal until all three replicas show every event, reconnection included. The link
+has no added latency, and no queries run. Every advertiser's totals were exact (seed 848374208).
+
+| Round | Events per second | CPU per event on the three central nodes, through compaction |
+|---|---|---|
+| 1, from a cold start | 3.1M | 6.3 µs |
+| 2 | 3.7M | 4.5 µs |
+| 3 | 4.1M | 4.2 µs |
+| 8.75M events sent again | 1.4M | 8.2 µs |
+
+### Production density
+
+A production shard receives 2.5 billion events a day, which no test machine could store for 35 days.
+`bin/benchmark projection` generates one such day of the largest advertisers, and counts each rollup's rows with
+sketches that err by about 1%. It applies the store's rules for keeping rollups, and plans 200,000 queries of the mix
+over 35 days, the last three without day cells. From the third advertiser on, a raw scan of all 35 days takes under 3 s.
+
+| Seed 41 | Without wide rollups | With them |
+|---|---|---|
+| Large advertiser's dashboard queries that use a rollup; mean rows per shard | 99.3%; 81M | 100%; 12M |
+| Its ad hoc queries | 40%; 8.0 billion | 80%; 3.8 billion |
+| Its rollup rows per event | 0.54 | 2.47 |
+| Whole mix over 3 s, if a rollup row costs 1, 1.5 or 2 raw rows | 1.96% | 0.92%, 1.06%, 1.21% |
+
+So the target of 1% is **not clearly met**. The projection assumes 60M raw rows per CPU second, cached data, and all
+32 cores of one replica per shard for one query. The relative cost of a wide rollup's row is not measured. At 3.8 billion
+rows per shard, 48 nodes sustain about 1.5 such queries a second, where a mix of 500 queries/s has 19.
+
+A real store with four hours of the large advertiser at this density (`-DlargeAdvertiserOnly=true`, 125M events, 8 cores)
+served 61% of its ad hoc queries from hour cells. Its rollups took 11 bytes and 1.3 µs for each of that advertiser's events.
+Day cells of wide rollups have not been built at this size.
