@@ -64,5 +64,5 @@ With five minutes the model's mean query is no slower, but each memtable takes 9
 report on today reads four times as many raw rows.
 Longer intervals become useful once closed days are rewritten into a few files.
 
-**Sections without a base table get 0.5 rollup rows per event.** With 0.2, an advertiser with 105,000 events in a partition lost the publisher rollup that 0.1.0 gave it,
-and with 0.35 still the one by campaign and country.
+**Sections without a base table always get four standard rollups,** if these are five times smaller than the raw rows. Under the budget of 0.2 rows per event alone, an advertiser with
+101,000 impressions lost the rollups by publisher and by campaign and country that 0.1.0 gave it. A budget of 0.35 restored the first, and even 1.0 did not restore the second.

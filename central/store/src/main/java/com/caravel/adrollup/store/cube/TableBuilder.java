@@ -21,21 +21,27 @@ final class TableBuilder {
   /** What all tables may take, in a partition that spans most of its day. */
   private static final double MAX_BYTES_PER_EVENT = 11.5;
 
-  /** The budget of rollups in other partitions. */
+  /** The budget of rollups in other partitions, and in sections without {@link Cuboid#BASE}. */
   private static final double MIN_ROLLUP_ROWS_PER_EVENT = 0.2;
 
-  /** The budget without {@link Cuboid#BASE}, where a query that no rollup covers reads raw rows. */
-  private static final double ROLLUP_ROWS_PER_RAW_ROW = 0.5;
+  /**
+   * The dashboard's breakdowns, which a section without {@link Cuboid#BASE} gets beyond its budget.
+   */
+  private static final List<Cuboid> STANDARD_CUBOIDS =
+      List.of(
+          findCuboid(Dimension.CREATIVE),
+          findCuboid(Dimension.PUBLISHER),
+          findCuboid(Dimension.REGION),
+          findCuboid(Dimension.CAMPAIGN, Dimension.COUNTRY));
+
+  /** A standard rollup must be this many times smaller than the raw rows. */
+  private static final int MIN_STANDARD_REDUCTION = 5;
 
   /** Raw rows are ordered only by time, so all boxes of one time range read the same rows. */
   private static final int MAX_READS_PER_RAW_ROW = 8;
 
   private static final int SPLIT_SAMPLE_COUNT = 255;
-  private static final Cuboid BILLING_CUBOID =
-      Cuboid.ALL.stream()
-          .filter(cuboid -> cuboid.getDimensions().contains(Dimension.CAMPAIGN))
-          .findFirst()
-          .orElseThrow();
+  private static final Cuboid BILLING_CUBOID = findCuboid(Dimension.CAMPAIGN);
 
   private final CubeBuilder owner;
   private final CubeLimits limits;
@@ -96,8 +102,7 @@ final class TableBuilder {
             eventCount,
             translations);
     double baseRowCount = hasBase ? rowCounts[Cuboid.BASE.getId()] : eventCount;
-    double budgetRows =
-        (hasBase ? MIN_ROLLUP_ROWS_PER_EVENT : ROLLUP_ROWS_PER_RAW_ROW) * eventCount;
+    double budgetRows = MIN_ROLLUP_ROWS_PER_EVENT * eventCount;
     if (owner.needsBase(section) && owner.spansMostOfDay()) {
       budgetRows =
           Math.max(
@@ -105,11 +110,32 @@ final class TableBuilder {
               MAX_BYTES_PER_EVENT * eventCount / estimateRowBytes(baseRowCount) - baseRowCount);
     }
     root = new BuildPlan(Cuboid.BASE, baseRowCount);
-    root.addRollups(
-        RollupChooser.chooseRollups(
-            rowCounts, (long) baseRowCount, budgetRows, limits.getMinParentRows()),
-        rowCounts);
+    List<Cuboid> rollups =
+        new ArrayList<>(
+            RollupChooser.chooseRollups(
+                rowCounts, (long) baseRowCount, budgetRows, limits.getMinParentRows()));
+    for (Cuboid standard : STANDARD_CUBOIDS) {
+      if (!hasBase && rollups.stream().noneMatch(rollup -> rollup.coversCuboid(standard))) {
+        Cuboid.ALL.reversed().stream()
+            .filter(
+                cuboid ->
+                    cuboid.getDimensions().equals(standard.getDimensions())
+                        && cuboid.getLevel(Cuboid.TIME_AXIS) < TimeCells.QUARTER_LEVEL
+                        && MIN_STANDARD_REDUCTION * rowCounts[cuboid.getId()] <= eventCount)
+            .findFirst()
+            .ifPresent(rollups::add);
+      }
+    }
+    root.addRollups(rollups, rowCounts);
     return root;
+  }
+
+  /** Returns the coarsest cuboid that has dimensions. */
+  private static Cuboid findCuboid(Dimension... dimensions) {
+    return Cuboid.ALL.stream()
+        .filter(cuboid -> cuboid.getDimensions().containsAll(List.of(dimensions)))
+        .findFirst()
+        .orElseThrow();
   }
 
   /**
