@@ -69,14 +69,14 @@ public final class ApiClient implements AutoCloseable {
 
   /**
    * Returns a successful response whose body the caller reads and closes, for large downloads.
-   * requestTimeout and retries cover only the response headers.
+   * Retries cover only the response headers. requestTimeout also limits each read of the body.
    */
   public HttpResponse<InputStream> openStream(ApiRequest request)
       throws IOException, InterruptedException {
     return callWithRetries(
         request,
         retryTimeout,
-        HttpResponse.BodyHandlers.ofInputStream(),
+        ReadTimeoutInputStream.createBodyHandler(requestTimeout),
         response -> {
           if (isSuccessful(response)) {
             return response;

@@ -3,6 +3,7 @@ package com.caravel.adrollup.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.InputStream;
 import com.caravel.adrollup.client.FakeNode.Reply;
 import com.caravel.adrollup.client.report.ReportClient;
 import com.caravel.adrollup.client.report.ReportCompleteness;
@@ -23,6 +24,15 @@ class ApiClientTest {
        "completeness": {"status": "partial", "watermark": null,
                         "sites": [{"site": "a", "watermark": null, "delayed": true}]}}
       """;
+
+  @Test
+  void timesOutADownloadThatStallsAfterItsHeaders() throws Exception {
+    try (FakeNode node = new FakeNode(_ -> FakeNode.Reply.STALLED_BODY);
+        ApiClient client = new ApiClient(FakeNode.createConfig(node), Duration.ofSeconds(2), Duration.ofSeconds(30));
+        InputStream body = client.openStream(ApiRequest.of("GET", "/download")).body()) {
+      assertThatThrownBy(body::readAllBytes).hasMessage("the response stalled for 2000 ms");
+    }
+  }
 
   @Test
   void queryFailsOverAndKeepsLargeSumsExact() throws Exception {
