@@ -20,7 +20,10 @@ final class ReadTimeoutInputStream extends InputStream {
   }
 
   static HttpResponse.BodyHandler<InputStream> createBodyHandler(Duration timeout) {
-    return _ -> HttpResponse.BodySubscribers.mapping(HttpResponse.BodySubscribers.ofInputStream(), input -> new ReadTimeoutInputStream(input, timeout));
+    return _ ->
+        HttpResponse.BodySubscribers.mapping(
+            HttpResponse.BodySubscribers.ofInputStream(),
+            input -> new ReadTimeoutInputStream(input, timeout));
   }
 
   @Override
@@ -32,7 +35,10 @@ final class ReadTimeoutInputStream extends InputStream {
   @Override
   public int read(byte[] target, int offset, int length) throws IOException {
     CompletableFuture<Boolean> isExpired = new CompletableFuture<>();
-    var _ = isExpired.completeOnTimeout(true, timeout.toNanos(), TimeUnit.NANOSECONDS).thenAccept(this::closeIfExpired);
+    var _ =
+        isExpired
+            .completeOnTimeout(true, timeout.toNanos(), TimeUnit.NANOSECONDS)
+            .thenAccept(this::closeIfExpired);
     try {
       int readCount = input.read(target, offset, length);
       if (isExpired.complete(false)) {

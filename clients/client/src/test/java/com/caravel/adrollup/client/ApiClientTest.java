@@ -3,13 +3,13 @@ package com.caravel.adrollup.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.InputStream;
 import com.caravel.adrollup.client.FakeNode.Reply;
 import com.caravel.adrollup.client.report.ReportClient;
 import com.caravel.adrollup.client.report.ReportCompleteness;
 import com.caravel.adrollup.client.report.ReportField.Metric;
 import com.caravel.adrollup.client.report.ReportRequest;
 import com.caravel.adrollup.client.report.ReportResult;
+import java.io.InputStream;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -28,7 +28,9 @@ class ApiClientTest {
   @Test
   void timesOutADownloadThatStallsAfterItsHeaders() throws Exception {
     try (FakeNode node = new FakeNode(_ -> FakeNode.Reply.STALLED_BODY);
-        ApiClient client = new ApiClient(FakeNode.createConfig(node), Duration.ofSeconds(2), Duration.ofSeconds(30));
+        ApiClient client =
+            new ApiClient(
+                FakeNode.createConfig(node), Duration.ofSeconds(2), Duration.ofSeconds(30));
         InputStream body = client.openStream(ApiRequest.of("GET", "/download")).body()) {
       assertThatThrownBy(body::readAllBytes).hasMessage("the response stalled for 2000 ms");
     }
