@@ -104,3 +104,48 @@ Wrong guesses: `SCHED_IDLE`, which lets a woken thread preempt a scan at once, l
 delayed safepoints by up to 63 ms, so nice values stay. Token verification did not show in the profile.
 
 Not tried: recognizing a flood by its rate or estimated cost before it has a backlog, and separate machines.
+
+## Admission by announced cost
+
+**Problem.** Under 96 clients of million-row reports, other advertisers' p99 reached 7.7 s. Wide top-N reports were refused only
+after up to 22 s, and a flooding advertiser lost its own dashboards. With cubes, a plan's rows can also overstate a pruned query
+1,000 times, so the plan cannot select the class.
+
+**Design.** Each pass announces its cost (rows, hashing, file bytes, result rows) just before it starts, and a task moves from
+`small` to `large` to `spare` as that grows. A refusal in a later round had been treated as a lost snapshot, which restarted
+the query up to four times; it is now returned at once.
+
+Rejected on paper:
+
+- **One policy, on replicas only.** The coordinator's limit stays, because the event loop is a queue ahead of the replicas (above).
+- **Reserving result memory from the plan.** Key spaces and raw rows overstate a dashboard's groups by orders of magnitude, which
+  would refuse queries on an idle node. The engine announces the real row count instead.
+- **Holding a slot for a whole session.** Two queries could each hold one shard's slot and wait for the other's.
+- **Recognizing dashboards by their shape.** A wide top-100 of two dimensions looks like one.
+- **Predicting a timeout from the estimate alone.** It is only within a small factor, so a running task is measured for 750 ms.
+- **Hedging clients after a fixed delay.** Every long query would run twice. The client probes `/healthz` instead.
+
+**Simulation** (`OverloadTest`, 5 s). At five times capacity, the answers' p99 with 3,000 advertisers was 2,011 ms with
+`max_queue_delay=2s` and 1,014 ms with 800 ms, at 97 to 98% goodput. The default is now 700 ms, which gives 936 ms.
+ Under its own flood of 300 ms or 10 s
+queries, an advertiser lost no dashboard (p99 24 ms), and the slowest refusal took 19 ms.
+
+**Real processes.** A 32-core machine, one site, two shards, 15M events of history, 200,000 events/s, 15 s of warm-up and phases of 4 s.
+Ranges are over three alternating runs. The new versions also have cubes and another merge, whose effects were not separated.
+
+| | 0.1.0 | G |
+|---|---|---|
+| `query-overload`: closed-loop capacity; answers per second | 924 to 948; 1,115 to 1,219 | 419 to 534; 775 to 962 |
+| All answers' p99; refusal p99, ms | 4,366 to 4,761; 158 to 810 | 4,291 to 4,434; 126 to 139 |
+| `query-flood`: others' p99, times that before | 1.4 to 2.7 | 1.2 to 1.8 |
+| Refusal p99, ms; own dashboards answered | 40 to 83; 12 to 15% | 8 to 15; 16 to 22% |
+| `query-results`: others' p99, times that before | 2.0 to 3.4 | 2.3 to 4.5 |
+| Refusal p99, s; own dashboards answered | 13 to 15; 22 to 32% | 13 to 16; 100% |
+| The flood's own p99, s | 21 to 26 | 37 to 44 |
+
+In G, the coordinator's eight further permits took any query below `large_query_cost`, every merge of an advertiser with a backlog
+had the low priority, and one waiting large task was a backlog. The simulation's uniform floods hid the flaw: much of a real ad hoc
+flood is below that cost, and probably filled those permits. The current version lowers the cost limit with each further permit,
+keeps small merges and the cheapest of those queries at the normal priority, and needs eight tasks for a backlog again. The late
+refusals in G presumably came from the limits on merge and response memory, which apply after the work. The current
+version has run only in the simulation, and the cause of the lower capacity is not known.

@@ -7,9 +7,15 @@ import com.caravel.adrollup.model.query.ReportQueryParser;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.query.TimedCluster.Answer;
+import com.caravel.adrollup.query.admission.WorkProgress;
+import com.caravel.adrollup.query.coordinator.QueryKind;
 import com.caravel.adrollup.query.result.Completeness;
+import com.caravel.adrollup.query.session.ClusterSession;
+import com.caravel.adrollup.query.session.ProgressOperation;
 import com.caravel.adrollup.query.session.SessionErrors;
+import com.caravel.adrollup.query.session.ShardRequest;
 import com.caravel.adrollup.simulation.Simulation;
+import com.caravel.adrollup.transport.Empty;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -124,6 +130,33 @@ class CoordinatorTest {
     cluster.startNode(COORDINATOR);
     assertThat(cluster.getTotalPinnedCount()).isPositive();
     assertStopsWithin(17_000);
+  }
+
+  @Test
+  void progressIsReadableDuringABackgroundScan() {
+    TimedCluster.Node node = cluster.getNode(COORDINATOR);
+    ShardRequest<Empty> request =
+        new ShardRequest<>(TimedCluster.createQuery(ADVERTISER), new Empty());
+    CompletableFuture<ClusterSession> openedSession = new CompletableFuture<>();
+    var _ =
+        node.service.runQuery(
+            request.query(),
+            QueryKind.BACKGROUND,
+            attempt -> {
+              openedSession.complete(attempt.getSession());
+              return new CompletableFuture<Empty>();
+            });
+    ClusterSession session = simulation.await(openedSession);
+    assertThat(simulation.await(ProgressOperation.INSTANCE.gatherResult(request, session)))
+        .isEqualTo(WorkProgress.NONE);
+
+    var _ = node.gatherResult(new ShardRequest<>(request.query(), 4_000), session);
+    simulation.runFor(1_000);
+    WorkProgress progress =
+        simulation.await(ProgressOperation.INSTANCE.gatherResult(request, session));
+
+    assertThat(progress.completedNanos()).isBetween(1_900_000_000L, 2_100_000_000L);
+    assertThat(progress.completedNanos() + progress.remainingNanos()).isEqualTo(8_000_000_000L);
   }
 
   @Test
