@@ -13,6 +13,7 @@ import com.caravel.adrollup.server.dashboard.DashboardFeature;
 import com.caravel.adrollup.server.events.EventsFeature;
 import com.caravel.adrollup.server.export.ExportFeature;
 import com.caravel.adrollup.server.health.HealthFeature;
+import com.caravel.adrollup.server.http.HttpSettings;
 import com.caravel.adrollup.server.metadata.CubeZoneFeature;
 import com.caravel.adrollup.server.metadata.MetadataFeature;
 import com.caravel.adrollup.server.node.Feature;
@@ -54,6 +55,7 @@ public final class Features {
   public static List<Setting<?>> getAllSettings() {
     List<Setting<?>> settings = new ArrayList<>(CommonSettings.ALL);
     settings.addAll(AuthSettings.ALL);
+    settings.addAll(HttpSettings.ALL);
     settings.addAll(RetentionSettings.ALL);
     settings.addAll(LineageSettings.ALL);
     ALL.forEach(feature -> settings.addAll(feature.getSettings()));

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.server.http;
 
+import com.caravel.adrollup.model.settings.Settings;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
@@ -15,8 +16,10 @@ public record HttpLimits(
     Duration transferGracePeriod,
     long minBytesPerSecond,
     int maxConnections) {
-  public static final HttpLimits DEFAULTS =
-      new HttpLimits(Duration.ofSeconds(75), Duration.ofSeconds(15), 16 << 10, 10_000);
+  public static HttpLimits fromSettings(Settings settings) {
+    return new HttpLimits(
+        settings.get(HttpSettings.IDLE_TIMEOUT), Duration.ofSeconds(15), 16 << 10, 10_000);
+  }
 
   /** Returns the total time that the server may wait for a client to transfer byteCount bytes. */
   long getTransferTimeoutNanos(long byteCount) {

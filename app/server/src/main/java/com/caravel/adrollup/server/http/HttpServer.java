@@ -1,12 +1,14 @@
 package com.caravel.adrollup.server.http;
 
 import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.server.auth.TokenVerifier;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
@@ -83,6 +85,13 @@ public final class HttpServer implements AutoCloseable {
           e);
     }
     return connector.getLocalPort();
+  }
+
+  /** Applies the current CORS origins and trusted proxies to each request. Call it before start. */
+  public HttpServer useSettings(Supplier<Settings> settingsSupplier) {
+    server.insertHandler(new ForwardedAddressHandler(settingsSupplier));
+    server.insertHandler(new CorsHandler(settingsSupplier));
+    return this;
   }
 
   /**

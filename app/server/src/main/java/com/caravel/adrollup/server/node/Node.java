@@ -72,8 +72,10 @@ public final class Node implements AutoCloseable {
               config.auditLogFile(),
               file -> new AuditLog(Path.of(file), config.name()));
       RequestObserver observer = new RequestObserver(context.getMetrics(), auditLog);
+      HttpLimits limits = HttpLimits.fromSettings(context.getEnvironment().settings());
       resources
-          .add(new HttpServer(context.getRouter(), tokenVerifier, HttpLimits.DEFAULTS, observer))
+          .add(new HttpServer(context.getRouter(), tokenVerifier, limits, observer))
+          .useSettings(context.getEnvironment()::settings)
           .start(httpAddress, httpTls);
       LOGGER.info(
           "Started node={} with http_bind={}, rpc_bind={} and topology version={}",
