@@ -13,9 +13,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +42,8 @@ final class PeerReplicator {
   private final Map<Long, LogRecord> pendingRecords = new TreeMap<>();
   private final Set<Long> confirmedOffsets = new HashSet<>();
   private final NavigableMap<Long, LogRecord> queuedRecords = new TreeMap<>();
+  // The queued records that no append waits for.
+  private final NavigableSet<Long> finishedOffsets = new TreeSet<>();
   private long queuedBytes;
   private long epoch;
   private boolean requestInFlight;
@@ -68,6 +72,9 @@ final class PeerReplicator {
   void finishAppend(long offset) {
     pendingRecords.remove(offset);
     confirmedOffsets.remove(offset);
+    if (queuedRecords.containsKey(offset)) {
+      finishedOffsets.add(offset);
+    }
     if (isUnavailable()
         || queuedBytes > environment.settings().get(LogSettings.MAX_PENDING_BYTES)) {
       dropFinishedRecords();
@@ -104,8 +111,14 @@ final class PeerReplicator {
   }
 
   private void dropFinishedRecords() {
-    queuedRecords.keySet().retainAll(pendingRecords.keySet());
-    queuedBytes = LogRecord.sumSizes(List.copyOf(queuedRecords.values()));
+    while (!finishedOffsets.isEmpty()) {
+      dequeueRecord(finishedOffsets.first());
+    }
+  }
+
+  private void dequeueRecord(long offset) {
+    finishedOffsets.remove(offset);
+    queuedBytes -= Objects.requireNonNull(queuedRecords.remove(offset)).getSizeBytes();
   }
 
   private void sendQueuedRecords() {
@@ -146,12 +159,11 @@ final class PeerReplicator {
     LogRecord record = queuedRecords.isEmpty() ? null : queuedRecords.firstEntry().getValue();
     while (record != null
         && (run.isEmpty() || runBytes + record.getSizeBytes() <= MAX_REQUEST_BYTES)) {
-      queuedRecords.remove(record.getOffset());
+      dequeueRecord(record.getOffset());
       run.add(record);
       runBytes += record.getSizeBytes();
       record = queuedRecords.get(record.getOffset() + 1);
     }
-    queuedBytes -= runBytes;
     return run;
   }
 
