@@ -71,7 +71,9 @@ final class Chunk {
               part ->
                   part.getRowCount() == batch.getRowCount()
                       ? record.getBatch()
-                      : BatchCodec.encode(part, compression))
+                      : part.getRowCount() == 0
+                          ? BatchFrames.getEmptyBatch()
+                          : BatchCodec.encode(part, compression))
           .toList();
     } catch (CorruptBatchException e) {
       // Replicas reject this batch alone, so it stops the watermark but not its neighbours.
