@@ -23,7 +23,7 @@ import java.util.zip.ZipException;
 /** Converts a request body to encoded batches and per-line errors. Thread-safe. */
 public final class IngestParser {
   private static final int MAX_LISTED_REASONS = 100;
-  private static final ObjectPool<EventBatchBuilder> BUILDER_POOL =
+  static final ObjectPool<EventBatchBuilder> BUILDER_POOL =
       new ObjectPool<>(EventBatchBuilder::new);
 
   private IngestParser() {}
@@ -37,7 +37,17 @@ public final class IngestParser {
    */
   public static IngestResult parse(InputStream body, IngestRequest request) throws IOException {
     EventBatchBuilder builder = BUILDER_POOL.acquire();
-    BatchingSink sink = new BatchingSink(builder);
+    IngestResult result = parseInto(builder, true, body, request);
+    // After an exception the builder holds rows of the failed request, so it is not reused.
+    BUILDER_POOL.release(builder);
+    return result;
+  }
+
+  /** Adds the events of body to builder, where they stay unless encodesBatches is true. */
+  static IngestResult parseInto(
+      EventBatchBuilder builder, boolean encodesBatches, InputStream body, IngestRequest request)
+      throws IOException {
+    BatchingSink sink = new BatchingSink(builder, encodesBatches);
     try (body;
         InputStream input =
             new SizeLimitedInputStream(
@@ -57,14 +67,17 @@ public final class IngestParser {
               + request.encoding().name().toLowerCase(Locale.ROOT)
               + (e.getMessage() == null ? "" : ": " + e.getMessage()));
     }
-    IngestResult result = sink.createResult();
-    // After an exception the builder holds rows of the failed request, so it is not reused.
-    BUILDER_POOL.release(builder);
-    return result;
+    return sink.createResult();
+  }
+
+  static boolean isFull(EventBatchBuilder builder) {
+    return builder.getRowCount() >= IngestLimits.MAX_BATCH_ROWS
+        || builder.getByteCount() >= IngestLimits.MAX_BATCH_BYTES;
   }
 
   private static final class BatchingSink implements EventSink {
     private final EventBatchBuilder builder;
+    private final boolean encodesBatches;
     private final List<EncodedBatch> batches = new ArrayList<>();
     private final List<LineError> errors = new ArrayList<>();
     private final Map<String, Integer> rejectedCountsByCode = new HashMap<>();
@@ -72,8 +85,9 @@ public final class IngestParser {
     private int acceptedCount;
     private int rejectedCount;
 
-    BatchingSink(EventBatchBuilder builder) {
+    BatchingSink(EventBatchBuilder builder, boolean encodesBatches) {
       this.builder = builder;
+      this.encodesBatches = encodesBatches;
     }
 
     @Override
@@ -83,8 +97,7 @@ public final class IngestParser {
       if (event.hasValue(EventField.REASON) && reasons.size() < MAX_LISTED_REASONS) {
         reasons.add(event.getString(EventField.REASON));
       }
-      if (builder.getRowCount() == IngestLimits.MAX_BATCH_ROWS
-          || builder.getByteCount() >= IngestLimits.MAX_BATCH_BYTES) {
+      if (encodesBatches && isFull(builder)) {
         closeBatch();
       }
     }
@@ -115,7 +128,7 @@ public final class IngestParser {
     }
 
     IngestResult createResult() {
-      if (builder.getRowCount() > 0) {
+      if (encodesBatches && builder.getRowCount() > 0) {
         closeBatch();
       }
       return new IngestResult(

@@ -193,7 +193,7 @@ final class LogNode {
     return environment.topology().findRetiredGroup(stream.group()) != null;
   }
 
-  private @Nullable ServiceException findRefusal() {
+  @Nullable ServiceException findRefusal() {
     if (isRetired()) {
       return LogErrors.createGroupInactive(stream.group());
     }

@@ -103,6 +103,23 @@ public final class SiteLog {
   }
 
   /**
+   * Fails with the error that an append would get now, so that a caller can refuse a request before
+   * parsing it. Thread-safe.
+   */
+  public CompletableFuture<Void> checkWritable() {
+    return callOnLoop(
+        started -> {
+          ServiceException overload = checkSize(0, pendingBytes.get());
+          ServiceException refusal = overload == null ? started.findRefusal() : overload;
+          if (refusal == null) {
+            return CompletableFuture.allOf();
+          }
+          refusedBatchCount.incrementAndGet();
+          return CompletableFuture.failedFuture(refusal);
+        });
+  }
+
+  /**
    * Suspends {@code max_outage} until a wall time; an earlier time than a previous one has no
    * effect. Completes when the extension is on disk. Peers adopt it within five times {@code
    * log_sync_interval}. Thread-safe.

@@ -26,7 +26,12 @@ public record Principal(
   }
 
   public boolean hasScope(Scope requiredScope) {
-    return scopes.stream().anyMatch(scope -> scope.implies(requiredScope));
+    for (Scope scope : scopes) {
+      if (scope.implies(requiredScope)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Throws {@code insufficient_scope} unless the token has or implies requiredScope. */

@@ -55,6 +55,14 @@ public final class TokenVerifier {
     this.clock = clock;
   }
 
+  /** Returns whether {@link #authenticate} can answer without checking a signature. */
+  public boolean isCached(@Nullable String authorization) {
+    return authorization != null
+        && verifiedTokens
+            .asMap()
+            .containsKey(new CacheKey(topologySupplier.get().version(), authorization));
+  }
+
   /** Returns the principal of an Authorization header, or throws an UNAUTHENTICATED error. */
   public Principal authenticate(@Nullable String authorization) {
     if (authorization == null

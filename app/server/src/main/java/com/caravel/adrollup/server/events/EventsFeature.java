@@ -33,12 +33,9 @@ public final class EventsFeature implements Feature {
       return;
     }
     NodeEnvironment environment = node.getEnvironment();
-    IngestAdmission admission =
-        new IngestAdmission(
-            environment.clock(),
-            Math.min(MAX_BUFFERED_BYTES, Runtime.getRuntime().maxMemory() / 4));
+    long maxBytes = Math.min(MAX_BUFFERED_BYTES, Runtime.getRuntime().maxMemory() / 4);
     EventsHandler handler =
-        new EventsHandler(environment, node.getComponent(SiteLog.class), admission);
+        new EventsHandler(environment, node.getComponent(SiteLog.class), maxBytes);
     node.getRouter().addRoute("POST", "/v1/events", Scope.INGEST, handler);
     node.getMetrics().addSource(handler::collectMetrics);
   }

@@ -4,20 +4,19 @@ import com.caravel.adrollup.ingest.EventRules;
 import com.caravel.adrollup.ingest.IngestParser;
 import com.caravel.adrollup.ingest.IngestRequest;
 import com.caravel.adrollup.ingest.IngestResult;
+import com.caravel.adrollup.ingest.InputFormat;
 import com.caravel.adrollup.ingest.LineError;
 import com.caravel.adrollup.ingest.LocalTimeZone;
 import com.caravel.adrollup.ingest.ReadOptions;
 import com.caravel.adrollup.log.ClockReading;
 import com.caravel.adrollup.log.SiteLog;
-import com.caravel.adrollup.model.batch.BatchCodec;
-import com.caravel.adrollup.model.coverage.PositionCodec;
 import com.caravel.adrollup.model.error.ServiceException;
-import com.caravel.adrollup.model.settings.FeatureLevel;
 import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.http.Exchange;
 import com.caravel.adrollup.server.http.RouteHandler;
+import com.caravel.adrollup.server.http.SmallRequestHandler;
 import com.caravel.adrollup.server.metrics.MetricSink;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
@@ -25,6 +24,7 @@ import com.caravel.adrollup.transport.WorkerPool;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
@@ -33,8 +33,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Answers {@code POST /v1/events}: admits, buffers and parses a request, and appends it to the log.
  */
-final class EventsHandler implements RouteHandler {
+final class EventsHandler implements SmallRequestHandler {
   private static final long RETRY_AFTER_MS = 100;
+  private static final Set<InputFormat> TEXT_FORMATS =
+      Set.of(InputFormat.NDJSON, InputFormat.JSON, InputFormat.CSV);
 
   record Acceptance(int accepted, String minWatermark) {}
 
@@ -44,34 +46,79 @@ final class EventsHandler implements RouteHandler {
   private final NodeEnvironment environment;
   private final SiteLog log;
   private final IngestAdmission admission;
+  private final BatchSaver saver;
+  private final RequestCombiner combiner;
   private final LongAdder receivedBytes = new LongAdder();
   private final SenderMetrics senderMetrics = new SenderMetrics();
 
-  EventsHandler(NodeEnvironment environment, SiteLog log, IngestAdmission admission) {
+  /** Large requests may hold maxBytes of memory, and small ones a further quarter of that. */
+  EventsHandler(NodeEnvironment environment, SiteLog log, long maxBytes) {
     this.environment = environment;
     this.log = log;
-    this.admission = admission;
+    admission = new IngestAdmission(environment.clock(), maxBytes);
+    saver = new BatchSaver(environment, log);
+    combiner = new RequestCombiner(environment.loop(), environment.clock(), saver, maxBytes / 4);
   }
 
   @Override
   public void handle(Exchange exchange) throws IOException, InterruptedException {
     senderMetrics.recordTokenUse(exchange.getPrincipal());
-    boolean isBackfill = exchange.getPrincipal().hasScope(Scope.BACKFILL);
     long floorMs = environment.settings().get(RetentionSettings.INGEST_FLOOR);
     ClockReading time = log.readClock();
-    IngestResult result =
-        parseBody(exchange, parseHeaders(exchange, isBackfill, time.wallTimeMs()));
+    IngestResult result = parseBody(exchange, parseHeaders(exchange, time.wallTimeMs()));
+    approveResult(exchange, result, time, floorMs);
+    String position = Futures.await(saver.saveBatches(result.batches()));
+    sendResult(exchange, new SavedRequest(result, position), floorMs);
+  }
+
+  /** Accepts uncompressed text, whose length bounds the time for which it delays its group. */
+  @Override
+  public boolean acceptsRequest(Exchange exchange) {
+    try {
+      return exchange.getHeader("Content-Encoding") == null
+          && TEXT_FORMATS.contains(InputFormat.fromContentType(exchange.getHeader("Content-Type")));
+    } catch (ServiceException _) {
+      return false;
+    }
+  }
+
+  @Override
+  public CompletableFuture<RouteHandler> startRequest(Exchange exchange) {
+    senderMetrics.recordTokenUse(exchange.getPrincipal());
+    long floorMs = environment.settings().get(RetentionSettings.INGEST_FLOOR);
+    ClockReading time = log.readClock();
+    IngestRequest request = parseHeaders(exchange, time.wallTimeMs());
+    long bodyBytes = exchange.getContentLength();
+    combiner.reserveMemory(bodyBytes);
+    return Futures.invokeSafely(
+            () -> {
+              byte[] body =
+                  exchange.readBody((int) Math.min(MAX_BODY_BYTES, request.maxBodyBytes()));
+              receivedBytes.add(body.length);
+              return combiner.saveRequest(
+                  request, body, result -> approveResult(exchange, result, time, floorMs));
+            })
+        .whenComplete((_, _) -> combiner.releaseMemory(bodyBytes))
+        .thenApply(saved -> _ -> sendResult(exchange, saved, floorMs));
+  }
+
+  /** Throws if the events of result must not be saved, and notes a backfill for the audit log. */
+  private void approveResult(
+      Exchange exchange, IngestResult result, ClockReading time, long floorMs) {
     ClockCheck.checkClock(environment.nodeName(), time, result.rejectedCountsByCode().keySet());
-    if (isBackfill) {
+    if (exchange.getPrincipal().hasScope(Scope.BACKFILL)) {
       exchange.addAuditDetail("backfill_events", result.acceptedCount());
       if (!result.reasons().isEmpty()) {
         exchange.addAuditDetail("reasons", result.reasons());
       }
     }
     checkFloorUnchanged(floorMs);
-    List<Long> offsets = Futures.await(appendBatches(result));
+  }
+
+  private void sendResult(Exchange exchange, SavedRequest saved, long floorMs) throws IOException {
     checkFloorUnchanged(floorMs);
-    String position = PositionCodec.encodePosition(log.getPosition(offsets));
+    IngestResult result = saved.result();
+    String position = saved.position();
     if (result.rejectedCount() == 0) {
       exchange.sendJson(200, new Acceptance(result.acceptedCount(), position));
       return;
@@ -92,25 +139,6 @@ final class EventsHandler implements RouteHandler {
             result.acceptedCount(), result.rejectedCount(), result.errors(), position));
   }
 
-  /**
-   * Takes the time of saving only now, so that a slow upload cannot displace what was saved
-   * meanwhile.
-   */
-  private CompletableFuture<List<Long>> appendBatches(IngestResult result) {
-    boolean addsTime = FeatureLevel.isEnabled(environment.settings(), FeatureLevel.RELEASE_0_2);
-    long savedAtMs = environment.clock().getWallTimeMs();
-    return Futures.collectAll(
-        result.batches().stream()
-            .map(
-                batch ->
-                    log.append(
-                        addsTime
-                            ? BatchCodec.addSavedTime(batch.bytes(), savedAtMs)
-                            : batch.bytes(),
-                        batch.eventCount()))
-            .toList());
-  }
-
   void collectMetrics(MetricSink sink) {
     sink.addCounter(
         "adrollup_ingest_received_bytes_total",
@@ -120,7 +148,7 @@ final class EventsHandler implements RouteHandler {
     sink.addGauge(
         "adrollup_ingest_buffered_bytes",
         "Memory of the request bodies that are not yet parsed.",
-        admission.getReservedBytes());
+        admission.getReservedBytes() + combiner.getReservedBytes());
     sink.addGauge(
         "adrollup_ingest_queue_delay_seconds",
         "Predicted wait of a new request for a parser.",
@@ -137,7 +165,8 @@ final class EventsHandler implements RouteHandler {
     }
   }
 
-  private IngestRequest parseHeaders(Exchange exchange, boolean isBackfill, long nowMs) {
+  private IngestRequest parseHeaders(Exchange exchange, long nowMs) {
+    boolean isBackfill = exchange.getPrincipal().hasScope(Scope.BACKFILL);
     exchange.checkQueryParameters(ReadOptions.PARAMETER_NAMES.toArray(String[]::new));
     Settings settings = environment.settings();
     return IngestRequest.fromHeaders(
@@ -159,6 +188,7 @@ final class EventsHandler implements RouteHandler {
   private IngestResult parseBody(Exchange exchange, IngestRequest request)
       throws IOException, InterruptedException {
     InputStream input = exchange.openBody(request.maxBodyBytes());
+    Futures.await(saver.checkWritable());
     long maxQueueDelayMs = environment.settings().getMillis(EventsFeature.MAX_QUEUE_DELAY);
     try (IngestAdmission.Permit permit =
         admission.admitRequest(exchange.getContentLength(), maxQueueDelayMs)) {

@@ -23,11 +23,16 @@ final class SenderMetrics {
       Caffeine.newBuilder()
           .executor(Runnable::run)
           .maximumSize(MAX_TOKEN_COUNT)
-          .expireAfterWrite(TOKEN_RETENTION)
+          .expireAfterAccess(TOKEN_RETENTION)
           .build();
 
   void recordTokenUse(Principal principal) {
-    tokensInUse.put(new TokenKey(principal.subject(), principal.tokenId()), principal);
+    TokenKey key = new TokenKey(principal.subject(), principal.tokenId());
+    // A read takes no lock, unlike a write.
+    Principal known = tokensInUse.getIfPresent(key);
+    if (known == null || known.expiresAtMs() != principal.expiresAtMs()) {
+      tokensInUse.put(key, principal);
+    }
   }
 
   void recordRejections(Map<String, Integer> countsByCode) {

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -57,6 +58,8 @@ public final class Exchange {
   private @Nullable Principal principal;
   private @Nullable Problem handlerProblem;
   private boolean mustCloseConnection;
+  private volatile boolean isStreamFailed;
+  private @Nullable Consumer<ByteBuffer> contentWriter;
   private Consumer<@Nullable Problem> outcomeListener = _ -> {};
 
   Exchange(Request request, Response response, HttpLimits limits) {
@@ -162,6 +165,7 @@ public final class Exchange {
    * cancels the future and throws. Disconnection is only detected once the request body is read.
    */
   public <T> T awaitResult(CompletableFuture<T> future) throws IOException, InterruptedException {
+    request.addFailureListener(_ -> isStreamFailed = true);
     try {
       while (true) {
         try {
@@ -194,7 +198,12 @@ public final class Exchange {
 
   public void sendBytes(int status, String contentType, byte[] content) throws IOException {
     response.getHeaders().put(HttpHeader.CONTENT_LENGTH, content.length);
-    ResponseBody output = startResponse(status, contentType);
+    startResponse(status, contentType);
+    if (contentWriter != null) {
+      contentWriter.accept(ByteBuffer.wrap(content));
+      return;
+    }
+    ResponseBody output = new ResponseBody(response, limits);
     output.write(content);
     output.finish();
   }
@@ -214,7 +223,8 @@ public final class Exchange {
           "A response of type %s needs HTTP/1.1, because HTTP/1.0 cannot report its truncation. In nginx, set proxy_http_version 1.1"
               .formatted(contentType));
     }
-    ResponseBody output = startResponse(status, contentType);
+    startResponse(status, contentType);
+    ResponseBody output = new ResponseBody(response, limits);
     writer.writeTo(output);
     output.finish();
   }
@@ -235,6 +245,16 @@ public final class Exchange {
     response.getHeaders().remove(HttpHeader.CACHE_CONTROL);
     problem.addHeaders(response.getHeaders());
     sendBytes(problem.status(), Problem.CONTENT_TYPE, Json.toBytes(problem.toDocument(requestId)));
+  }
+
+  /** Makes {@link #sendBytes} pass the whole body to writer, instead of waiting for the client. */
+  void setContentWriter(Consumer<ByteBuffer> writer) {
+    contentWriter = writer;
+  }
+
+  /** Returns whether the whole body has arrived. Call this before reading it. */
+  boolean prefetchBody() {
+    return body.prefetchBody();
   }
 
   void setPathParameters(Map<String, String> parameters) {
@@ -284,7 +304,7 @@ public final class Exchange {
     listener.accept(problem);
   }
 
-  private ResponseBody startResponse(int status, String contentType) {
+  private void startResponse(int status, String contentType) {
     response.setStatus(status);
     reportOutcome(handlerProblem);
     setHeader("Content-Type", contentType);
@@ -296,11 +316,17 @@ public final class Exchange {
     if (mustCloseConnection) {
       setHeader("Connection", "close");
     }
-    return new ResponseBody(response, limits);
   }
 
   /** Jetty does not read an HTTP/1.1 connection while its handler runs, so this probes it. */
   private void checkConnected() throws ClientException {
+    if (request.getConnectionMetaData().getHttpVersion() == HttpVersion.HTTP_2) {
+      if (isStreamFailed
+          || !request.getConnectionMetaData().getConnection().getEndPoint().isOpen()) {
+        throw ClientException.disconnected();
+      }
+      return;
+    }
     int byteCount;
     try {
       byteCount =

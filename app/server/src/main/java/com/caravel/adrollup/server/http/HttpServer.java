@@ -10,9 +10,12 @@ import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
+import org.eclipse.jetty.alpn.server.ALPNServerConnectionFactory;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
-import org.eclipse.jetty.server.AbstractConnectionFactory;
+import org.eclipse.jetty.http2.HTTP2Cipher;
+import org.eclipse.jetty.http2.server.HTTP2CServerConnectionFactory;
+import org.eclipse.jetty.http2.server.HTTP2ServerConnectionFactory;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.NetworkConnectionLimit;
@@ -21,6 +24,7 @@ import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.server.SslConnectionFactory;
 import org.eclipse.jetty.server.handler.ErrorHandler;
 import org.eclipse.jetty.server.handler.GracefulHandler;
 import org.eclipse.jetty.util.Callback;
@@ -30,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Serves a router's routes over HTTP/1.1, with each request on a virtual thread. */
+/** Serves a router's routes over HTTP/1.1 and HTTP/2, with or without TLS. */
 public final class HttpServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpServer.class);
 
@@ -41,7 +45,8 @@ public final class HttpServer implements AutoCloseable {
 
   private static final int INPUT_BUFFER_BYTES = 64 << 10;
   private static final int ACCEPT_QUEUE_SIZE = 1024;
-  private static final int CORES_PER_SELECTOR = 8;
+  private static final int SELECTOR_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 16);
   private static final long STOP_TIMEOUT_MS = 5_000;
   private static final long STOPPING_IDLE_TIMEOUT_MS = 200;
 
@@ -61,7 +66,11 @@ public final class HttpServer implements AutoCloseable {
     threadPool.setVirtualThreadsExecutor(
         Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("request").factory()));
     server = new Server(threadPool);
-    server.setHandler(new GracefulHandler(new Dispatcher(router, tokenVerifier, limits, observer)));
+    // Jetty runs a handler on the selector's thread only if it cannot be replaced.
+    server.setDynamic(false);
+    server.setHandler(
+        new GracefulHandler(
+            new Dispatcher(router, tokenVerifier, limits, observer, threadPool, SELECTOR_COUNT)));
     server.setErrorHandler(HttpServer::sendProtocolError);
     server.setStopTimeout(STOP_TIMEOUT_MS);
   }
@@ -118,20 +127,26 @@ public final class HttpServer implements AutoCloseable {
     // The per-connection cache costs about 100 KB, and matches Authorization without regard to
     // case.
     configuration.setHeaderCacheSize(0);
-    SslContextFactory.Server tls = null;
-    if (sslContext != null) {
-      tls = new SslContextFactory.Server();
-      tls.setSslContext(sslContext);
-      // A node has one certificate, and load balancers and probes may address it by any name.
-      configuration.addCustomizer(new SecureRequestCustomizer(false));
+    HttpConnectionFactory http1 = new HttpConnectionFactory(configuration);
+    if (sslContext == null) {
+      return new ServerConnector(
+          server, 1, SELECTOR_COUNT, http1, new HTTP2CServerConnectionFactory(configuration));
     }
-    int selectorCount =
-        Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_SELECTOR);
+    SslContextFactory.Server tls = new SslContextFactory.Server();
+    tls.setSslContext(sslContext);
+    tls.setCipherComparator(HTTP2Cipher.COMPARATOR);
+    // A node has one certificate, and load balancers and probes may address it by any name.
+    configuration.addCustomizer(new SecureRequestCustomizer(false));
+    ALPNServerConnectionFactory alpn = new ALPNServerConnectionFactory("h2", "http/1.1");
+    alpn.setDefaultProtocol(http1.getProtocol());
     return new ServerConnector(
         server,
         1,
-        selectorCount,
-        AbstractConnectionFactory.getFactories(tls, new HttpConnectionFactory(configuration)));
+        SELECTOR_COUNT,
+        new SslConnectionFactory(tls, alpn.getProtocol()),
+        alpn,
+        new HTTP2ServerConnectionFactory(configuration),
+        http1);
   }
 
   /** Answers a request that Jetty refused before it reached the dispatcher. */

@@ -4,6 +4,8 @@ import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class RequestBody extends InputStream {
   private static final long MAX_DISCARDED_BYTES = 256L << 20;
   private static final int LARGE_BODY_BYTES = 256 << 10;
+  private static final int MAX_PREFETCHED_CHUNKS = 8;
 
   // Virtual threads are not preempted, and decrypting a fast sender's body never blocks. The limit
   // leaves one carrier thread to other requests and TLS handshakes (journal/site-cost.md).
@@ -45,6 +48,38 @@ final class RequestBody extends InputStream {
     return chunk.isLast()
         || (!request.getHeaders().contains("Transfer-Encoding")
             && timer.getByteCount() >= request.getLength());
+  }
+
+  /**
+   * Takes what has arrived of a body of known length, and returns whether that is all of it, so
+   * that no read will block. Call this before any read.
+   */
+  boolean prefetchBody() {
+    byte[] bytes = {};
+    int length = 0;
+    boolean isLast = false;
+    for (int index = 0; index < MAX_PREFETCHED_CHUNKS && !isLast; index++) {
+      Content.Chunk next = request.read();
+      // The next read returns a failure again.
+      if (next == null || Content.Chunk.isFailure(next)) {
+        break;
+      }
+      started = true;
+      if (next.hasRemaining()) {
+        bytes = Arrays.copyOf(bytes, length + next.remaining());
+        length += next.get(bytes, length, next.remaining());
+      }
+      isLast = next.isLast();
+      next.release();
+    }
+    timer.addBytes(length);
+    chunk = Content.Chunk.from(ByteBuffer.wrap(bytes), isLast);
+    return isLast;
+  }
+
+  @Override
+  public byte[] readAllBytes() throws IOException {
+    return chunk.isLast() ? readNBytes(chunk.remaining()) : super.readAllBytes();
   }
 
   @Override

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** The routes of a node. The first matching route answers. Thread-safe. */
 public final class Router {
@@ -24,6 +25,16 @@ public final class Router {
 
   public List<Route> getRoutes() {
     return List.copyOf(routes);
+  }
+
+  /** Returns the route whose template equals requestPath, if any. */
+  @Nullable Route findLiteralRoute(String method, String requestPath) {
+    for (Route route : routes) {
+      if (route.path().equals(requestPath) && route.method().equals(method)) {
+        return route;
+      }
+    }
+    return null;
   }
 
   /** Returns the routes, of any method, that match requestPath. */

@@ -16,6 +16,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
+import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
@@ -170,6 +171,29 @@ class HttpServerTest {
     try (Socket _ = sendRaw("POST /await", "Content-Length: 2\r\n\r\n{}")) {
       result = awaitedResults.take();
     }
+    TestCluster.waitUntil(result::isCancelled);
+  }
+
+  @Test
+  void reportsTruncationAndDisconnectionOverCleartextHttp2() throws Exception {
+    HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_2).build();
+    var asText = HttpResponse.BodyHandlers.ofString();
+    assertThat(client.send(createRequest("/files/a/b").build(), asText).version())
+        .isEqualTo(HttpClient.Version.HTTP_2);
+    var _ =
+        client.sendAsync(
+            createRequest("/await").POST(HttpRequest.BodyPublishers.ofString("{}")).build(),
+            asText);
+    CompletableFuture<String> result = awaitedResults.take();
+    assertThatThrownBy(() -> client.send(createRequest("/fail/200000").build(), asText))
+        .isInstanceOf(IOException.class);
+    HttpRequest largeRequest =
+        createRequest("/overloaded")
+            .POST(HttpRequest.BodyPublishers.ofByteArray(new byte[4 << 20]))
+            .build();
+    assertThat(getOutcome(client.send(largeRequest, asText))).isEqualTo("429 busy");
+    assertThat(result).isNotDone();
+    client.shutdownNow();
     TestCluster.waitUntil(result::isCancelled);
   }
 
