@@ -104,7 +104,8 @@ public final class IngestParser {
 
     @Override
     public boolean tryAcceptBatch(EventBatch batch) {
-      if (batch.getRowCount() > IngestLimits.MAX_BATCH_ROWS
+      if (!encodesBatches
+          || batch.getRowCount() > IngestLimits.MAX_BATCH_ROWS
           || batch.getByteCount() > IngestLimits.MAX_BATCH_BYTES) {
         return false;
       }

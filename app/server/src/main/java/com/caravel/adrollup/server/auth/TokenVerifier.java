@@ -55,12 +55,18 @@ public final class TokenVerifier {
     this.clock = clock;
   }
 
-  /** Returns whether {@link #authenticate} can answer without checking a signature. */
-  public boolean isCached(@Nullable String authorization) {
-    return authorization != null
-        && verifiedTokens
-            .asMap()
-            .containsKey(new CacheKey(topologySupplier.get().version(), authorization));
+  /** Returns what {@link #authenticate} would, or null if that would block or throw. */
+  public @Nullable Principal findCachedPrincipal(@Nullable String authorization) {
+    Verification verification =
+        authorization == null
+            ? null
+            : verifiedTokens.getIfPresent(
+                new CacheKey(topologySupplier.get().version(), authorization));
+    return verification == null
+            || isStale(verification)
+            || clock.getWallTimeMs() >= verification.principal().expiresAtMs()
+        ? null
+        : verification.principal();
   }
 
   /** Returns the principal of an Authorization header, or throws an UNAUTHENTICATED error. */

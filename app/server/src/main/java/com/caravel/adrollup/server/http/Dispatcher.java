@@ -91,8 +91,9 @@ final class Dispatcher extends Handler.Abstract.NonBlocking {
           && request.getLength() >= 0
           && request.getLength() <= SmallRequestHandler.MAX_BODY_BYTES
           && handler.acceptsRequest(exchange)) {
-        if (tokenVerifier.isCached(exchange.getHeader("Authorization"))
-            && exchange.prefetchBody()) {
+        exchange.setPrincipal(
+            tokenVerifier.findCachedPrincipal(exchange.getHeader("Authorization")));
+        if (exchange.findPrincipal() != null && exchange.prefetchBody()) {
           startSmallRequest(literalRoute, handler);
         } else {
           startThread(() -> startSmallRequest(literalRoute, handler));
@@ -257,7 +258,9 @@ final class Dispatcher extends Handler.Abstract.NonBlocking {
   private void authorizeRequest(Route route, Exchange exchange) {
     Scope scope = route.scope();
     if (scope != null) {
-      Principal principal = tokenVerifier.authenticate(exchange.getHeader("Authorization"));
+      Principal cached = exchange.findPrincipal();
+      Principal principal =
+          cached == null ? tokenVerifier.authenticate(exchange.getHeader("Authorization")) : cached;
       exchange.setPrincipal(principal);
       principal.checkScope(scope);
     }

@@ -261,7 +261,7 @@ public final class Exchange {
     pathParameters = parameters;
   }
 
-  void setPrincipal(Principal authenticated) {
+  void setPrincipal(@Nullable Principal authenticated) {
     principal = authenticated;
   }
 
