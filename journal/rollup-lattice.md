@@ -1,5 +1,7 @@
 # The rollup lattice
 
+These rollups are those of release 0.1.0. [Cubes](cubes.md) replaced them.
+
 ## Problem
 
 Dashboards should read few rows, but every rollup costs a hash aggregation on three replicas, and disk.

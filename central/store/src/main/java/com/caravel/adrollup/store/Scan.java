@@ -101,6 +101,11 @@ public interface Scan {
     throw new IllegalStateException("The scan is not clustered");
   }
 
+  /** Returns false only if the batch that starts at row has no revenue. */
+  default boolean mayHaveRevenue(ReadBuffers buffers, int row) {
+    return true;
+  }
+
   /** Returns false only if no event of this scan has a negative cost or revenue. */
   default boolean mayHaveNegativeAmounts(ReadBuffers buffers) {
     long[] amounts = new long[Math.min(getRowCount(), MAX_BATCH_ROW_COUNT)];

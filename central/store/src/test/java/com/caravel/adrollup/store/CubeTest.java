@@ -137,6 +137,26 @@ class CubeTest {
     fixture.assertContents(events);
   }
 
+  @Test
+  void subtractsHoursFromADay() {
+    List<Event> events = createEvents(new SplittableRandom(4));
+    long fromMs = Grain.DAY.getCellEnd(RandomEvents.FIRST_TIME_MS) + 4_500_007;
+    ScanRequest request =
+        new ScanRequest(
+            ADVERTISER,
+            fromMs,
+            Long.MAX_VALUE,
+            Set.of(Dimension.PLACEMENT),
+            ScanRequest.SINGLE_BUCKET,
+            false);
+    try (StoreSnapshot snapshot =
+        createStore(events, AdvertiserZones.UTC).getStore().pinSnapshot()) {
+      assertThat(snapshot.planScans(request)).anyMatch(Scan::isRetraction);
+      assertThat(StoreModel.aggregateScans(snapshot, request))
+          .isEqualTo(new StoreModel(events).aggregateEvents(request));
+    }
+  }
+
   private static List<Scan> planScans(
       StoreSnapshot snapshot, Set<Dimension> keys, RowCondition condition) {
     return snapshot.planScans(

@@ -87,7 +87,11 @@ public record Aggregation(
             && Math.min((long) (selectivity * scans.getRowCount()), context.encoder.getKeySpace())
                 >= resources.tuning.minPruningRowCount();
     SumPruning sumPruning = new SumPruning(context);
-    boolean mayPruneSums = mayPrune && selectivity >= MIN_SUM_PRUNING_SELECTIVITY;
+    boolean mayPruneSums =
+        mayPrune
+            && (selectivity >= MIN_SUM_PRUNING_SELECTIVITY
+                || sumPruning.findMinimumCondition() != null)
+            && !context.prefersArrays(selectivity);
     MetricCondition minimum = mayPruneSums ? sumPruning.findMinimumCondition() : null;
 
     TimePartitioning partitioning = new TimePartitioning(context, selectivity);
@@ -98,7 +102,7 @@ public record Aggregation(
           .thenCompose(_ -> partitioning.collectGroups());
     }
     Metric rankedSum = mayPruneSums ? sumPruning.findRankedSum() : null;
-    if (rankedSum != null) {
+    if (rankedSum != null && (minimum == null || minimum.metric() != rankedSum)) {
       return sumPruning.collectTopGroups(rankedSum);
     }
     return minimum == null

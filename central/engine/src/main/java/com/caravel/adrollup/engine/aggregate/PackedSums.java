@@ -47,7 +47,7 @@ final class PackedSums {
     magnitudeUnits = newUnits;
     if (layout.getAmountCount() > 1) {
       SumLayout.addSparseColumn(
-          words, keys, SumLayout.COUNT_COLUMNS * keyCount, layout.readAmount(batch, 1), count);
+          words, keys, SumLayout.COUNT_COLUMNS * keyCount, layout.readAmount(batch, 1), count, 1);
     }
     selectPlanes(keys, batch.readTypeCodes(), keyCount, count);
     addEvents(words, keys, amounts, count);

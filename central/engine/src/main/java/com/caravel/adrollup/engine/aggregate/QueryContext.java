@@ -25,6 +25,8 @@ final class QueryContext {
   private static final int MIN_CELL_COUNT = 1 << 8;
   static final int MAX_CELL_COUNT = 1 << 18;
   private static final int MIN_ROWS_PER_DENSE_KEY = 2;
+  private static final int ROLLUP_ROWS_PER_DENSE_KEY = 16;
+  private static final int MAX_MORSELS_PER_DENSE_WORKER = 32;
   private static final int ALWAYS_DENSE_KEY_SPACE = 256;
 
   /** One worker with an array is about as fast as this many with hash tables. */
@@ -87,6 +89,15 @@ final class QueryContext {
     return sample.run().thenApply(_ -> sample.getSelectivity());
   }
 
+  /**
+   * Returns whether one pass into arrays beats two that bound cells. Clustering keeps their keys
+   * cached.
+   */
+  boolean prefersArrays(double share) {
+    return scans.isMostlyRollups()
+        && createAggregator(SELECTIVITY_MARGIN * share) instanceof DenseAggregator;
+  }
+
   /** Returns an aggregator for about {@code share} of the groups. */
   Aggregator createAggregator(double share) {
     long keySpace = encoder.getKeySpace();
@@ -113,6 +124,15 @@ final class QueryContext {
     int count = (int) Math.min(workerCount, rowCount / keySpace / MIN_ROWS_PER_DENSE_KEY);
     // If most rows are rejected, the scan dominates and needs all workers.
     int speedup = rowCount == scans.getRowCount() ? DENSE_SPEEDUP : 1;
+    if (scans.isMostlyRollups()) {
+      // A small rollup leaves few rows per key, and a few workers still finish it soon.
+      int efficientCount =
+          Math.clamp(
+              rowCount / keySpace / ROLLUP_ROWS_PER_DENSE_KEY, Math.min(1, count), workerCount);
+      int minCount =
+          (int) Math.min(workerCount, Math.ceilDiv(morselCount, MAX_MORSELS_PER_DENSE_WORKER));
+      return count * speedup >= minCount ? Math.max(efficientCount, Math.min(count, minCount)) : 0;
+    }
     return count * speedup >= workerCount ? count : 0;
   }
 

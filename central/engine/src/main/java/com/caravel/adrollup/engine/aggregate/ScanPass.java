@@ -58,8 +58,7 @@ final class ScanPass {
     this(context, predicates, context.scans, context.workerCount);
   }
 
-  private ScanPass(
-      QueryContext context, List<RowPredicate> predicates, ScanSet scans, int workerCount) {
+  ScanPass(QueryContext context, List<RowPredicate> predicates, ScanSet scans, int workerCount) {
     this.context = context;
     acceptedPredicates = predicates;
     testedPredicates =

@@ -53,6 +53,9 @@ final class SpillWriter {
         writeCountAndAmount(batchKeys[row], types[row], counts[row], amounts[row]);
       }
     }
+    if (!layout.hasSecondAmount(batch)) {
+      return;
+    }
     long[] secondAmounts = layout.readAmount(batch, 1);
     for (int row = SumLayout.findNonZero(secondAmounts, 0, count);
         row < count;

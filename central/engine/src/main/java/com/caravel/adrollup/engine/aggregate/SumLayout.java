@@ -81,6 +81,11 @@ final class SumLayout {
     return amountSumIndexes.length;
   }
 
+  /** Returns whether the layout has both amounts, and {@code batch} may have the second. */
+  boolean hasSecondAmount(RowBatch batch) {
+    return getAmountCount() > 1 && batch.mayHaveRevenue();
+  }
+
   /** Reads the amount at {@code amountIndex}, or zeros if the layout has no such amount. */
   long[] readAmount(RowBatch batch, int amountIndex) {
     return amountIndex < amountSumIndexes.length
@@ -121,24 +126,30 @@ final class SumLayout {
     for (int row = 0; row < count; row++) {
       offsets[row] *= stride;
     }
-    if (addsPlainEvents(batch) || addsTypedRows(batch)) {
+    long sign = batch.getScan().isRetraction() ? -1 : 1;
+    if (addsPlainEvents(batch) || (!wide && batch.isClustered())) {
       if (batch.isClustered()) {
         int typeCode = batch.getScan().getTypeCode();
         addTypedRows(
-            sums, offsets, typeCode, batch.readMeasure(typeCode), readAmount(batch, 0), count);
+            sums,
+            offsets,
+            typeCode,
+            batch.readMeasure(typeCode),
+            readAmount(batch, 0),
+            count,
+            sign);
       } else {
         addEvents(sums, offsets, batch.readTypeCodes(), readAmount(batch, 0), count);
       }
-      if (getAmountCount() > 1) {
-        addSparseColumn(sums, offsets, FIRST_AMOUNT_COLUMN + 1, readAmount(batch, 1), count);
+      if (hasSecondAmount(batch)) {
+        addSparseColumn(sums, offsets, FIRST_AMOUNT_COLUMN + 1, readAmount(batch, 1), count, sign);
       }
       return;
     }
-    if (!wide && !batch.getScan().isRetraction()) {
+    if (!wide && sign > 0) {
       addRollupRows(batch, offsets, sums);
       return;
     }
-    long sign = batch.getScan().isRetraction() ? -1 : 1;
     int column = 0;
     for (; column < COUNT_COLUMNS; column++) {
       addColumn(sums, offsets, column, batch.readMeasure(column), count, sign);
@@ -213,19 +224,26 @@ final class SumLayout {
   }
 
   private static void addTypedRows(
-      long[] sums, int[] offsets, int typeCode, long[] counts, long[] amounts, int count) {
+      long[] sums,
+      int[] offsets,
+      int typeCode,
+      long[] counts,
+      long[] amounts,
+      int count,
+      long sign) {
     for (int row = 0; row < count; row++) {
       int offset = offsets[row];
-      sums[offset + typeCode] += counts[row];
-      sums[offset + FIRST_AMOUNT_COLUMN] += amounts[row];
+      sums[offset + typeCode] += sign * counts[row];
+      sums[offset + FIRST_AMOUNT_COLUMN] += sign * amounts[row];
     }
   }
 
-  static void addSparseColumn(long[] sums, int[] offsets, int column, long[] values, int count) {
+  static void addSparseColumn(
+      long[] sums, int[] offsets, int column, long[] values, int count, long sign) {
     for (int row = findNonZero(values, 0, count);
         row < count;
         row = findNonZero(values, row + 1, count)) {
-      sums[offsets[row] + column] += values[row];
+      sums[offsets[row] + column] += sign * values[row];
     }
   }
 

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.engine.aggregate;
 
 import com.caravel.adrollup.engine.result.CompiledCondition;
+import com.caravel.adrollup.engine.scan.ScanSet;
 import com.caravel.adrollup.model.query.ComparisonOperator;
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.MetricCondition;
@@ -89,22 +90,49 @@ final class SumPruning {
    * Another pass follows only if some other cell's bound reaches the N-th sum.
    */
   CompletableFuture<?> collectTopGroups(Metric metric) {
+    if (context.scans.isMostlyRollups()) {
+      // Evenly spaced intervals of clustered rows miss most rows of any one group, but a day does
+      // not.
+      ScanSet day = context.scans.selectLargestDay();
+      boolean samplesDay =
+          context.scans.getTimeKeyCount() == 1
+              && day.getRowCount() <= context.scans.getRowCount() / 3;
+      return (samplesDay
+              ? collectSampledCandidates(metric, computeBounds(metric, day))
+              : collectExactCandidates(metric))
+          .thenCompose(this::collectCells);
+    }
     boolean samples =
         context.scans.getRowCount() / context.resources.tuning.minSamplingRowsPerGroup()
             >= context.query.limit();
-    return (samples ? collectSampledCandidates(metric) : collectExactCandidates(metric))
-        .thenCompose(cells -> context.collectGroups(context.predicates, cells, 1));
+    return (samples
+            ? collectSampledCandidates(metric, sampleBounds(metric))
+            : collectExactCandidates(metric))
+        .thenCompose(this::collectCells);
   }
 
-  /** Nominates cells by a sample, then bounds and aggregates in one pass. Returns the remaining. */
-  private CompletableFuture<Cells> collectSampledCandidates(Metric metric) {
+  private CompletableFuture<CellBounds> computeBounds(Metric metric, ScanSet rows) {
+    CellBounds bounds = createBounds(metric, context.cellCount);
+    return new ScanPass(context, context.predicates, rows, context.workerCount)
+        .computeBounds(bounds)
+        .run()
+        .thenApply(_ -> bounds);
+  }
+
+  private CompletableFuture<CellBounds> sampleBounds(Metric metric) {
     return computeBounds(metric, SAMPLE_DIVISOR, Math.min(CACHED_CELL_COUNT, context.cellCount))
         .thenCompose(
             sample ->
                 sample.getCellCount() == context.cellCount
                         || sample.countOutliers(OUTLIER_FACTOR) > context.query.limit()
                     ? CompletableFuture.completedFuture(sample)
-                    : computeBounds(metric, SAMPLE_DIVISOR, context.cellCount))
+                    : computeBounds(metric, SAMPLE_DIVISOR, context.cellCount));
+  }
+
+  /** Nominates cells by a sample, then bounds and aggregates in one pass. Returns the remaining. */
+  private CompletableFuture<Cells> collectSampledCandidates(
+      Metric metric, CompletableFuture<CellBounds> sampleBounds) {
+    return sampleBounds
         .thenCompose(
             sample ->
                 context.job.runTask(() -> sample.selectHighest((int) getCandidateCellCount())))
@@ -154,10 +182,17 @@ final class SumPruning {
     return computeBounds(condition.metric(), 1, context.cellCount)
         .thenCompose(
             bounds ->
-                context.collectGroups(
-                    context.predicates,
-                    new Cells(context.cellCount, cell -> minimum.acceptsSum(bounds.getBound(cell))),
-                    1));
+                collectCells(
+                    new Cells(
+                        context.cellCount, cell -> minimum.acceptsSum(bounds.getBound(cell)))));
+  }
+
+  private CompletableFuture<?> collectCells(Cells cells) {
+    return context.collectGroups(
+        context.predicates,
+        cells,
+        Math.min(
+            1, (double) CANDIDATE_CELLS_PER_ROW * cells.getMemberCount() / cells.getCellCount()));
   }
 
   private Cells findRemainingCells(Metric metric, CellBounds bounds, Cells candidates) {

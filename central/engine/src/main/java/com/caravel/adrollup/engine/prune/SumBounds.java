@@ -3,6 +3,8 @@ package com.caravel.adrollup.engine.prune;
 import com.caravel.adrollup.engine.result.GroupHash;
 import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.PartialResult;
+import com.caravel.adrollup.engine.result.ResultFinisher;
+import com.caravel.adrollup.engine.result.ResultMerger;
 import com.caravel.adrollup.engine.scan.KeyConditions;
 import com.caravel.adrollup.engine.scan.ScanSet;
 import com.caravel.adrollup.model.event.Dimension;
@@ -30,8 +32,8 @@ import java.util.stream.Stream;
  *
  * <p>A <i>marginal</i> is the query grouped by only those keys that are in one dimension group, and
  * comes from a small rollup. No group exceeds any of its marginals. A first pass reads only the
- * largest values of each marginal, and its N-th sum is a threshold. The second pass leaves out the
- * values whose marginal is below the threshold in every time bucket.
+ * largest values of each marginal, and its N-th sum is a threshold. The second pass reads the other
+ * groups, and leaves out the values whose marginal is below the threshold in every time bucket.
  */
 final class SumBounds {
   /** A marginal is used if it reads at most this share of the query's rows, as a divisor. */
@@ -81,12 +83,14 @@ final class SumBounds {
                   : planRows(candidates)
                       .thenCompose(
                           rows ->
-                              isSmallPart(rows) ? runPasses(marginals, rows) : aggregateAllRows());
+                              isSmallPart(rows)
+                                  ? runPasses(marginals, candidates, rows)
+                                  : aggregateAllRows());
             });
   }
 
   private CompletableFuture<PartialResult> runPasses(
-      List<Marginal> marginals, ScanSet candidateRows) {
+      List<Marginal> marginals, RowCondition candidates, ScanSet candidateRows) {
     return execution
         .aggregateRows(query, selection, candidateRows)
         .thenCompose(
@@ -102,13 +106,30 @@ final class SumBounds {
                       marginals.stream()
                           .map(marginal -> matchValuesFrom(threshold, marginal))
                           .toList())
-                  .thenCompose(conditions -> planRows(RowCondition.allOf(conditions)))
-                  .thenCompose(rows -> execution.aggregateRows(query, selection, rows))
-                  // The groups after the N-th may all be below the threshold.
+                  .thenCompose(
+                      conditions ->
+                          planRows(RowCondition.allOf(conditions).and(candidates.negate())))
+                  .thenCompose(
+                      rows ->
+                          execution.aggregateRows(
+                              requireMinimum(query, threshold), selection, rows))
                   .thenApply(
-                      result ->
-                          result.withOmittedGroupCount(Math.max(1, result.getOmittedGroupCount())));
+                      others ->
+                          ResultFinisher.sortRows(
+                              query,
+                              ResultMerger.mergeResults(List.of(top, others)),
+                              query.limit()))
+                  .thenApply(
+                      result -> result.withOmittedGroupCount(result.getOmittedGroupCount() + 1));
             });
+  }
+
+  private ReportQuery requireMinimum(ReportQuery source, BigInteger threshold) {
+    MetricCondition minimum =
+        new MetricCondition(getMetric(), ComparisonOperator.GTE, new BigDecimal(threshold));
+    return source.toBuilder()
+        .having(Stream.concat(Stream.of(minimum), source.having().stream()).toList())
+        .build();
   }
 
   private Metric getMetric() {
@@ -204,15 +225,11 @@ final class SumBounds {
   /** Matches at least the groups whose marginal, by their time keys, reaches {@code threshold}. */
   private CompletableFuture<RowCondition> matchValuesFrom(BigInteger threshold, Marginal marginal) {
     ReportQuery boundQuery =
-        marginal.query().toBuilder()
+        requireMinimum(marginal.query(), threshold).toBuilder()
             .groupBy(
                 Stream.<GroupKey>concat(
                         query.getTimeGrains().stream(), marginal.query().groupBy().stream())
                     .toList())
-            .having(
-                List.of(
-                    new MetricCondition(
-                        getMetric(), ComparisonOperator.GTE, new BigDecimal(threshold))))
             .orderBy(List.of())
             .limit(ReportQuery.NO_LIMIT)
             .build();

@@ -257,6 +257,11 @@ public final class RowBatch {
     return derivedCodes;
   }
 
+  /** Returns false only if no row of this batch has revenue. */
+  public boolean mayHaveRevenue() {
+    return getScan().mayHaveRevenue(buffers, startRow);
+  }
+
   /** Reads the measure at {@code sumIndex} of {@link Metric#SUMS}, without a retraction's sign. */
   public long[] readMeasure(int sumIndex) {
     if (markDecoded(FIRST_MEASURE_COLUMN + sumIndex)) {

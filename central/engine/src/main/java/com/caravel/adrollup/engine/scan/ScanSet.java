@@ -9,9 +9,11 @@ import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.StoreDictionary;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -128,6 +130,26 @@ public final class ScanSet {
 
   TimeIndex getTimeIndex() {
     return timeIndex;
+  }
+
+  /** Returns the scans that start in the UTC day with the most rows. */
+  public ScanSet selectLargestDay() {
+    return scans.stream()
+        .collect(
+            Collectors.groupingBy(
+                scan -> Math.floorDiv(scan.getMinTimeMs(), TimeUnit.DAYS.toMillis(1)),
+                TreeMap::new,
+                Collectors.toList()))
+        .values()
+        .stream()
+        .map(day -> new ScanSet(day, condition, timeIndex, dictionary, memory))
+        .max(Comparator.comparingLong(ScanSet::getRowCount))
+        .orElse(this);
+  }
+
+  /** Returns whether most rows come from rollups, whose neighbors have similar keys. */
+  public boolean isMostlyRollups() {
+    return stats.rollupRowCount() > stats.rawRowCount();
   }
 
   /**

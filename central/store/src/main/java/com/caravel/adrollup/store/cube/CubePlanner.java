@@ -125,17 +125,71 @@ public final class CubePlanner {
       }
     }
     BitSet remaining = (BitSet) neededQuarters.clone();
-    for (int level = 0; level <= finestLevel && !remaining.isEmpty(); level++) {
-      BitSet quarters = (BitSet) remaining.clone();
-      quarters.and(
-          coveredQuarters.computeIfAbsent(
-              TimeCells.of(level, section.midnightQuarter()), this::findCoveredQuarters));
+    if (finestLevel >= 0) {
+      BitSet quarters = (BitSet) neededQuarters.clone();
+      quarters.and(findCoveredQuarters(section, finestLevel));
       remaining.andNot(quarters);
-      for (int index = 0; index < tablesByType.size() && !quarters.isEmpty(); index++) {
-        target.addAll(findBestPlan(tablesByType.get(index), level, quarters, conjuncts, 0).scans());
+      for (List<CubeTable> typeTables : tablesByType) {
+        BitSet typeQuarters = (BitSet) quarters.clone();
+        if (finestLevel == TimeCells.QUARTER_LEVEL) {
+          subtractFromDayCells(typeTables, typeQuarters, target);
+        }
+        coverQuarters(typeTables, typeQuarters, Adjustment.NONE, target);
       }
     }
     return listRanges(remaining);
+  }
+
+  /** Adds scans of the coarsest cells that make up quarters, which it clears. */
+  private void coverQuarters(
+      List<CubeTable> tables, BitSet quarters, Adjustment adjustment, List<Scan> target) {
+    CubeSection section = tables.getFirst().section();
+    for (int level = 0; !quarters.isEmpty(); level++) {
+      BitSet levelQuarters =
+          TimeCells.of(level, section.midnightQuarter()).selectWholeCells(quarters);
+      if (adjustment.timeMs() == null) {
+        levelQuarters.and(findCoveredQuarters(section, level));
+      }
+      if (!levelQuarters.isEmpty()) {
+        quarters.andNot(levelQuarters);
+        target.addAll(findBestPlan(tables, level, levelQuarters, conjuncts, 0, adjustment).scans());
+      }
+    }
+  }
+
+  /**
+   * Where one bucket has most of a day's cell and finer tables are far larger, adds the whole cell,
+   * subtracts the rest of it, and clears the bucket's part from quarters.
+   */
+  private void subtractFromDayCells(List<CubeTable> tables, BitSet quarters, List<Scan> target) {
+    long dayRowCount = listCandidates(tables, 0, conjuncts).getFirst().rowCount();
+    long hourRowCount = listCandidates(tables, 1, conjuncts).getFirst().rowCount();
+    TimeCells cells = TimeCells.of(0, tables.getFirst().section().midnightQuarter());
+    for (int cell = 0; cell < cells.getCellCount() && dayRowCount < hourRowCount; cell++) {
+      int start = cells.getStartQuarter(cell);
+      int end = cells.getStartQuarter(cell + 1);
+      BitSet others = new BitSet();
+      for (int quarter = start; quarter < end; quarter++) {
+        others.set(
+            quarter,
+            !quarters.get(quarter) || bucketEndsMs[quarter] != bucketEndsMs[(start + end) / 2]);
+      }
+      int savedQuarterCount = end - start - 2 * others.cardinality();
+      if (!others.isEmpty()
+          && savedQuarterCount * hourRowCount > TimeCells.QUARTER_COUNT * dayRowCount * 3 / 2) {
+        long timeMs = getStartMs(others.nextClearBit(start));
+        BitSet whole = new BitSet();
+        whole.set(start, end);
+        whole.stream().filter(quarter -> !others.get(quarter)).forEach(quarters::clear);
+        coverQuarters(tables, whole, new Adjustment(false, timeMs), target);
+        coverQuarters(tables, others, new Adjustment(true, timeMs), target);
+      }
+    }
+  }
+
+  private BitSet findCoveredQuarters(CubeSection section, int level) {
+    return coveredQuarters.computeIfAbsent(
+        TimeCells.of(level, section.midnightQuarter()), this::computeCoveredQuarters);
   }
 
   /**
@@ -145,8 +199,13 @@ public final class CubePlanner {
    * @param firstIndex the first of parts that may be left out
    */
   private Plan findBestPlan(
-      List<CubeTable> tables, int level, BitSet quarters, List<Conjunct> parts, int firstIndex) {
-    Plan best = findBestTable(tables, level, quarters, parts, false);
+      List<CubeTable> tables,
+      int level,
+      BitSet quarters,
+      List<Conjunct> parts,
+      int firstIndex,
+      Adjustment adjustment) {
+    Plan best = findBestTable(tables, level, quarters, parts, adjustment);
     int endIndex =
         Math.min(parts.size(), MAX_SUBTRACTED_CONJUNCT_COUNT - conjuncts.size() + parts.size());
     for (int index = firstIndex; index < endIndex && isLarge(best); index++) {
@@ -158,9 +217,9 @@ public final class CubePlanner {
       }
       List<Conjunct> failing = new ArrayList<>(others);
       failing.addFirst(new Conjunct(omitted.condition().negate(), omitted.dimensionMask()));
-      Plan subtracted = findBestTable(tables, level, quarters, failing, true);
+      Plan subtracted = findBestTable(tables, level, quarters, failing, adjustment.negate());
       if (subtracted.countRows() < best.countRows()) {
-        Plan whole = findBestPlan(tables, level, quarters, others, index);
+        Plan whole = findBestPlan(tables, level, quarters, others, index, adjustment);
         if (whole.countRows() + subtracted.countRows() < best.countRows() * 3 / 4) {
           whole.scans().addAll(subtracted.scans());
           best = whole;
@@ -175,14 +234,14 @@ public final class CubePlanner {
       int level,
       BitSet quarters,
       List<Conjunct> parts,
-      boolean subtracted) {
+      Adjustment adjustment) {
     List<CubeTable> candidates = listCandidates(tables, level, parts);
-    Plan best = planTable(candidates.getFirst(), quarters, parts, subtracted);
+    Plan best = planTable(candidates.getFirst(), quarters, parts, adjustment);
     for (CubeTable table : candidates.subList(1, candidates.size())) {
       if (!parts.isEmpty()
           && isLarge(best)
           && table.rowCount() < 3 * candidates.getFirst().rowCount()) {
-        Plan plan = planTable(table, quarters, parts, subtracted);
+        Plan plan = planTable(table, quarters, parts, adjustment);
         best = plan.countRows() < best.countRows() ? plan : best;
       }
     }
@@ -213,7 +272,7 @@ public final class CubePlanner {
   }
 
   private Plan planTable(
-      CubeTable table, BitSet quarters, List<Conjunct> parts, boolean subtracted) {
+      CubeTable table, BitSet quarters, List<Conjunct> parts, Adjustment adjustment) {
     BitSet cells = new BitSet();
     TimeCells timeCells = table.getCells();
     for (int cell = 0; cell < timeCells.getCellCount(); cell++) {
@@ -222,7 +281,9 @@ public final class CubePlanner {
     List<Region> regions = new ArrayList<>();
     page.selectEntry(table.entry());
     parts.forEach(
-        part -> regions.add(compiler.compileCondition(part.condition(), table, page, cells)));
+        part ->
+            regions.add(
+                compiler.compileCondition(part.condition(), table, page, cells, adjustment)));
     if (cells.cardinality() < timeCells.getCellCount()) {
       regions.add(Region.Ranges.ofCodes(Cuboid.TIME_AXIS, cells));
     }
@@ -232,7 +293,7 @@ public final class CubePlanner {
             table,
             page,
             Region.join(true, regions),
-            subtracted,
+            adjustment,
             cells.nextSetBit(0),
             cells.length() - 1));
   }
@@ -257,7 +318,7 @@ public final class CubePlanner {
   }
 
   /** Returns the quarter hours of those cells that lie within one bucket and within the range. */
-  private BitSet findCoveredQuarters(TimeCells cells) {
+  private BitSet computeCoveredQuarters(TimeCells cells) {
     BitSet quarters = new BitSet();
     for (int cell = 0; cell < cells.getCellCount(); cell++) {
       int endQuarter = cells.getStartQuarter(cell + 1);

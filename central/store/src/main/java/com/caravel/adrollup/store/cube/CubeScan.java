@@ -22,7 +22,7 @@ final class CubeScan implements Scan {
 
   private final CubeTable table;
   private final ByteSource source;
-  private final boolean subtracted;
+  private final Adjustment adjustment;
   private final List<Stripe> stripes;
   private final int[] startRows;
   private final int lowCell;
@@ -31,9 +31,9 @@ final class CubeScan implements Scan {
 
   /** Creates a scan of those rows of stripes whose cells are in [minCell, maxCell]. */
   private CubeScan(
-      CubeTable table, boolean subtracted, List<Stripe> stripes, int minCell, int maxCell) {
+      CubeTable table, Adjustment adjustment, List<Stripe> stripes, int minCell, int maxCell) {
     this.table = table;
-    this.subtracted = subtracted;
+    this.adjustment = adjustment;
     this.stripes = stripes;
     source = table.section().file().getFile().getSource();
     startRows = new int[stripes.size() + 1];
@@ -51,8 +51,8 @@ final class CubeScan implements Scan {
   }
 
   /** Returns scans of the rows of table in region. The section's page must be loaded in page. */
-  static List<Scan> create(CubeTable table, IndexPage page, Region region, boolean subtracted) {
-    return create(table, page, region, subtracted, 0, table.getCells().getCellCount() - 1);
+  static List<Scan> create(CubeTable table, IndexPage page, Region region, Adjustment adjustment) {
+    return create(table, page, region, adjustment, 0, table.getCells().getCellCount() - 1);
   }
 
   /** Works like the other overload, for a region within the time cells [minCell, maxCell]. */
@@ -60,7 +60,7 @@ final class CubeScan implements Scan {
       CubeTable table,
       IndexPage page,
       Region region,
-      boolean subtracted,
+      Adjustment adjustment,
       int minCell,
       int maxCell) {
     List<Stripe> stripes = new ArrayList<>();
@@ -72,7 +72,7 @@ final class CubeScan implements Scan {
       scans.add(
           new CubeScan(
               table,
-              subtracted,
+              adjustment,
               stripes.subList(start, Math.min(stripes.size(), start + maxStripeCount)),
               minCell,
               maxCell));
@@ -134,7 +134,7 @@ final class CubeScan implements Scan {
 
   @Override
   public boolean isRetraction() {
-    return subtracted != Sections.isRetraction(table.section().sectionId());
+    return adjustment.isSubtracted() != Sections.isRetraction(table.section().sectionId());
   }
 
   @Override
@@ -144,12 +144,12 @@ final class CubeScan implements Scan {
 
   @Override
   public long getMinTimeMs() {
-    return table.getCellStartMs(lowCell);
+    return adjustment.getTimeMs(table, lowCell);
   }
 
   @Override
   public long getMaxTimeMs() {
-    return table.getCellStartMs(highCell);
+    return adjustment.getTimeMs(table, highCell);
   }
 
   @Override
@@ -165,7 +165,7 @@ final class CubeScan implements Scan {
   @Override
   public long[] getCellStartsMs() {
     long[] startsMs = new long[table.getCells().getCellCount()];
-    Arrays.setAll(startsMs, table::getCellStartMs);
+    Arrays.setAll(startsMs, cell -> adjustment.getTimeMs(table, cell));
     return startsMs;
   }
 
@@ -218,8 +218,8 @@ final class CubeScan implements Scan {
     List<Scan> parts = new ArrayList<>();
     for (int cell = lowCell; cell <= highCell && !selected.isEmpty(); ) {
       int startCell = cell;
-      long endMs = bucketEnd.applyAsLong(table.getCellStartMs(cell));
-      while (cell <= highCell && table.getCellStartMs(cell) < endMs) {
+      long endMs = bucketEnd.applyAsLong(adjustment.getTimeMs(table, cell));
+      while (cell <= highCell && adjustment.getTimeMs(table, cell) < endMs) {
         cell++;
       }
       List<Stripe> part = new ArrayList<>();
@@ -229,7 +229,7 @@ final class CubeScan implements Scan {
         }
       }
       if (!part.isEmpty()) {
-        parts.add(new CubeScan(table, subtracted, part, startCell, cell - 1));
+        parts.add(new CubeScan(table, adjustment, part, startCell, cell - 1));
       }
     }
     return parts;
@@ -293,6 +293,13 @@ final class CubeScan implements Scan {
             ? CodeBatch.COUNT
             : measure == Measure.COST_MICROS ? CodeBatch.COST : CodeBatch.REVENUE;
     return leaf.readMeasure(column, leaf.seekRow(this, startRow), rowCount, target);
+  }
+
+  @Override
+  public boolean mayHaveRevenue(ReadBuffers buffers, int row) {
+    LeafReader leaf = buffers.getLeafReader();
+    leaf.seekRow(this, row);
+    return !leaf.isZero(CodeBatch.REVENUE);
   }
 
   private int sampleReadRows() {

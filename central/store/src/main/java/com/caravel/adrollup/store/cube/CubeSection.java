@@ -63,7 +63,7 @@ public record CubeSection(
                     IntStream.range(0, table.getCells().getCellCount())
                         .mapToObj(table::getCellStartMs)
                         .toList(),
-                    CubeScan.create(table, page, Region.Constant.ALL, false)))
+                    CubeScan.create(table, page, Region.Constant.ALL, Adjustment.NONE)))
         .toList();
   }
 }

@@ -59,6 +59,12 @@ public final class LeafReader {
     loadColumn(axis).readInts(start, count, target);
   }
 
+  /** Returns whether a measure is 0 in all rows of this leaf. */
+  boolean isZero(int measure) {
+    return page.getWidth(Cuboid.AXIS_COUNT + measure) == 0
+        && page.getBase(Cuboid.AXIS_COUNT + measure) == 0;
+  }
+
   /** Reads a measure, and returns a bit count that bounds the values' magnitudes. */
   int readMeasure(int measure, int start, int count, long[] target) {
     int column = Cuboid.AXIS_COUNT + measure;

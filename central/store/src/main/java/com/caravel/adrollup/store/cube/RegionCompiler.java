@@ -40,21 +40,27 @@ final class RegionCompiler {
    * within selectedCells.
    */
   Region compileCondition(
-      RowCondition condition, CubeTable table, IndexPage root, BitSet selectedCells) {
+      RowCondition condition,
+      CubeTable table,
+      IndexPage root,
+      BitSet selectedCells,
+      Adjustment adjustment) {
     return switch (condition) {
       case RowCondition.Junction junction -> {
         List<Region> operands = new ArrayList<>();
         junction
             .operands()
             .forEach(
-                operand -> operands.add(compileCondition(operand, table, root, selectedCells)));
+                operand ->
+                    operands.add(
+                        compileCondition(operand, table, root, selectedCells, adjustment)));
         yield Region.join(junction.requiresAll(), operands);
       }
       case RowCondition.Types types -> Region.of(types.acceptsType(table.typeCode()));
       case RowCondition.Times times -> {
         BitSet cells = new BitSet();
         selectedCells.stream()
-            .filter(cell -> times.predicate().test(table.getCellStartMs(cell)))
+            .filter(cell -> times.predicate().test(adjustment.getTimeMs(table, cell)))
             .forEach(cells::set);
         yield Region.Ranges.ofCodes(Cuboid.TIME_AXIS, cells).restrictTo(root);
       }

@@ -5,7 +5,6 @@ import com.caravel.adrollup.store.rollup.DimensionMask;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.stream.IntStream;
@@ -21,10 +20,11 @@ final class RollupChooser {
    */
   private static final double COST_EXPONENT = 0.85;
 
-  /** A rollup must be this many times smaller than every table that covers it. */
-  private static final double MIN_REDUCTION = 2;
+  /** A rollup must be half the size of every table that covers it. */
+  private static final double MIN_COST_RATIO = StrictMath.pow(2, COST_EXPONENT);
 
   private static final int MAX_ROLLUP_COUNT = 128;
+  private static final double SECOND_ROUND_SHARE = 0.02;
 
   /** The ids of the cuboids that each cuboid covers. */
   private static final int[][] COVERED_IDS =
@@ -40,7 +40,22 @@ final class RollupChooser {
   /** How often a query needs exactly each cuboid: mostly few dimensions, and sometimes many. */
   private static final double[] QUERY_WEIGHTS = computeQueryWeights();
 
-  private RollupChooser() {}
+  private final double[] rowCounts;
+  private final double[] tableCosts;
+
+  /** The fixed cost of reading a table, in rows. */
+  private final double minRowCount;
+
+  private final List<Cuboid> chosen = new ArrayList<>();
+
+  private RollupChooser(double[] rowCounts, double minRowCount) {
+    this.rowCounts = rowCounts;
+    this.minRowCount = minRowCount;
+    tableCosts =
+        Arrays.stream(rowCounts)
+            .map(rowCount -> StrictMath.pow(rowCount + minRowCount, COST_EXPONENT))
+            .toArray();
+  }
 
   /**
    * Returns the rollups, each after those that cover it.
@@ -51,14 +66,30 @@ final class RollupChooser {
    */
   static List<Cuboid> chooseRollups(
       double[] rowCounts, long sourceRowCount, double budgetRows, long minParentRows) {
-    double minRowCount = minParentRows / 16.0;
-    double[] tableCosts =
-        Arrays.stream(rowCounts)
-            .map(rowCount -> StrictMath.pow(rowCount + minRowCount, COST_EXPONENT))
-            .toArray();
+    RollupChooser chooser = new RollupChooser(rowCounts, minParentRows / 16.0);
+    // A table also costs time to build, plan and verify, so a few wider ones beat many tiny ones.
+    chooser.addRollups(
+        sourceRowCount,
+        (1 - SECOND_ROUND_SHARE) * budgetRows,
+        budgetRows / (16 * MAX_ROLLUP_COUNT),
+        true);
+    // Replacing tables has left some narrow queries with much wider ones.
+    chooser.addRollups(sourceRowCount, budgetRows, 0, false);
+    return chooser.chosen.stream()
+        .sorted(Comparator.comparingInt(Cuboid::getId).reversed())
+        .toList();
+  }
+
+  /**
+   * Adds rollups until all have budgetRows.
+   *
+   * @param replaces whether a rollup replaces those that it covers and that are not much smaller
+   */
+  private void addRollups(
+      long sourceRowCount, double budgetRows, double overheadRows, boolean replaces) {
     double[] queryCosts = new double[rowCounts.length];
     Arrays.fill(queryCosts, StrictMath.pow(sourceRowCount + minRowCount, COST_EXPONENT));
-    double minCostRatio = StrictMath.pow(MIN_REDUCTION, COST_EXPONENT);
+    chosen.forEach(cuboid -> lowerCosts(cuboid.getId(), queryCosts));
     // A score only falls as others are chosen, so it is computed again only when it leads.
     double[] scores = new double[rowCounts.length];
     Arrays.fill(scores, Double.MAX_VALUE);
@@ -68,43 +99,45 @@ final class RollupChooser {
                 scores[left] == scores[right]
                     ? right - left
                     : Double.compare(scores[right], scores[left]));
+    double remainingRows = budgetRows - countChosenRows();
     IntStream.range(0, Cuboid.BASE.getId())
         .filter(id -> rowCounts[id] <= budgetRows)
         .forEach(candidates::add);
-    List<Cuboid> chosen = new ArrayList<>();
-    double remainingRows = budgetRows;
-    while (!candidates.isEmpty() && chosen.size() < MAX_ROLLUP_COUNT) {
+    int maxCount = chosen.size() + MAX_ROLLUP_COUNT / (replaces ? 1 : 4);
+    while (!candidates.isEmpty() && chosen.size() < maxCount) {
       int id = candidates.remove();
-      if (rowCounts[id] > remainingRows || minCostRatio * tableCosts[id] > queryCosts[id]) {
+      if (rowCounts[id] > remainingRows || MIN_COST_RATIO * tableCosts[id] > queryCosts[id]) {
         continue;
       }
       double saving = 0;
       for (int queryId : COVERED_IDS[id]) {
         saving += QUERY_WEIGHTS[queryId] * Math.max(0, queryCosts[queryId] - tableCosts[id]);
       }
-      // A table also costs time to build, plan and verify, so a few wider ones beat many tiny ones.
-      scores[id] = saving / (rowCounts[id] + minRowCount + budgetRows / (16 * MAX_ROLLUP_COUNT));
+      scores[id] = saving / (rowCounts[id] + minRowCount + overheadRows);
       if (!candidates.isEmpty() && scores[id] < scores[candidates.element()]) {
         candidates.add(id);
         continue;
       }
       Cuboid cuboid = Cuboid.ALL.get(id);
-      for (Iterator<Cuboid> others = chosen.iterator(); others.hasNext(); ) {
-        Cuboid other = others.next();
-        if (cuboid.coversCuboid(other)
-            && minCostRatio * tableCosts[other.getId()] > tableCosts[id]) {
-          others.remove();
-          remainingRows += rowCounts[other.getId()];
-        }
-      }
+      chosen.removeIf(
+          other ->
+              replaces
+                  && cuboid.coversCuboid(other)
+                  && MIN_COST_RATIO * tableCosts[other.getId()] > tableCosts[id]);
       chosen.add(cuboid);
-      remainingRows -= rowCounts[id];
-      for (int queryId : COVERED_IDS[id]) {
-        queryCosts[queryId] = Math.min(queryCosts[queryId], tableCosts[id]);
-      }
+      remainingRows = budgetRows - countChosenRows();
+      lowerCosts(id, queryCosts);
     }
-    chosen.sort(Comparator.comparingInt(Cuboid::getId).reversed());
-    return chosen;
+  }
+
+  private double countChosenRows() {
+    return chosen.stream().mapToDouble(cuboid -> rowCounts[cuboid.getId()]).sum();
+  }
+
+  private void lowerCosts(int id, double[] queryCosts) {
+    for (int queryId : COVERED_IDS[id]) {
+      queryCosts[queryId] = Math.min(queryCosts[queryId], tableCosts[id]);
+    }
   }
 
   private static double[] computeQueryWeights() {

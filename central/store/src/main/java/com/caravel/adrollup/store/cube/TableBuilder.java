@@ -40,6 +40,9 @@ final class TableBuilder {
   /** Raw rows are ordered only by time, so all boxes of one time range read the same rows. */
   private static final int MAX_READS_PER_RAW_ROW = 8;
 
+  /** What rollups save per row, over all tables, by having fewer columns. */
+  private static final double OMITTED_COLUMN_BYTES = 0.3;
+
   private static final int SPLIT_SAMPLE_COUNT = 255;
   private static final Cuboid BILLING_CUBOID = findCuboid(Dimension.CAMPAIGN);
 
@@ -138,15 +141,15 @@ final class TableBuilder {
         .orElseThrow();
   }
 
-  /**
-   * Each halving of a leaf's share of the table saves about a bit of the codes. Rollups have wider
-   * sums.
-   */
+  /** Each halving of a leaf's share of the table saves about a bit of the codes. */
   private double estimateRowBytes(double baseRowCount) {
     CubeRows leaf = sample.selectEvenly(PackedColumn.MAX_VALUE_COUNT);
     double savedBits = PackedColumn.getWidth((long) baseRowCount / leaf.size());
     return Math.max(
-        4, (double) TreeWriter.measureLeaf(leaf) / leaf.size() - savedBits / Byte.SIZE + 0.3);
+        4,
+        (double) TreeWriter.measureLeaf(leaf) / leaf.size()
+            - savedBits / Byte.SIZE
+            - OMITTED_COLUMN_BYTES);
   }
 
   private void buildChildren(BuildPlan parent, RowSource source) throws IOException {

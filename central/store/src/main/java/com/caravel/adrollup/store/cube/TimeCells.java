@@ -2,6 +2,7 @@ package com.caravel.adrollup.store.cube;
 
 import com.caravel.adrollup.store.row.Grain;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -46,6 +47,17 @@ final class TimeCells {
   /** Returns the first quarter hour of cell, or for {@link #getCellCount} the end of the day. */
   int getStartQuarter(int cell) {
     return bounds[cell];
+  }
+
+  /** Returns those of quarters whose whole cell is among them. */
+  BitSet selectWholeCells(BitSet quarters) {
+    BitSet selected = new BitSet();
+    for (int cell = 0; cell < getCellCount(); cell++) {
+      if (quarters.nextClearBit(bounds[cell]) >= bounds[cell + 1]) {
+        selected.set(bounds[cell], bounds[cell + 1]);
+      }
+    }
+    return selected;
   }
 
   int findCell(int quarter) {

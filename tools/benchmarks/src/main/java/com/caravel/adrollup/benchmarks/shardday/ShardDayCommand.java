@@ -31,7 +31,12 @@ import picocli.CommandLine.Option;
     name = "shard-day",
     description = "Measures the query mix on one shard at the density of production.")
 public final class ShardDayCommand implements Callable<Integer> {
-  private static final int WARM_UP_DIVISOR = 10;
+  /**
+   * The warm-up has as many other queries, because code that is not yet compiled is far slower on
+   * many threads.
+   */
+  private static final long WARM_UP_TIMEOUT_MS = 200;
+
   private static final int CHECKED_DAY_COUNT = 2;
   private static final int CHECK_TIMEOUT_FACTOR = 2;
 
@@ -103,9 +108,8 @@ public final class ShardDayCommand implements Callable<Integer> {
   private List<Measurement> measureClass(
       QueryRunner runner, QueryGenerator generator, QueryClass queryClass, int queryCount)
       throws InterruptedException {
-    for (long index = -queryCount / WARM_UP_DIVISOR; index < 0; index++) {
-      runner.measureQuery(
-          index, generator.getQuery(index, queryClass), timeoutMs / WARM_UP_DIVISOR);
+    for (long index = -queryCount; index < 0; index++) {
+      runner.measureQuery(index, generator.getQuery(index, queryClass), WARM_UP_TIMEOUT_MS);
     }
     List<Measurement> runs = new ArrayList<>();
     for (long index = firstIndex; index < firstIndex + queryCount; index++) {

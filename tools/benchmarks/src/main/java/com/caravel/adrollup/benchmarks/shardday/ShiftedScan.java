@@ -83,6 +83,11 @@ record ShiftedScan(Scan source, long shiftMs) implements Scan {
   }
 
   @Override
+  public boolean mayHaveRevenue(ReadBuffers buffers, int row) {
+    return source.mayHaveRevenue(buffers, row);
+  }
+
+  @Override
   public int getTypeCode() {
     return source.getTypeCode();
   }
