@@ -66,3 +66,23 @@ Longer intervals become useful once closed days are rewritten into a few files.
 
 **Sections without a base table always get four standard rollups,** if these are five times smaller than the raw rows. Under the budget of 0.2 rows per event alone, an advertiser with
 101,000 impressions lost the rollups by publisher and by campaign and country that 0.1.0 gave it. A budget of 0.35 restored the first, and even 1.0 did not restore the second.
+
+## A small installation
+
+`bin/benchmark run --events 20000000 --event-rate 300000 --seconds 15 --warmup-seconds 3` (seed 77123) ran on two sites and one shard of a 32-core machine,
+alternating with release 0.1.0. The table has the medians and ranges of three runs. No checked answer was wrong. The second column has the other changes of 0.2.0 too.
+
+| | 0.1.0 | With cubes |
+|---|---|---|
+| Backfill, events per CPU second | 88,000 (82,800–89,400) | **72,000** (71,000–72,600) |
+| CPU seconds of the replicas' background threads | 17 (16–17) | **58** (56–58) |
+| CPU seconds of their fold threads | 50 (40–53) | 43 (41–55) |
+| Mix p99, ms | 42 (37–47) | **78** (67–81) |
+| Dashboard p99, ms | 34 (29–36) | 34 (33–38) |
+| Largest advertiser's ad hoc p50, ms | 14 (14–17) | **25** (24–29) |
+| Its slowest of 52, ms | 102 (99–106) | **305** (257–406) |
+| Rollup bytes per event | 3.6 | 2.2 |
+| Raw bytes per event, now with the time of saving | 27.7 | 30.6 |
+
+So this size **misses** the goal of losing nothing. Builds account for most of the additional CPU time: background work takes 0.74 µs per row and replica instead of 0.22.
+Storing the time of saving did not slow folding by more than the runs differ. Neither the builds nor the ad hoc queries were profiled. Days have 570,000 rows here, too few for base tables.
