@@ -146,6 +146,17 @@ public final class ShardEngine {
             report, maxRowCount, shardCount, fetcher, createJob(cancellation, control)));
   }
 
+  /** Computes {@link GroupSelection#rankGroups} on a pool thread. */
+  public CompletableFuture<PartialResult> rankGroups(
+      ReportQuery query,
+      GroupSelection selection,
+      List<PartialResult> parts,
+      Cancellation cancellation,
+      JobControl control) {
+    return completeOnLoop(
+        createJob(cancellation, control).runTask(() -> selection.rankGroups(query, parts)));
+  }
+
   /** Returns the memory that running queries have reserved. */
   public long getReservedBytes() {
     return resources.getReservedBytes();

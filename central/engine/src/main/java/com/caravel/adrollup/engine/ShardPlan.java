@@ -3,6 +3,7 @@ package com.caravel.adrollup.engine;
 import com.caravel.adrollup.engine.aggregate.GroupPrefetcher;
 import com.caravel.adrollup.engine.prune.RowPlanner;
 import com.caravel.adrollup.engine.result.GroupSelection;
+import com.caravel.adrollup.engine.result.RowScope;
 import com.caravel.adrollup.engine.result.ScanStats;
 import com.caravel.adrollup.engine.scan.ScanSet;
 import com.caravel.adrollup.model.query.ReportQuery;
@@ -39,7 +40,10 @@ public final class ShardPlan implements AutoCloseable {
    * prefetched groups.
    */
   public boolean maySkipRows(GroupSelection selection) {
-    return query.hasLimit() || selection.restrictsHashes();
+    return query.hasLimit()
+        || selection.restrictsHashes()
+        || selection.kind() == GroupSelection.Kind.PROBE
+        || !selection.scope().equals(RowScope.ALL);
   }
 
   /** Releases the plan's memory, and the groups that executions have kept for later ones. */

@@ -116,10 +116,10 @@ record CandidateSearch(ReportSearch search, Subquery subquery) {
     return rounds.continueOnPool(
         ranges.forEachRange(
             range ->
-                ranges.mergeRange(
+                ranges.rankRange(
                     range.withFingerprintSums(List.copyOf(source.getRequiredSums())),
-                    groups -> {
-                      PartialResult candidates = ResultFinisher.applyHaving(source, groups);
+                    source,
+                    candidates -> {
                       hashes.add(
                           IntStream.range(0, candidates.getRowCount())
                               .map(row -> Fingerprints.getGroupHash(candidates, row))

@@ -1,10 +1,9 @@
 package com.caravel.adrollup.engine.gather;
 
-import com.caravel.adrollup.engine.result.Fingerprints;
 import com.caravel.adrollup.engine.result.GroupHash;
 import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.PartialResult;
-import com.caravel.adrollup.engine.result.ResultMerger;
+import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -48,22 +47,27 @@ final class HashRanges {
   }
 
   /**
-   * Passes the merged groups of {@code range} to {@code continuation}. If they are too many for a
-   * shard, it completes with false, and the range's parts are visited instead.
+   * Passes {@link GroupSelection#rankGroups} of {@code range} by {@code ranking} to {@code
+   * continuation}. If a shard has too many groups, it completes with false, and the range's parts
+   * are visited instead.
    */
-  CompletableFuture<Boolean> mergeRange(
-      GroupSelection range, Function<PartialResult, CompletableFuture<Boolean>> continuation) {
-    return rounds.runRound(
-        range,
-        results -> {
-          if (results.stream().anyMatch(PartialResult::isTruncated)) {
-            addRanges(range.withFingerprintSums(List.of()).splitRange(findMaxGroupCount(results)));
+  CompletableFuture<Boolean> rankRange(
+      GroupSelection range,
+      ReportQuery ranking,
+      Function<PartialResult, CompletableFuture<Boolean>> continuation) {
+    boolean dropsGroups =
+        !ranking.having().isEmpty()
+            || (!ranking.orderBy().isEmpty() && ranking.limit() < range.maxRowCount());
+    boolean isPart = range.hashEnd() - range.hashStart() < GroupHash.LIMIT;
+    return rounds.continueOnPool(
+        rounds.rankGroups(range.rankBy(ranking), dropsGroups && isPart),
+        groups -> {
+          if (groups.getRowCount() == 0 && groups.isTruncated()) {
+            addRanges(
+                range.withFingerprintSums(List.of()).splitRange(groups.getOmittedGroupCount()));
             return CompletableFuture.completedFuture(false);
           }
-          return continuation.apply(
-              range.fingerprintSums().isEmpty()
-                  ? ResultMerger.mergeResults(results)
-                  : Fingerprints.mergeResults(results, range));
+          return continuation.apply(groups);
         });
   }
 

@@ -73,7 +73,7 @@ final class PartitionedMerge {
         allGroups,
         results -> {
           if (results.stream().noneMatch(PartialResult::isTruncated)) {
-            addGroups(ResultMerger.mergeResults(results));
+            addGroups(ResultFinisher.applyHaving(query, ResultMerger.mergeResults(results)));
             return CompletableFuture.completedFuture(buildReport());
           }
           checkRowCount(query.having().isEmpty() ? HashRanges.findMaxGroupCount(results) : 0);
@@ -91,17 +91,17 @@ final class PartitionedMerge {
 
   private CompletableFuture<Boolean> mergeRange(HashRanges ranges, GroupSelection range) {
     if (usesFingerprints) {
-      return ranges.mergeRange(
+      return ranges.rankRange(
           range.withFingerprintSums(List.copyOf(ranking.getRequiredSums())),
-          groups -> {
-            PartialResult accepted = ResultFinisher.applyHaving(ranking, groups);
-            return addCandidates(selectCandidates(accepted), accepted.getRowCount())
-                ? CompletableFuture.completedFuture(true)
-                : mergeRange(ranges, range);
-          });
+          ranking,
+          groups ->
+              addCandidates(groups)
+                  ? CompletableFuture.completedFuture(true)
+                  : mergeRange(ranges, range));
     }
-    return ranges.mergeRange(
+    return ranges.rankRange(
         range,
+        query.toBuilder().orderBy(query.getTotalOrder()).limit(Math.max(1, query.limit())).build(),
         groups -> {
           addGroups(groups);
           return CompletableFuture.completedFuture(true);
@@ -119,7 +119,7 @@ final class PartitionedMerge {
   /**
    * Returns false, and ends the use of fingerprints, if too many groups tie for the sums to decide.
    */
-  private synchronized boolean addCandidates(PartialResult added, long acceptedCount) {
+  private synchronized boolean addCandidates(PartialResult added) {
     PartialResult combined =
         candidates == null || added.getRowCount() > rounds.maxFetchRowCount
             ? added
@@ -128,7 +128,7 @@ final class PartitionedMerge {
     rounds.limits.listener().recordOutcome(Shortcut.FINGERPRINTS, fits);
     if (fits) {
       candidates = combined;
-      countAcceptedGroups(acceptedCount);
+      countAcceptedGroups(added);
     } else {
       usesFingerprints = false;
     }
@@ -146,17 +146,13 @@ final class PartitionedMerge {
                     .toList()));
   }
 
-  private void addGroups(PartialResult groups) {
-    PartialResult accepted = ResultFinisher.applyHaving(query, groups);
-    countAcceptedGroups(accepted.getRowCount());
-    retainGroups(
-        accepted.getRowCount() > query.limit()
-            ? ResultFinisher.sortRows(query, accepted, query.limit())
-            : accepted);
+  private void addGroups(PartialResult accepted) {
+    countAcceptedGroups(accepted);
+    retainGroups(accepted);
   }
 
-  private synchronized void countAcceptedGroups(long groupCount) {
-    acceptedGroupCount += groupCount;
+  private synchronized void countAcceptedGroups(PartialResult accepted) {
+    acceptedGroupCount += accepted.getRowCount() + accepted.getOmittedGroupCount();
     checkRowCount(acceptedGroupCount);
   }
 

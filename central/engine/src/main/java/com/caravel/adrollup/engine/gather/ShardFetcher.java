@@ -2,6 +2,7 @@ package com.caravel.adrollup.engine.gather;
 
 import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.PartialResult;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs one query on the shards that together hold every event once. */
@@ -13,6 +14,16 @@ public interface ShardFetcher {
    * and must use the same snapshot as the first.
    */
   CompletableFuture<PartialResult> fetchGroups(int shardIndex, GroupSelection selection);
+
+  /**
+   * Has the node of shard {@code shardIndex} compute a {@link GroupSelection.Kind#RANKED}
+   * selection, if it can read the other shards. Called on the event loop, and only if all first
+   * results were truncated.
+   */
+  default Optional<CompletableFuture<PartialResult>> delegateMerge(
+      int shardIndex, GroupSelection selection) {
+    return Optional.empty();
+  }
 
   /**
    * Called on the event loop as soon as a large merge knows its size, and after each of its ranges.

@@ -12,6 +12,7 @@ import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.transport.Futures;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -39,6 +40,9 @@ final class ShardRounds {
   private final ShardFetcher fetcher;
   private volatile List<PartialResult> firstResults = List.of();
   private ScanStats stats = ScanStats.NONE;
+
+  /** Confined to the event loop. */
+  private int delegatedRangeCount;
 
   ShardRounds(
       ReportGatherer limits, ReportQuery query, Job job, int shardCount, ShardFetcher fetcher) {
@@ -70,6 +74,33 @@ final class ShardRounds {
   <T> CompletableFuture<T> runRound(
       GroupSelection selection, Function<List<PartialResult>, CompletableFuture<T>> continuation) {
     return continueOnPool(fetchRound(selection), continuation);
+  }
+
+  /**
+   * Computes a {@link GroupSelection.Kind#RANKED} selection. If {@code mayDelegate}, the shards'
+   * nodes do that in turn, so that each receives an equal share of the groups.
+   */
+  CompletableFuture<PartialResult> rankGroups(GroupSelection selection, boolean mayDelegate) {
+    return CompletableFuture.completedFuture(
+            mayDelegate
+                && shardCount > 1
+                && firstResults.stream().allMatch(PartialResult::isTruncated))
+        .thenComposeAsync(
+            delegates ->
+                (delegates
+                        ? fetcher.delegateMerge(delegatedRangeCount++ % shardCount, selection)
+                        : Optional.<CompletableFuture<PartialResult>>empty())
+                    .map(
+                        ranked ->
+                            ranked.thenApply(groups -> recordResults(List.of(groups)).getFirst()))
+                    .orElseGet(
+                        () ->
+                            runRound(
+                                selection.selectParts(),
+                                parts ->
+                                    CompletableFuture.completedFuture(
+                                        selection.rankGroups(query, parts)))),
+            limits.loop());
   }
 
   <S, T> CompletableFuture<T> continueOnPool(

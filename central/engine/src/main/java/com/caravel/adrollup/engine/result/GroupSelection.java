@@ -2,7 +2,10 @@ package com.caravel.adrollup.engine.result;
 
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.ReportQuery;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *     group.
  * @param fingerprintSums if not empty, the result has only these sums, and {@link Fingerprints} in
  *     place of the keys
+ * @param ranking what a {@link Kind#RANKED} selection keeps of the merged groups; otherwise null
  */
 public record GroupSelection(
     Kind kind,
@@ -26,7 +30,8 @@ public record GroupSelection(
     List<Integer> hashes,
     @Nullable QueryShape shape,
     RowScope scope,
-    List<Metric> fingerprintSums) {
+    List<Metric> fingerprintSums,
+    @Nullable QueryShape ranking) {
 
   /** What a shard does with the selected groups. */
   public enum Kind {
@@ -47,7 +52,12 @@ public record GroupSelection(
      * omits them without a scan. Over {@link RowScope#ALL} it also determines {@link
      * PlanProfile#nonNegative}.
      */
-    PROBE
+    PROBE,
+    /**
+     * For a node that reads all shards: it fetches the groups as {@link #UNORDERED}, and returns
+     * {@link #rankGroups}.
+     */
+    RANKED
   }
 
   public GroupSelection {
@@ -57,12 +67,28 @@ public record GroupSelection(
 
   public static GroupSelection ofLeadingGroups(int groupCount) {
     return new GroupSelection(
-        Kind.LEADING, groupCount, 0, GroupHash.LIMIT, List.of(), null, RowScope.ALL, List.of());
+        Kind.LEADING,
+        groupCount,
+        0,
+        GroupHash.LIMIT,
+        List.of(),
+        null,
+        RowScope.ALL,
+        List.of(),
+        null);
   }
 
   public static GroupSelection ofHashRange(int hashStart, int hashEnd, int maxRowCount) {
     return new GroupSelection(
-        Kind.UNORDERED, maxRowCount, hashStart, hashEnd, List.of(), null, RowScope.ALL, List.of());
+        Kind.UNORDERED,
+        maxRowCount,
+        hashStart,
+        hashEnd,
+        List.of(),
+        null,
+        RowScope.ALL,
+        List.of(),
+        null);
   }
 
   /** Returns the query that a shard computes for this selection of the groups of {@code query}. */
@@ -81,7 +107,7 @@ public record GroupSelection(
   /** Returns an {@link Kind#UNORDERED} selection of all groups with a hash in [start, end). */
   public GroupSelection selectRange(int start, int end, int newMaxRowCount) {
     return new GroupSelection(
-        Kind.UNORDERED, newMaxRowCount, start, end, List.of(), shape, scope, fingerprintSums);
+        Kind.UNORDERED, newMaxRowCount, start, end, List.of(), shape, scope, fingerprintSums, null);
   }
 
   public GroupSelection withShapeOf(ReportQuery query) {
@@ -93,12 +119,13 @@ public record GroupSelection(
         hashes,
         QueryShape.of(query),
         scope,
-        fingerprintSums);
+        fingerprintSums,
+        null);
   }
 
   public GroupSelection withScope(RowScope newScope) {
     return new GroupSelection(
-        kind, maxRowCount, hashStart, hashEnd, hashes, shape, newScope, fingerprintSums);
+        kind, maxRowCount, hashStart, hashEnd, hashes, shape, newScope, fingerprintSums, null);
   }
 
   public GroupSelection withNonZeroSums(List<Metric> sums) {
@@ -106,7 +133,62 @@ public record GroupSelection(
   }
 
   public GroupSelection withFingerprintSums(List<Metric> sums) {
-    return new GroupSelection(kind, maxRowCount, hashStart, hashEnd, hashes, shape, scope, sums);
+    return new GroupSelection(
+        kind, maxRowCount, hashStart, hashEnd, hashes, shape, scope, sums, null);
+  }
+
+  /**
+   * Returns a {@link Kind#RANKED} selection of these groups, with the {@code having}, order and
+   * positive {@code limit} of {@code query}.
+   */
+  public GroupSelection rankBy(ReportQuery query) {
+    return new GroupSelection(
+        Kind.RANKED,
+        maxRowCount,
+        hashStart,
+        hashEnd,
+        hashes,
+        shape,
+        scope,
+        fingerprintSums,
+        QueryShape.of(query));
+  }
+
+  /** Returns what each shard contributes to this {@link Kind#RANKED} selection. */
+  public GroupSelection selectParts() {
+    return selectRange(hashStart, hashEnd, maxRowCount);
+  }
+
+  /**
+   * Merges the shards' results of {@link #selectParts}. Of the groups that satisfy the ranking's
+   * {@code having}, it returns those that do not follow the {@code limit}-th, unordered, and counts
+   * the others as omitted. If a shard had too many groups, it returns none, and their number as
+   * omitted.
+   */
+  public PartialResult rankGroups(ReportQuery query, List<PartialResult> parts) {
+    ScanStats stats =
+        parts.stream().map(PartialResult::getStats).reduce(ScanStats.NONE, ScanStats::plus);
+    PartialResult largest =
+        Collections.max(parts, Comparator.comparingLong(PartialResult::getOmittedGroupCount));
+    if (largest.isTruncated()) {
+      return largest.withStats(stats);
+    }
+    ReportQuery ranked = Objects.requireNonNull(ranking).applyTo(query);
+    PartialResult accepted =
+        ResultFinisher.applyHaving(
+            ranked,
+            fingerprintSums.isEmpty()
+                ? ResultMerger.mergeResults(parts)
+                : Fingerprints.mergeResults(parts, this));
+    PartialResult leading =
+        ranked.orderBy().isEmpty()
+            ? accepted
+            : accepted.selectRows(
+                ResultFinisher.findLeadingRowsWithTies(
+                    ranked, accepted, ranked.orderBy(), ranked.limit()));
+    return leading
+        .withOmittedGroupCount(accepted.getRowCount() - leading.getRowCount())
+        .withStats(stats);
   }
 
   public boolean restrictsHashes() {

@@ -118,6 +118,14 @@ public record Subquery(ReportQuery query, RowScope scope) {
   private GroupSelection createSelection(
       GroupSelection.Kind kind, int maxRowCount, List<Integer> hashes) {
     return new GroupSelection(
-        kind, maxRowCount, 0, GroupHash.LIMIT, hashes, QueryShape.of(query), scope, List.of());
+        kind,
+        maxRowCount,
+        0,
+        GroupHash.LIMIT,
+        hashes,
+        QueryShape.of(query),
+        scope,
+        List.of(),
+        null);
   }
 }

@@ -151,6 +151,17 @@ public final class GroupOperation extends ShardOperation<GroupSelection, Partial
               new SessionFetcher(this, subtree, request.query()),
               subtree.getCancellation(),
               createMergeControl(query, subtree));
+      case RANKED ->
+          subtree
+              .callAllTargets(this, new ShardRequest<>(request.query(), selection.selectParts()))
+              .thenCompose(
+                  parts ->
+                      engine.rankGroups(
+                          query,
+                          selection,
+                          parts,
+                          subtree.getCancellation(),
+                          createMergeControl(query, subtree)));
       // A condition applies to the whole subtree's part of a group.
       case UNORDERED, PROBE ->
           query.having().isEmpty()

@@ -7,6 +7,7 @@ import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.query.session.ClusterSession;
 import com.caravel.adrollup.query.session.ShardRequest;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Fetches the groups of {@code query} from the targets of {@code session}. */
@@ -15,6 +16,13 @@ record SessionFetcher(GroupOperation operation, ClusterSession session, ReportQu
   @Override
   public CompletableFuture<PartialResult> fetchGroups(int targetIndex, GroupSelection selection) {
     return session.callTarget(targetIndex, operation, new ShardRequest<>(query, selection));
+  }
+
+  @Override
+  public Optional<CompletableFuture<PartialResult>> delegateMerge(
+      int targetIndex, GroupSelection selection) {
+    return Optional.of(
+        session.callDelegate(targetIndex, operation, new ShardRequest<>(query, selection)));
   }
 
   @Override

@@ -3,11 +3,12 @@ package com.caravel.adrollup.query.session;
 import com.caravel.adrollup.engine.gather.MergeProgress;
 import com.caravel.adrollup.engine.schedule.Cancellation;
 import com.caravel.adrollup.model.topology.Shard;
-import com.caravel.adrollup.query.QuerySettings;
 import com.caravel.adrollup.query.result.SnapshotWatermarks;
+import com.caravel.adrollup.query.session.ShardProtocol.PeerSession;
 import com.caravel.adrollup.transport.Futures;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -21,39 +22,36 @@ import org.jspecify.annotations.Nullable;
  * Confined to the event loop.
  */
 public final class ClusterSession {
-  private final List<SessionTarget> targets = new ArrayList<>();
+  private final SessionManager manager;
+  private final List<Shard> shards;
+  private final SessionOptions options;
+  private final List<SessionTarget> targets;
+  private final Map<Integer, SessionTarget> delegatesByIndex = new TreeMap<>();
   private final Cancellation cancellation = new Cancellation();
   private final ResultMemory resultMemory;
-  private final boolean background;
-  private final int shardCount;
+  private final boolean isRoot;
   private @Nullable Throwable closeCause;
   private int pendingCallCount;
   private final AtomicLong receivedBytes = new AtomicLong();
   private Consumer<MergeProgress> mergeListener = _ -> {};
 
-  ClusterSession(SessionManager manager, List<Shard> shards, SessionOptions options) {
+  /** Unless {@code isRoot}, the session serves a call of another one. */
+  ClusterSession(
+      SessionManager manager,
+      List<Shard> shards,
+      List<SessionTarget> targets,
+      SessionOptions options,
+      boolean isRoot) {
+    this.manager = manager;
+    this.shards = shards;
+    this.targets = targets;
+    this.options = options;
+    this.isRoot = isRoot;
     resultMemory = manager.getResultMemory();
-    background = options.background();
-    int maxFanOut = Math.max(2, manager.getEnvironment().settings().get(QuerySettings.MAX_FAN_OUT));
-    shardCount = shards.size();
-    int targetCount =
-        shardCount <= maxFanOut
-            ? shardCount
-            : Math.min(maxFanOut, (int) Math.ceil(Math.sqrt(shardCount)));
-    int rotation = manager.getSelector().selectRotation(options.advertiser());
-    for (int index = 0; index < targetCount; index++) {
-      targets.add(
-          new SessionTarget(
-              manager,
-              shards.subList(
-                  shardCount * index / targetCount, shardCount * (index + 1) / targetCount),
-              options,
-              rotation));
-    }
   }
 
   public int getShardCount() {
-    return shardCount;
+    return shards.size();
   }
 
   public int getTargetCount() {
@@ -81,16 +79,43 @@ public final class ClusterSession {
 
   public <P, R> CompletableFuture<R> callTarget(
       int targetIndex, ShardOperation<P, R> operation, ShardRequest<P> request) {
+    return runCall(targets.get(targetIndex), operation, request);
+  }
+
+  /**
+   * Has the node of target {@code targetIndex} run {@link ShardOperation#gatherResult} on this
+   * session's snapshots, which it reads directly. There must be several targets, and each must have
+   * answered a call and kept its snapshots.
+   */
+  public <P, R> CompletableFuture<R> callDelegate(
+      int targetIndex, ShardOperation<P, R> operation, ShardRequest<P> request) {
+    if (closeCause != null) {
+      return CompletableFuture.failedFuture(closeCause);
+    }
+    return runCall(
+        delegatesByIndex.computeIfAbsent(targetIndex, this::createDelegate), operation, request);
+  }
+
+  private SessionTarget createDelegate(int targetIndex) {
+    List<PeerSession> peers = targets.stream().map(SessionTarget::getAddress).toList();
+    return new SessionTarget(
+        manager,
+        manager.createReplicaSession(peers.get(targetIndex).nodeName(), shards, peers, options),
+        options);
+  }
+
+  private <P, R> CompletableFuture<R> runCall(
+      SessionTarget target, ShardOperation<P, R> operation, ShardRequest<P> request) {
     pendingCallCount++;
-    return targets
-        .get(targetIndex)
-        .callOperation(operation, request)
+    return resultMemory
+        .awaitCapacity(this)
+        .thenCompose(_ -> target.callOperation(operation, request))
         .thenApply(
             result -> {
               receivedBytes.addAndGet(operation.estimateResultBytes(result));
               // Background work sizes its own rounds.
-              if (!background && closeCause == null) {
-                resultMemory.reserveBytes(this, operation.estimateResultBytes(result));
+              if (!options.background() && closeCause == null) {
+                resultMemory.reserveBytes(this, operation.estimateResultBytes(result), isRoot);
               }
               return result;
             })
@@ -135,9 +160,11 @@ public final class ClusterSession {
   void closeTargets(Throwable cause) {
     if (closeCause == null) {
       closeCause = cause;
-      resultMemory.releaseBytes(this);
+
       cancellation.cancel();
       targets.forEach(target -> target.close(cause));
+      delegatesByIndex.values().forEach(delegate -> delegate.close(cause));
+      resultMemory.releaseBytes(this);
     }
   }
 }

@@ -98,7 +98,7 @@ final class ReplicaSelector {
     return true;
   }
 
-  private NodeMonitor getMonitor(String nodeName) {
+  NodeMonitor getMonitor(String nodeName) {
     return monitorsByNode.computeIfAbsent(
         nodeName, name -> new NodeMonitor(environment, name, busyFlows::addFlow));
   }

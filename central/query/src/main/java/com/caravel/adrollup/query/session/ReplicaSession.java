@@ -10,6 +10,7 @@ import com.caravel.adrollup.query.session.ShardProtocol.CallResponse;
 import com.caravel.adrollup.query.session.ShardProtocol.CallResult;
 import com.caravel.adrollup.query.session.ShardProtocol.ChunkRequest;
 import com.caravel.adrollup.query.session.ShardProtocol.CloseRequest;
+import com.caravel.adrollup.query.session.ShardProtocol.PeerSession;
 import com.caravel.adrollup.query.session.ShardProtocol.SnapshotInfo;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Lane;
@@ -34,28 +35,41 @@ final class ReplicaSession {
   private final List<Shard> shards;
   private final SessionOptions options;
   private final long sessionId;
+  private final List<PeerSession> peers;
+
+  /** Whether another node opened the session, and therefore renews its lease and closes it. */
+  private final boolean borrowed;
+
   private final long startTimeMs;
   private final Map<Integer, CompletableFuture<?>> pendingCalls = new TreeMap<>();
   private int nextCallNumber;
-  private SnapshotInfo snapshot = new SnapshotInfo(ShardProtocol.NEW_SNAPSHOT, List.of());
+  private SnapshotInfo snapshot;
   private @Nullable Throwable closeCause;
   private boolean openOnNode = true;
   private boolean large;
   private long lastReportedMs;
   private long lastWaitingMs;
 
+  /**
+   * Joins {@code address}, or opens it if it has no snapshot yet. For {@code peers} see {@link
+   * CallRequest}.
+   */
   ReplicaSession(
       NodeEnvironment environment,
       ShardServer localServer,
       NodeMonitor node,
-      List<Shard> shards,
+      PeerSession address,
+      List<PeerSession> peers,
       SessionOptions options) {
     this.environment = environment;
     this.localServer = localServer;
     this.node = node;
-    this.shards = shards;
+    shards = address.shards();
+    this.peers = peers;
     this.options = options;
-    sessionId = environment.random().nextLong();
+    sessionId = address.sessionId();
+    snapshot = new SnapshotInfo(address.snapshotId(), List.of());
+    borrowed = address.snapshotId() != ShardProtocol.NEW_SNAPSHOT;
     startTimeMs = environment.clock().getMonotonicMs();
   }
 
@@ -71,7 +85,8 @@ final class ReplicaSession {
     lastWaitingMs = lastReportedMs;
     node.addSession(this);
     CallRequest header =
-        new CallRequest(sessionId, snapshot.snapshotId(), operation.getName(), shards, options);
+        new CallRequest(
+            sessionId, snapshot.snapshotId(), operation.getName(), shards, peers, options);
     var _ =
         Futures.invokeSafely(
                 () ->
@@ -89,7 +104,7 @@ final class ReplicaSession {
                     node.recordCallResponse();
                     snapshot = result.snapshot();
                     openOnNode = result.sessionOpen();
-                    if (!openOnNode && pendingCalls.isEmpty()) {
+                    if ((borrowed || !openOnNode) && pendingCalls.isEmpty()) {
                       // It has no lease to renew while the query waits for other shards.
                       node.removeSession(this);
                     }
@@ -107,6 +122,9 @@ final class ReplicaSession {
     closeCause = cause;
     node.removeSession(this);
     List.copyOf(pendingCalls.values()).forEach(call -> call.completeExceptionally(cause));
+    if (borrowed) {
+      return;
+    }
     if (isLocal()) {
       localServer.closeSession(sessionId);
     } else if (openOnNode) {
@@ -156,6 +174,10 @@ final class ReplicaSession {
 
   long getSessionId() {
     return sessionId;
+  }
+
+  PeerSession getAddress() {
+    return new PeerSession(node.getName(), sessionId, snapshot.snapshotId(), shards);
   }
 
   long getFlowKey() {

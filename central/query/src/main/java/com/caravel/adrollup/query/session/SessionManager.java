@@ -4,12 +4,15 @@ import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.query.QuerySettings;
 import com.caravel.adrollup.query.admission.AdmissionController;
+import com.caravel.adrollup.query.session.ShardProtocol.PeerSession;
 import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Opens this node's sessions and serves those of other nodes. Confined to the event loop. */
 public final class SessionManager {
@@ -36,7 +39,8 @@ public final class SessionManager {
 
   /** Opens a session over the whole hash space. The caller must close it. */
   public ClusterSession openSession(SessionOptions options) {
-    return new ClusterSession(this, selectShards(environment.topology()), options);
+    List<Shard> shards = selectShards(environment.topology());
+    return new ClusterSession(this, shards, createTargets(shards, options), options, true);
   }
 
   /** Returns the number of sessions that this node serves. */
@@ -66,7 +70,22 @@ public final class SessionManager {
 
   ReplicaSession createReplicaSession(
       NodeMonitor node, List<Shard> shards, SessionOptions options) {
-    return new ReplicaSession(environment, server, node, shards, options);
+    return createReplicaSession(node.getName(), shards, List.of(), options);
+  }
+
+  ReplicaSession createReplicaSession(
+      String nodeName, List<Shard> shards, List<PeerSession> peers, SessionOptions options) {
+    return connectSession(
+        new PeerSession(
+            nodeName, environment.random().nextLong(), ShardProtocol.NEW_SNAPSHOT, shards),
+        peers,
+        options);
+  }
+
+  private ReplicaSession connectSession(
+      PeerSession address, List<PeerSession> peers, SessionOptions options) {
+    return new ReplicaSession(
+        environment, server, selector.getMonitor(address.nodeName()), address, peers, options);
   }
 
   void countHedge() {
@@ -77,19 +96,49 @@ public final class SessionManager {
     failoverCount++;
   }
 
+  private List<SessionTarget> createTargets(List<Shard> shards, SessionOptions options) {
+    int maxFanOut = Math.max(2, environment.settings().get(QuerySettings.MAX_FAN_OUT));
+    int shardCount = shards.size();
+    int targetCount =
+        shardCount <= maxFanOut
+            ? shardCount
+            : Math.min(maxFanOut, (int) Math.ceil(Math.sqrt(shardCount)));
+    int rotation = selector.selectRotation(options.advertiser());
+    return IntStream.range(0, targetCount)
+        .mapToObj(
+            index ->
+                new SessionTarget(
+                    this,
+                    shards.subList(
+                        shardCount * index / targetCount, shardCount * (index + 1) / targetCount),
+                    options,
+                    rotation))
+        .toList();
+  }
+
+  private ClusterSession openSubtree(ShardProtocol.CallRequest request) {
+    SessionOptions options = allowMultipleCalls(request.options());
+    List<SessionTarget> targets =
+        request.peers().isEmpty()
+            ? createTargets(request.shards(), options)
+            : request.peers().stream()
+                .map(
+                    peer ->
+                        new SessionTarget(this, connectSession(peer, List.of(), options), options))
+                .toList();
+    return new ClusterSession(this, request.shards(), targets, options, false);
+  }
+
   /** The merged result decides whether further calls follow, so the shards keep their snapshots. */
-  private ClusterSession openSubtree(List<Shard> shards, SessionOptions options) {
-    return new ClusterSession(
-        this,
-        shards,
-        new SessionOptions(
-            options.advertiser(),
-            options.minWatermarkMs(),
-            options.minPosition(),
-            options.background(),
-            options.maxCostMicros(),
-            true,
-            options.timeoutMs()));
+  private static SessionOptions allowMultipleCalls(SessionOptions options) {
+    return new SessionOptions(
+        options.advertiser(),
+        options.minWatermarkMs(),
+        options.minPosition(),
+        options.background(),
+        options.maxCostMicros(),
+        true,
+        options.timeoutMs());
   }
 
   /** Returns shards that cover the hash space exactly once, or refuses the query. */

@@ -3,6 +3,7 @@ package com.caravel.adrollup.query.session;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.query.result.SnapshotWatermarks;
+import com.caravel.adrollup.query.session.ShardProtocol.PeerSession;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -24,6 +25,18 @@ final class SessionTarget {
     this.shards = List.copyOf(shards);
     this.options = options;
     this.rotation = rotation;
+  }
+
+  /** Creates a target whose calls all go to {@code session}. */
+  SessionTarget(SessionManager manager, ReplicaSession session, SessionOptions options) {
+    this(manager, session.getAddress().shards(), options, 0);
+    started = true;
+    selectedSession.complete(session);
+  }
+
+  /** Throws unless a call has been answered. */
+  PeerSession getAddress() {
+    return selectedSession.resultNow().getAddress();
   }
 
   <P, R> CompletableFuture<R> callOperation(

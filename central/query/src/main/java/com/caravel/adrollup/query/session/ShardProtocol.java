@@ -46,17 +46,23 @@ final class ShardProtocol {
    * @param snapshotId the id that the first response gave. A repeated first call can open the same
    *     {@code sessionId} on a newer snapshot, which this id tells apart.
    * @param shards the receiver's own shard, or several for which it gathers a merged result
+   * @param peers if not empty, the receiver gathers the result from these sessions, which cover
+   *     {@code shards}
    */
   record CallRequest(
       long sessionId,
       long snapshotId,
       String operation,
       List<Shard> shards,
+      List<PeerSession> peers,
       SessionOptions options) {
     boolean keepsSessionOpen() {
-      return options.multipleCalls() || snapshotId != NEW_SNAPSHOT;
+      return options.multipleCalls() || !peers.isEmpty() || snapshotId != NEW_SNAPSHOT;
     }
   }
+
+  /** An open session of a coordinator, which another node may call but not close. */
+  record PeerSession(String nodeName, long sessionId, long snapshotId, List<Shard> shards) {}
 
   /** The snapshots behind a result: one for each shard of the request. */
   record SnapshotInfo(long snapshotId, List<SnapshotWatermarks> watermarks) {}

@@ -2,7 +2,6 @@ package com.caravel.adrollup.query.session;
 
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.topology.HashRange;
-import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.query.admission.AdmissionController;
 import com.caravel.adrollup.query.admission.AdmissionQueue;
 import com.caravel.adrollup.query.session.ShardProtocol.Activity;
@@ -28,7 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Serves {@link ShardProtocol} on a central node. Confined to the event loop. */
@@ -40,7 +39,7 @@ final class ShardServer {
   private final NodeEnvironment environment;
   private final Supplier<StoreSnapshot> snapshotSupplier;
   private final AdmissionController admission;
-  private final BiFunction<List<Shard>, SessionOptions, ClusterSession> subtreeFactory;
+  private final Function<CallRequest, ClusterSession> subtreeFactory;
   private final Map<String, ShardOperation<?, ?>> operationsByName = new HashMap<>();
   private final Map<Long, ShardSession> sessionsById = new LinkedHashMap<>();
   private final Map<Long, Integer> sessionCountByFlow = new HashMap<>();
@@ -51,7 +50,7 @@ final class ShardServer {
       NodeEnvironment environment,
       Supplier<StoreSnapshot> snapshotSupplier,
       AdmissionController admission,
-      BiFunction<List<Shard>, SessionOptions, ClusterSession> subtreeFactory) {
+      Function<CallRequest, ClusterSession> subtreeFactory) {
     this.environment = environment;
     this.snapshotSupplier = snapshotSupplier;
     this.admission = admission;
@@ -217,7 +216,7 @@ final class ShardServer {
 
   private SessionSource createSource(CallRequest request) {
     if (request.shards().size() > 1) {
-      return new SubtreeSource(subtreeFactory.apply(request.shards(), request.options()));
+      return new SubtreeSource(subtreeFactory.apply(request));
     }
     HashRange expectedRange = request.shards().getFirst().range();
     if (environment.topology().shards().stream()
