@@ -45,7 +45,7 @@ class MergePropertyTest {
   private static final int QUERY_COUNT = 120;
   private static final long START_MS = Instant.parse("2026-10-31T21:00:00Z").toEpochMilli();
   private static final long END_MS = START_MS + Duration.ofHours(6).toMillis();
-  private static final Tuning TUNING = new Tuning(1024, 64, 32, 64, 16, 512, 1L << 40);
+  private static final Tuning TUNING = new Tuning(1024, 64, 32, 64, 32, 512, 1L << 40);
   private static final List<String> KEYS =
       List.of(
           "hour",
@@ -64,7 +64,7 @@ class MergePropertyTest {
 
   /** These shortcuts make no guess. */
   private static final Set<Shortcut> ALWAYS_PROVEN =
-      Set.of(Shortcut.UNSATISFIABLE_HAVING, Shortcut.LEADING_KEYS);
+      Set.of(Shortcut.UNSATISFIABLE_HAVING, Shortcut.LEADING_KEYS, Shortcut.ZERO_GROUPS);
 
   private final Set<Shortcut> provenShortcuts = EnumSet.noneOf(Shortcut.class);
   private final Set<Shortcut> failedShortcuts = EnumSet.noneOf(Shortcut.class);

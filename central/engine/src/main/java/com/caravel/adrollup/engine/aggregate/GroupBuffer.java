@@ -1,11 +1,9 @@
 package com.caravel.adrollup.engine.aggregate;
 
-import com.caravel.adrollup.engine.result.GroupHash;
 import com.caravel.adrollup.engine.result.KeyColumn;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.scan.KeyEncoder;
 import com.caravel.adrollup.engine.scan.KeyField;
-import com.caravel.adrollup.engine.scan.KeyHasher;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -48,13 +46,6 @@ final class GroupBuffer {
     selected.ensureCapacity(selectedRows.length);
     selected.addGroups(this, Arrays.stream(selectedRows));
     return selected;
-  }
-
-  /** Returns each group's {@link GroupHash}. */
-  int[] hashGroups(KeyHasher hasher) {
-    int[] hashes = new int[size];
-    hasher.hashGroups(this::decodeCodes, size, hashes);
-    return hashes;
   }
 
   /** Returns the sums without the keys. */

@@ -7,6 +7,7 @@ import com.caravel.adrollup.engine.schedule.Job;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * ranges as fit in memory. Thread-safe.
  */
 public final class GroupPrefetcher {
-  /** The key, the hash and five sums. */
-  private static final int BYTES_PER_GROUP = 7 * Long.BYTES;
+  /** The key, two hashes and five sums. */
+  private static final int BYTES_PER_GROUP = 8 * Long.BYTES;
 
   /** A window is expected to be this full, so that random variation rarely overflows it. */
   private static final double FILL_FACTOR = 0.8;
@@ -58,16 +59,17 @@ public final class GroupPrefetcher {
   }
 
   /**
-   * Computes the selection of {@code aggregation}. All calls must have the same range, filter and
-   * keys.
+   * Computes the selection of {@code aggregation}, which has at most {@code keySpace} groups. All
+   * calls must have the same range, filter and keys.
    */
-  public CompletableFuture<PartialResult> runAggregation(Aggregation aggregation) {
+  public CompletableFuture<PartialResult> runAggregation(
+      Aggregation aggregation, LongSupplier keySpace) {
     GroupSelection selection = aggregation.selection();
     if (selection.kind() != GroupSelection.Kind.UNORDERED || !selection.hashes().isEmpty()) {
       return aggregation.run();
     }
     if (selection.hashEnd() - selection.hashStart() == GroupHash.LIMIT) {
-      return startMerge(aggregation).thenApply(this::recordGroupCount);
+      return startMerge(aggregation, keySpace).thenApply(this::recordGroupCount);
     }
     return prefetchGroups(aggregation)
         .thenCompose(
@@ -88,14 +90,18 @@ public final class GroupPrefetcher {
   /**
    * A merge first asks for all groups. If they exceed its maximum, they are kept for its ranges.
    */
-  private CompletableFuture<PartialResult> startMerge(Aggregation aggregation) {
+  private CompletableFuture<PartialResult> startMerge(
+      Aggregation aggregation, LongSupplier keySpace) {
     releaseMemory();
     GroupSelection selection = aggregation.selection();
-    long rowCount = aggregation.scans().getRowCount();
-    if (rowCount <= selection.maxRowCount() || aggregation.query().getGroupDimensions().isEmpty()) {
+    long maxGroupCount = aggregation.scans().getRowCount();
+    if (maxGroupCount > selection.maxRowCount()) {
+      maxGroupCount = Math.min(maxGroupCount, keySpace.getAsLong());
+    }
+    if (maxGroupCount <= selection.maxRowCount()) {
       return aggregation.run().thenApply(selection::formatGroups);
     }
-    Resources.Lease lease = leaseMemory(aggregation, rowCount * BYTES_PER_GROUP);
+    Resources.Lease lease = leaseMemory(aggregation, maxGroupCount * BYTES_PER_GROUP);
     GroupSelection range =
         selection.selectRange(0, GroupHash.LIMIT, countFittingGroups(lease, selection));
     return aggregation

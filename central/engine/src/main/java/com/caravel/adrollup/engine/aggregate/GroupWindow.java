@@ -5,13 +5,12 @@ import com.caravel.adrollup.engine.result.HashPredicate;
 import com.caravel.adrollup.engine.result.LongColumn;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.RowScope;
-import com.caravel.adrollup.engine.scan.KeyHasher;
+import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.LongStream;
 
 /**
  * All of a query's groups in one range of {@link GroupHash}, packed and indexed by hash.
@@ -30,7 +29,7 @@ final class GroupWindow {
   private final KeyFingerprinter fingerprinter;
 
   /** Groups in the order of their buckets, which divide the window's hashes evenly. */
-  private record Block(GroupBuffer groups, HashBuckets buckets) {}
+  private record Block(GroupBuffer groups, HashBuckets buckets, LongBuffer fingerprints) {}
 
   private GroupWindow(QueryContext context, List<GroupBuffer> chunks) {
     this.context = context;
@@ -46,7 +45,7 @@ final class GroupWindow {
       return CompletableFuture.completedFuture(Optional.empty());
     }
     GroupWindow window = new GroupWindow(context, chunks);
-    KeyHasher hasher = new KeyHasher(context.encoder.getFields(), context.scans);
+
     return context
         .job
         .runStage(
@@ -57,8 +56,7 @@ final class GroupWindow {
                     window.sortChunks(
                         chunks.subList(
                             index * CHUNKS_PER_BLOCK,
-                            Math.min(chunks.size(), (index + 1) * CHUNKS_PER_BLOCK)),
-                        hasher))
+                            Math.min(chunks.size(), (index + 1) * CHUNKS_PER_BLOCK))))
         .thenApply(_ -> Optional.of(window));
   }
 
@@ -69,26 +67,28 @@ final class GroupWindow {
     GroupBuffer selected = new GroupBuffer(context.layout, context.encoder);
     int start = selection.hashStart();
     int end = selection.hashEnd();
-    if (selection.hashes().isEmpty()) {
-      selected.ensureCapacity(
-          (int)
-              Math.min(
-                  selection.maxRowCount(),
-                  Arrays.stream(blocks)
-                      .mapToLong(
-                          block ->
-                              block.buckets.findEndRow(end) - block.buckets.findStartRow(start))
-                      .sum()));
-    }
-    LongStream.Builder hashes = LongStream.builder();
+    long rowCount =
+        Arrays.stream(blocks)
+            .mapToLong(block -> block.buckets.findEndRow(end) - block.buckets.findStartRow(start))
+            .sum();
+    int capacity =
+        selection.fingerprintSums().isEmpty()
+            ? 0
+            : (int) Math.min(selection.maxRowCount(), rowCount);
+    selected.ensureCapacity(capacity);
+    long[] hashes = new long[capacity];
+    long[] fingerprints = new long[capacity];
     long groupCount = 0;
     for (Block block : blocks) {
       int endRow = block.buckets.findEndRow(end);
       for (int row = block.buckets.findStartRow(start); row < endRow; row++) {
         int hash = block.buckets.hashes[row];
         if (predicate.acceptsHash(hash) && ++groupCount <= selection.maxRowCount()) {
+          if (capacity > 0) {
+            hashes[selected.size] = hash;
+            fingerprints[selected.size] = block.fingerprints.get(row);
+          }
           selected.addGroup(block.groups.keys[row], block.groups.sums, row * context.layout.stride);
-          hashes.add(hash);
         }
       }
     }
@@ -104,31 +104,34 @@ final class GroupWindow {
     return sums.withSums(selection.fingerprintSums(), sums::getSums)
         .withKeys(
             List.of(
-                new LongColumn(hashes.build().toArray()),
-                new LongColumn(fingerprinter.hashKeys(selected.keys, selected.size))));
+                new LongColumn(Arrays.copyOf(hashes, selected.size)),
+                new LongColumn(Arrays.copyOf(fingerprints, selected.size))));
   }
 
   /** Moves {@code chunks} to a block, and frees them. */
-  private Block sortChunks(List<GroupBuffer> chunks, KeyHasher hasher) {
+  private Block sortChunks(List<GroupBuffer> chunks) {
     int[] positions = new int[chunks.stream().mapToInt(chunk -> chunk.size).sum()];
+    long[] unsorted = new long[positions.length];
     int index = 0;
     for (GroupBuffer chunk : chunks) {
-      System.arraycopy(chunk.hashGroups(hasher), 0, positions, index, chunk.size);
+      fingerprinter.hashGroups(chunk, positions, unsorted, index);
       index += chunk.size;
     }
     HashBuckets buckets = new HashBuckets(positions);
     GroupBuffer groups = new GroupBuffer(context.layout, context.encoder);
     groups.ensureCapacity(positions.length);
+    long[] fingerprints = new long[positions.length];
     int stride = context.layout.stride;
     for (GroupBuffer chunk : chunks) {
       for (int row = 0; row < chunk.size; row++) {
-        int position = positions[groups.size++];
+        int position = positions[groups.size];
+        fingerprints[position] = unsorted[groups.size++];
         groups.keys[position] = chunk.keys[row];
         System.arraycopy(chunk.sums, row * stride, groups.sums, position * stride, stride);
       }
     }
     Collections.fill(chunks, new GroupBuffer(context.layout, context.encoder));
-    return new Block(groups, buckets);
+    return new Block(groups, buckets, LongBuffer.wrap(fingerprints));
   }
 
   /** A counting sort of hashes into buckets of equal width. */

@@ -90,7 +90,7 @@ record CandidateSearch(ReportSearch search, Subquery subquery) {
         selection,
         results -> {
           if (results.stream().anyMatch(PartialResult::isTruncated)) {
-            return mergeFilteredGroups(source.query(), selection, results);
+            return mergeFilteredGroups(source.query(), selection, results, minCount);
           }
           PartialResult candidates =
               ResultFinisher.applyHaving(source.query(), ResultMerger.mergeResults(results));
@@ -103,7 +103,7 @@ record CandidateSearch(ReportSearch search, Subquery subquery) {
   }
 
   private CompletableFuture<Optional<PartialResult>> mergeFilteredGroups(
-      ReportQuery source, GroupSelection selection, List<PartialResult> counts) {
+      ReportQuery source, GroupSelection selection, List<PartialResult> counts, int minCount) {
     ShardRounds rounds = search.rounds();
     // The filter travels in every request, with a byte per candidate.
     int maxCount = rounds.limits.maxRoundRowCount();
@@ -130,7 +130,7 @@ record CandidateSearch(ReportSearch search, Subquery subquery) {
                       return CompletableFuture.completedFuture(true);
                     })),
         _ -> {
-          if (candidateCount.get() > maxCount) {
+          if (candidateCount.get() > maxCount || candidateCount.get() < minCount) {
             return CompletableFuture.completedFuture(Optional.empty());
           }
           if (candidateCount.get() == 0) {

@@ -81,7 +81,7 @@ record ReportSearch(ShardRounds rounds, int maxRowCount) {
       }
       Optional<SparseTopN> sparse = SparseTopN.createFor(subquery, rounds);
       sparse.ifPresent(search -> shortcuts.add(search::findReport));
-      if (!isOnOneShard(query) && sparse.filter(SparseTopN::isCertain).isEmpty()) {
+      if (!isOnOneShard(query) && sparse.isEmpty()) {
         if (query.getTotalOrder().getFirst().field() instanceof GroupKey) {
           shortcuts.add(new KeyRangeTopN(subquery, rounds)::findReport);
         } else if (OmittedGroupBounds.supportsOrder(query, rounds)) {

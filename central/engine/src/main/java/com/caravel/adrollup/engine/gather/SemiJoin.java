@@ -92,12 +92,13 @@ record SemiJoin(ReportQuery query, Metric sum, boolean isCertain) {
     int position = findDecidingPosition();
     for (SortKey earlier : query.orderBy().subList(0, position)) {
       Metric metric = (Metric) earlier.field();
-      if (getValue(report, lastRow, metric) != 0 || !rounds.isNonNegative(metric)) {
+      if (report.createReader(metric).applyAsDouble(lastRow) != 0
+          || !rounds.isNonNegative(metric)) {
         return false;
       }
     }
     Metric metric = (Metric) query.orderBy().get(position).field();
-    double value = getValue(report, lastRow, metric);
+    double value = report.createReader(metric).applyAsDouble(lastRow);
     return metric.getNumerator() == sum ? value > 0 : !Double.isNaN(value);
   }
 
@@ -120,10 +121,6 @@ record SemiJoin(ReportQuery query, Metric sum, boolean isCertain) {
       }
     }
     return -1;
-  }
-
-  private static double getValue(PartialResult groups, int row, Metric metric) {
-    return metric.isRatio() ? groups.getRatio(metric, row) : groups.getSums(metric).getDouble(row);
   }
 
   private static boolean rejectsZero(MetricCondition condition, Metric sum) {

@@ -8,6 +8,8 @@ public enum Shortcut {
   LEADING_KEYS,
   /** See {@link SparseTopN}. */
   SPARSE_SUMS,
+  /** A {@link SparseTopN} that continues with the groups whose sum is 0. */
+  ZERO_GROUPS,
   /** See {@link KeyRangeTopN}. */
   KEY_RANGE,
   /** A {@link KeyRangeTopN} over the parts that satisfy {@link PartConditions}. */

@@ -2,11 +2,16 @@ package com.caravel.adrollup.engine.gather;
 
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.ResultFinisher;
+import com.caravel.adrollup.engine.result.ResultMerger;
 import com.caravel.adrollup.engine.result.RowOrder;
 import com.caravel.adrollup.engine.result.Subquery;
+import com.caravel.adrollup.model.query.ComparisonOperator;
 import com.caravel.adrollup.model.query.Metric;
+import com.caravel.adrollup.model.query.MetricCondition;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.SortKey;
+import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -69,19 +74,10 @@ record SparseTopN(
         new RowOrder(subquery.query().groupBy(), order));
   }
 
-  /** Returns whether {@code having} rejects every group that the sparse tables lack. */
-  boolean isCertain() {
-    return join.isCertain();
-  }
-
   CompletableFuture<Optional<PartialResult>> findReport() {
-    ReportQuery query = subquery.query();
-    boolean ranksExactly =
-        isOrderTotal()
-            && !hasLowerBound()
-            && query.having().stream().allMatch(condition -> SemiJoin.isSparse(condition.metric()));
+    int limit = subquery.query().limit();
     return searchCandidates(
-        ranksExactly ? query.limit() + 1 : rounds.getFirstFetchRowCount(query.limit()));
+        isOrderTotal() && isRankingExact() ? limit + 1 : rounds.getFirstFetchRowCount(limit));
   }
 
   private CompletableFuture<Optional<PartialResult>> searchCandidates(int candidateCount) {
@@ -91,7 +87,9 @@ record SparseTopN(
             .findReport(ranking.changeQuery(builder -> builder.limit(candidateCount))),
         candidates -> {
           if (!join.isCertain() && candidates.getRowCount() <= limit) {
-            return finishSearch(Optional.empty());
+            return order.sortKeys().getFirst().field() == join.sum()
+                ? addZeroGroups(candidates)
+                : finishSearch(Optional.empty());
           }
           // The report's last row cannot be better than the N-th candidate.
           if (candidates.isTruncated()
@@ -99,7 +97,13 @@ record SparseTopN(
             return widenSearch(candidateCount);
           }
           return rounds
-              .lookUpGroups(subquery, candidates)
+              .lookUpGroups(
+                  subquery,
+                  isRankingExact()
+                      ? candidates.selectRows(
+                          ResultFinisher.findLeadingRowsWithTies(
+                              ranking.query(), candidates, order.sortKeys(), limit + 1))
+                      : candidates)
               .thenCompose(
                   groups -> {
                     PartialResult report = ResultFinisher.finishReport(subquery.query(), groups);
@@ -109,11 +113,46 @@ record SparseTopN(
                       return finishSearch(
                           Optional.of(report).filter(_ -> join.provesReport(report, rounds)));
                     }
-                    return report.getRowCount() == 0
-                        ? finishSearch(Optional.empty())
-                        : widenSearch(candidateCount);
+                    int requiredRow = limit / GROWTH_FACTOR;
+                    boolean mayFillReport =
+                        requiredRow < report.getRowCount()
+                            && precedesOmittedGroups(report, requiredRow, candidates);
+                    return mayFillReport
+                        ? widenSearch(candidateCount)
+                        : finishSearch(Optional.empty());
                   });
         });
+  }
+
+  /**
+   * Adds the groups in which the first sort key is 0, because too few {@code candidates} have it.
+   */
+  private CompletableFuture<Optional<PartialResult>> addZeroGroups(PartialResult candidates) {
+    ReportQuery query = subquery.query();
+    List<MetricCondition> having = new ArrayList<>(query.having());
+    having.add(new MetricCondition(join.sum(), ComparisonOperator.EQ, BigDecimal.ZERO));
+    Subquery zeroGroups =
+        subquery.changeQuery(
+            builder ->
+                builder.having(having).orderBy(query.orderBy().subList(1, query.orderBy().size())));
+    rounds.limits.listener().recordOutcome(Shortcut.ZERO_GROUPS, true);
+    return rounds
+        .lookUpGroups(
+            subquery,
+            candidates.filterRows(row -> candidates.getSums(join.sum()).getDouble(row) != 0))
+        .thenCompose(
+            groups ->
+                rounds.continueOnPool(
+                    new ReportSearch(rounds, query.limit()).findReport(zeroGroups),
+                    zeros -> {
+                      PartialResult report =
+                          ResultFinisher.finishReport(
+                              query, ResultMerger.mergeResults(List.of(groups, zeros)));
+                      return CompletableFuture.completedFuture(
+                          Optional.of(
+                              report.withOmittedGroupCount(
+                                  report.getOmittedGroupCount() + zeros.getOmittedGroupCount())));
+                    }));
   }
 
   private CompletableFuture<Optional<PartialResult>> widenSearch(int candidateCount) {
@@ -137,7 +176,13 @@ record SparseTopN(
     return order.sortKeys().size() == subquery.query().getTotalOrder().size();
   }
 
-  private boolean hasLowerBound() {
-    return ranking.query().getRequiredSums().contains(Metric.COST_MICROS);
+  /**
+   * Returns whether every candidate satisfies {@code having}, and keeps its values in {@link
+   * #order}.
+   */
+  private boolean isRankingExact() {
+    return !ranking.query().getRequiredSums().contains(Metric.COST_MICROS)
+        && subquery.query().having().stream()
+            .allMatch(condition -> SemiJoin.isSparse(condition.metric()));
   }
 }

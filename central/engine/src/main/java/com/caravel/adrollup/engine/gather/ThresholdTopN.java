@@ -39,25 +39,32 @@ record ThresholdTopN(Subquery subquery, ShardRounds rounds) {
     return rounds.runRound(
         subquery.selectLeadingGroups(fetchRowCount, List.of()),
         results ->
-            rankCandidates(results)
-                .thenCompose(
-                    report -> {
-                      boolean isProven =
-                          results.stream().noneMatch(PartialResult::isTruncated)
-                              || (report.isTruncated()
-                                  && new OmittedGroupBounds(subquery.query(), results)
-                                      .precedesUnseenGroups(report, report.getRowCount() - 1));
-                      rounds.limits.listener().recordOutcome(Shortcut.THRESHOLD, isProven);
-                      if (isProven) {
-                        return CompletableFuture.completedFuture(Optional.of(report));
-                      }
-                      return report.getRowCount() > 0
-                              && (long) fetchRowCount * GROWTH_FACTOR
-                                  <= rounds.maxFetchRowCount / MAX_FETCH_DIVISOR
-                              && rounds.mayGuessAgain()
-                          ? searchLeadingGroups(fetchRowCount * GROWTH_FACTOR)
-                          : CompletableFuture.completedFuture(Optional.empty());
-                    }));
+            results.stream().anyMatch(result -> result.isTruncated() && result.getRowCount() == 0)
+                ? CompletableFuture.completedFuture(Optional.empty())
+                : proveReport(results, fetchRowCount));
+  }
+
+  private CompletableFuture<Optional<PartialResult>> proveReport(
+      List<PartialResult> results, int fetchRowCount) {
+    return rankCandidates(results)
+        .thenCompose(
+            report -> {
+              boolean isProven =
+                  results.stream().noneMatch(PartialResult::isTruncated)
+                      || (report.isTruncated()
+                          && new OmittedGroupBounds(subquery.query(), results)
+                              .precedesUnseenGroups(report, report.getRowCount() - 1));
+              rounds.limits.listener().recordOutcome(Shortcut.THRESHOLD, isProven);
+              if (isProven) {
+                return CompletableFuture.completedFuture(Optional.of(report));
+              }
+              return report.getRowCount() > 0
+                      && (long) fetchRowCount * GROWTH_FACTOR
+                          <= rounds.maxFetchRowCount / MAX_FETCH_DIVISOR
+                      && rounds.mayGuessAgain()
+                  ? searchLeadingGroups(fetchRowCount * GROWTH_FACTOR)
+                  : CompletableFuture.completedFuture(Optional.empty());
+            });
   }
 
   /** Returns the report over the groups that some shard returned. */

@@ -17,6 +17,7 @@ import com.caravel.adrollup.engine.schedule.Job;
 import com.caravel.adrollup.engine.schedule.MemoryQuota;
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.model.query.SortKey;
 import com.caravel.adrollup.store.RowCondition;
 import java.util.List;
 import java.util.Set;
@@ -140,11 +141,39 @@ public final class Execution {
         return bounds.computeTopGroups();
       }
     }
+    if (mayDecline(query, selection, rows)) {
+      return aggregateOrDecline(query, selection, rows);
+    }
     addStats(rows.getStats());
     return rows.getRowCount() == 0
         ? CompletableFuture.completedFuture(
             selection.formatGroups(PartialResult.createEmpty(query)))
-        : prefetcher.runAggregation(createAggregation(query, selection, rows, 1));
+        : prefetcher.runAggregation(
+            createAggregation(query, selection, rows, 1), () -> getKeySpace(query, rows));
+  }
+
+  /**
+   * Reads all {@code rows}, unless {@link GroupSelection.Kind#LEADING} allows the shard to decline.
+   */
+  CompletableFuture<PartialResult> aggregateOrDecline(
+      ReportQuery query, GroupSelection selection, ScanSet rows) {
+    return (mayDecline(query, selection, rows)
+            ? checkNonNegative(List.of((Metric) query.orderBy().getFirst().field()), rows)
+            : CompletableFuture.completedFuture(false))
+        .thenCompose(
+            declines ->
+                declines
+                    ? CompletableFuture.completedFuture(
+                        PartialResult.createEmpty(query).withOmittedGroupCount(1))
+                    : aggregateRows(query, selection, rows));
+  }
+
+  private boolean mayDecline(ReportQuery query, GroupSelection selection, ScanSet rows) {
+    return selection.kind() == GroupSelection.Kind.LEADING
+        && rows.getRowCount() >= 16L * tuning.minPruningRowCount()
+        && query.getTotalOrder().getFirst() instanceof SortKey(Metric metric, boolean descending)
+        && !descending
+        && metric != Metric.EVENTS;
   }
 
   CompletableFuture<ScanSet> planRows(ReportQuery query, RowCondition condition) {

@@ -146,7 +146,7 @@ final class KeyCutoff {
 
   private CompletableFuture<PartialResult> tryPrefixes() {
     if (prefixes.isEmpty()) {
-      return execution.aggregateRows(query, selection, allRows);
+      return execution.aggregateOrDecline(query, selection, allRows);
     }
     return execution
         .aggregateRows(query, selection, prefixes.removeLast())

@@ -40,7 +40,11 @@ public record GroupSelection(
      * with {@code result_too_large} beyond {@code maxRowCount}.
      */
     REPORT,
-    /** The first {@code maxRowCount} groups in the query's order. */
+    /**
+     * The first {@code maxRowCount} groups in the query's order. If that starts with an ascending
+     * metric, a shard may decline a large scan by returning no rows and one omitted group: the
+     * lowest parts rarely prove a report unless they are 0.
+     */
     LEADING,
     /**
      * All groups, unordered. Beyond {@code maxRowCount} it returns none, and counts them as

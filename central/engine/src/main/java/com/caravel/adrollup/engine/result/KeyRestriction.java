@@ -92,6 +92,10 @@ public record KeyRestriction(Relation relation, List<QueryShape.Order> keys, Str
     return row -> rowOrder.compareRows(groupKeys, row, values, 0) <= 0;
   }
 
+  int countValues() {
+    return decodeKeys().getRowCount();
+  }
+
   private List<SortKey> resolveKeys(ReportQuery query) {
     return keys.stream().map(key -> key.toSortKey(query)).toList();
   }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -122,6 +123,16 @@ public final class PartialResult {
     return metric.computeRatio(
         getSums(metric.getNumerator()).getDouble(row),
         getSums(metric.getDenominator()).getDouble(row));
+  }
+
+  /** Returns a function from a row to the double nearest to {@code metric}, or NaN for null. */
+  public IntToDoubleFunction createReader(Metric metric) {
+    SumColumn numerators = getSums(metric.getNumerator());
+    if (!metric.isRatio()) {
+      return numerators::getDouble;
+    }
+    SumColumn denominators = getSums(metric.getDenominator());
+    return row -> metric.computeRatio(numerators.getDouble(row), denominators.getDouble(row));
   }
 
   /** Returns the approximate heap size, in time proportional to the number of distinct strings. */

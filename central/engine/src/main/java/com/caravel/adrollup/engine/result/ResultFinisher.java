@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -71,13 +73,48 @@ public final class ResultFinisher {
    */
   public static int[] findLeadingRowsWithTies(
       ReportQuery query, PartialResult groups, List<SortKey> order, int limit) {
+    int[] rows = preselectRows(groups, order.getFirst(), limit);
+    if (rows.length <= limit) {
+      return rows;
+    }
+    List<IntUnaryOperator> digits = createDigits(query, groups.selectRows(rows), order);
+    int lastIndex = DigitSorter.sortItems(rows.length, digits, limit)[limit - 1];
+    return IntStream.range(0, rows.length)
+        .filter(index -> DigitSorter.compareItems(digits, index, lastIndex) <= 0)
+        .map(index -> rows[index])
+        .toArray();
+  }
+
+  /**
+   * Returns, ascending, at least the rows that reach the {@code limit}-th value of {@code first}.
+   */
+  private static int[] preselectRows(PartialResult groups, SortKey first, int limit) {
     IntStream rows = IntStream.range(0, groups.getRowCount());
-    if (groups.getRowCount() <= limit) {
+    if (!(first.field() instanceof Metric metric)
+        || groups.getRowCount() / PRESELECTION_FACTOR <= limit) {
       return rows.toArray();
     }
-    List<IntUnaryOperator> digits = createDigits(query, groups, order);
-    int lastRow = DigitSorter.sortItems(groups.getRowCount(), digits, limit)[limit - 1];
-    return rows.filter(row -> DigitSorter.compareItems(digits, row, lastRow) <= 0).toArray();
+    // Rounding a sum to a double can only add ties.
+    IntToDoubleFunction values = groups.createReader(metric);
+    IntToLongFunction ranks =
+        row ->
+            encodeRatio(values.applyAsDouble(row), first.descending())
+                ^ (first.descending() ? -1 : 0);
+    // The limit-th rank of any subset is an upper bound. This size balances its sort with that of
+    // the remaining rows.
+    int step = (int) Math.sqrt((double) groups.getRowCount() / limit);
+    long maxRank =
+        IntStream.range(0, groups.getRowCount() / step)
+            .mapToLong(index -> ranks.applyAsLong(index * step))
+            .sorted()
+            .toArray()[limit - 1];
+    IntStream.Builder selected = IntStream.builder();
+    for (int row = 0; row < groups.getRowCount(); row++) {
+      if (ranks.applyAsLong(row) <= maxRank) {
+        selected.add(row);
+      }
+    }
+    return selected.build().toArray();
   }
 
   private static int[] sortByAllKeys(ReportQuery query, PartialResult groups, int limit) {
@@ -118,7 +155,8 @@ public final class ResultFinisher {
   private static IntPredicate createPredicate(CompiledCondition condition, PartialResult groups) {
     Metric metric = condition.getMetric();
     if (metric.isRatio()) {
-      return row -> condition.acceptsRatio(groups.getRatio(metric, row));
+      IntToDoubleFunction ratios = groups.createReader(metric);
+      return row -> condition.acceptsRatio(ratios.applyAsDouble(row));
     }
     SumColumn sums = groups.getSums(metric);
     return row ->

@@ -18,6 +18,12 @@ public record Subquery(ReportQuery query, RowScope scope) {
   /** Room for other groups that have the hash of a requested one. */
   private static final int MAX_COLLISION_COUNT = 1 << 19;
 
+  /**
+   * If the values of a lookup have this few combinations, returning them all is cheaper than
+   * hashing each row.
+   */
+  private static final double MAX_COMBINATIONS_PER_GROUP = 4;
+
   public Subquery(ReportQuery query) {
     this(query, RowScope.ALL);
   }
@@ -92,15 +98,23 @@ public record Subquery(ReportQuery query, RowScope scope) {
               .orElseThrow();
       restrictions.add(KeyRestriction.matchKeysUpTo(query, keyOrder, groups, lastRow));
     }
-    restrictions.addAll(KeyRestriction.matchValues(query, query.groupBy(), groups));
+    List<KeyRestriction> values = KeyRestriction.matchValues(query, query.groupBy(), groups);
+    restrictions.addAll(values);
+    Subquery restricted = removeOrder(List.of()).addRestrictions(restrictions);
+    double combinationCount =
+        values.stream()
+            .mapToDouble(KeyRestriction::countValues)
+            .reduce(1, (left, right) -> left * right);
+    if (values.size() == query.groupBy().size()
+        && combinationCount <= MAX_COMBINATIONS_PER_GROUP * groups.getRowCount()) {
+      // Without having and limit, a shard's report is its part of every group.
+      return restricted.selectReport((int) combinationCount);
+    }
     List<Integer> hashes =
         IntStream.range(0, groups.getRowCount())
             .mapToObj(row -> GroupHash.hashRow(groups, row))
             .toList();
-    return removeOrder(List.of())
-        .addRestrictions(restrictions)
-        .createSelection(
-            GroupSelection.Kind.UNORDERED, hashes.size() + MAX_COLLISION_COUNT, hashes);
+    return restricted.selectHashes(hashes);
   }
 
   /** Selects the groups that have one of {@code hashes}, which is not empty. */
