@@ -7,7 +7,7 @@ package com.caravel.adrollup.engine.gather;
  * @param remainingGroupCount the groups that have not been merged, summed over the shards
  */
 public record MergeProgress(double completedShare, long remainingGroupCount) {
-  private static final long NANOS_PER_GROUP = 100;
+  private static final long NANOS_PER_GROUP = 300;
 
   /** Returns the CPU time, on all nodes, of merging the remaining groups, without further scans. */
   public long estimateRemainingCpuNanos() {

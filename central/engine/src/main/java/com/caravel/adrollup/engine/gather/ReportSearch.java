@@ -70,7 +70,8 @@ record ReportSearch(ShardRounds rounds, int maxRowCount) {
 
   private CompletableFuture<PartialResult> searchGroups(Subquery subquery) {
     ReportQuery query = subquery.query();
-    if (query.groupBy().isEmpty()) {
+    // Every round reads the raw rows again, and one shard has no merge to avoid.
+    if (query.groupBy().isEmpty() || (isOnOneShard(query) && rounds.readsMostlyRawRows())) {
       return mergeAllGroups(subquery);
     }
     List<Supplier<CompletableFuture<Optional<PartialResult>>>> shortcuts = new ArrayList<>();

@@ -26,8 +26,8 @@ public interface ShardFetcher {
   }
 
   /**
-   * Called on the event loop as soon as a large merge knows its size, and after each of its ranges.
-   * An exception fails the merge.
+   * Called on the event loop as soon as a large merge knows its size, and before each of its
+   * ranges. An exception fails the merge.
    */
   default void reportProgress(MergeProgress progress) {}
 }

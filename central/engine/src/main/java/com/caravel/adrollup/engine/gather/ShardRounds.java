@@ -153,6 +153,12 @@ final class ShardRounds {
             (long) MIN_COSTLY_SCAN_FACTOR * limits.maxRoundRowCount());
   }
 
+  /** Returns false before the first round. */
+  boolean readsMostlyRawRows() {
+    PlanProfile profile = PlanProfile.combineProfiles(firstResults);
+    return profile.rawRowCount() > profile.rowCount() / 2;
+  }
+
   /** Returns the number of groups with which a guess at a top-{@code limit} starts. */
   int getFirstFetchRowCount(int limit) {
     return Math.clamp(2L * limit + limits.extraLeadingRowCount(), 0, Integer.MAX_VALUE);

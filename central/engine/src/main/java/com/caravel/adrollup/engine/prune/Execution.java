@@ -67,10 +67,7 @@ public final class Execution {
                 (selection.kind() == GroupSelection.Kind.PROBE
                     ? probeGroups(query, selection, scopeRows)
                     : job.composeTask(() -> chooseMethod(query, selection, scopeRows, prefetcher))
-                        .thenApply(
-                            result ->
-                                result.withProfile(
-                                    new PlanProfile(scopeRows.getRowCount(), false)))))
+                        .thenApply(result -> result.withProfile(createProfile(scopeRows, false)))))
         .thenApply(result -> result.withStats(addStats(ScanStats.NONE)));
   }
 
@@ -94,7 +91,7 @@ public final class Execution {
       ReportQuery query, GroupSelection probe, ScanSet rows) {
     return job.composeTask(
             () ->
-                probe.scope().equals(RowScope.ALL)
+                probe.checksAmounts()
                     ? checkNonNegative(query.metrics(), rows)
                     : CompletableFuture.completedFuture(false))
         .thenCompose(
@@ -109,10 +106,11 @@ public final class Execution {
                                     rows)
                                 : CompletableFuture.completedFuture(
                                     PartialResult.createEmpty(query).withOmittedGroupCount(1)))
-                    .thenApply(
-                        result ->
-                            result.withProfile(
-                                new PlanProfile(rows.getRowCount(), isNonNegative))));
+                    .thenApply(result -> result.withProfile(createProfile(rows, isNonNegative))));
+  }
+
+  private static PlanProfile createProfile(ScanSet rows, boolean isNonNegative) {
+    return new PlanProfile(rows.getRowCount(), rows.getStats().rawRowCount(), isNonNegative);
   }
 
   private long getKeySpace(ReportQuery query, ScanSet rows) {

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  *     group.
  * @param fingerprintSums if not empty, the result has only these sums, and {@link Fingerprints} in
  *     place of the keys
- * @param ranking what a {@link Kind#RANKED} selection keeps of the merged groups; otherwise null
+ * @param ranking what a {@link Kind#RANKED} selection keeps of the merged groups; for a {@link
+ *     Kind#PROBE}, the metrics whose sign matters
  */
 public record GroupSelection(
     Kind kind,
@@ -53,7 +54,7 @@ public record GroupSelection(
     UNORDERED,
     /**
      * Like {@link #UNORDERED}, but a shard whose plan allows more than {@code maxRowCount} groups
-     * omits them without a scan. Over {@link RowScope#ALL} it also determines {@link
+     * omits them without a scan. With {@link #checksAmounts} it also determines {@link
      * PlanProfile#nonNegative}.
      */
     PROBE,
@@ -193,6 +194,13 @@ public record GroupSelection(
     return leading
         .withOmittedGroupCount(accepted.getRowCount() - leading.getRowCount())
         .withStats(stats);
+  }
+
+  /** Returns whether this probe asks if amounts can be negative, which reads the raw rows. */
+  public boolean checksAmounts() {
+    return scope.equals(RowScope.ALL)
+        && ranking != null
+        && ranking.sums().stream().anyMatch(Metric::isAmount);
   }
 
   public boolean restrictsHashes() {

@@ -76,8 +76,21 @@ public record Subquery(ReportQuery query, RowScope scope) {
   }
 
   public GroupSelection selectProbe(int maxRowCount) {
-    return removeOrder(List.of())
-        .createSelection(GroupSelection.Kind.PROBE, maxRowCount, List.of());
+    ReportQuery boundedByZero =
+        query.toBuilder()
+            .metrics(List.of())
+            .orderBy(query.orderBy().stream().filter(sortKey -> !sortKey.descending()).toList())
+            .build();
+    return new GroupSelection(
+        GroupSelection.Kind.PROBE,
+        maxRowCount,
+        0,
+        GroupHash.LIMIT,
+        List.of(),
+        QueryShape.of(removeOrder(List.of()).query),
+        scope,
+        List.of(),
+        QueryShape.of(boundedByZero));
   }
 
   /** Selects at least the groups with the keys of {@code groups}, which is not empty. */

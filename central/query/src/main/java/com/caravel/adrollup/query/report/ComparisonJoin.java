@@ -128,7 +128,9 @@ public final class ComparisonJoin implements ShardFetcher {
                           ? selected.getRequiredSums()
                           : selection.fingerprintSums(),
                       groups)
-                  .withProfile(new PlanProfile(groups.getProfile().rowCount(), true));
+                  .withProfile(
+                      new PlanProfile(
+                          groups.getProfile().rowCount(), groups.getProfile().rawRowCount(), true));
             });
   }
 
