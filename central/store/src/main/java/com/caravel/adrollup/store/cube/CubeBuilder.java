@@ -31,7 +31,6 @@ import org.jspecify.annotations.Nullable;
 /** Writes the {@link CubeFile} of some segments, on several threads and in bounded memory. */
 final class CubeBuilder implements Closeable {
   static final int MAX_SAMPLE_ROWS = 1 << 20;
-  private static final int FREQUENCY_SAMPLE_INTERVAL = 128;
 
   /** With this many segments every section gets a base table, which spares a disk read in each. */
   private static final int MIN_SCATTERED_SEGMENT_COUNT = 32;
@@ -186,8 +185,6 @@ final class CubeBuilder implements Closeable {
         DimensionGroup.ALL.stream()
             .map(group -> new boolean[dictionary.getTupleCount(group)])
             .toArray(boolean[][]::new);
-    // Lost updates are harmless.
-    int[] inventoryCounts = new int[usedTuples[DimensionGroup.INVENTORY.getIndex()].length];
     for (SectionInput section : sections) {
       int scansPerTask =
           Math.clamp(
@@ -197,10 +194,7 @@ final class CubeBuilder implements Closeable {
       section.scans.stream()
           .gather(Gatherers.windowFixed(scansPerTask))
           .forEach(
-              scans ->
-                  addTask(
-                      section.rowCount,
-                      () -> inspectScans(section, scans, usedTuples, inventoryCounts)));
+              scans -> addTask(section.rowCount, () -> inspectScans(section, scans, usedTuples)));
     }
     runRounds();
     LevelCodes[] axes = new LevelCodes[DimensionGroup.COUNT];
@@ -208,13 +202,12 @@ final class CubeBuilder implements Closeable {
         DimensionGroup.ALL,
         group ->
             axes[group.getIndex()] =
-                new LevelCodes(
-                    dictionary, group.getIndex(), usedTuples[group.getIndex()], inventoryCounts));
+                new LevelCodes(dictionary, group.getIndex(), usedTuples[group.getIndex()]));
     return List.of(axes);
   }
 
   private static void inspectScans(
-      SectionInput section, List<TableScan> scans, boolean[][] usedTuples, int[] inventoryCounts) {
+      SectionInput section, List<TableScan> scans, boolean[][] usedTuples) {
     ReadBuffers buffers = new ReadBuffers();
     CodeBatch batch = new CodeBatch(section.rowCount);
     for (TableScan scan : scans) {
@@ -225,9 +218,6 @@ final class CubeBuilder implements Closeable {
           scan.getRowCount(),
           () -> {
             section.inspectBatch(batch);
-            for (int row = 0; row < batch.size; row += FREQUENCY_SAMPLE_INTERVAL) {
-              inventoryCounts[batch.codes[DimensionGroup.INVENTORY.getIndex()][row]]++;
-            }
             for (int axis = 0; axis < usedTuples.length; axis++) {
               markTuples(batch.codes[axis], batch.size, usedTuples[axis]);
             }

@@ -15,7 +15,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
@@ -23,8 +22,6 @@ import java.util.stream.IntStream;
 final class LevelCodes {
   /** The text limit of any dimension is below this. */
   private static final int MAX_SORTED_BYTES = 2048;
-
-  private static final int TIER_COUNT = Integer.getInteger("tiers", 1);
 
   private final int[][] tuplesByLevel;
 
@@ -36,14 +33,12 @@ final class LevelCodes {
 
   private final Map<Integer, int[]> translations = new ConcurrentHashMap<>();
 
-  /**
-   * Numbers the tuples of axis whose element of isUsed is set. sampleCounts has their frequencies.
-   */
-  LevelCodes(Dictionary dictionary, int axis, boolean[] isUsed, int[] sampleCounts) {
+  /** Numbers the tuples of axis whose element of isUsed is set. */
+  LevelCodes(Dictionary dictionary, int axis, boolean[] isUsed) {
     int[] tuples = IntStream.range(0, isUsed.length).filter(tuple -> isUsed[tuple]).toArray();
     List<IntUnaryOperator> valueRanks =
         DimensionGroup.ALL.get(axis).getDimensions().stream()
-            .map(dimension -> rankValues(dictionary, dimension, tuples, sampleCounts))
+            .map(dimension -> rankValues(dictionary, dimension, tuples))
             .toList();
     int levelCount = Cuboid.countLevels(axis);
     tuplesByLevel = new int[levelCount][];
@@ -106,33 +101,9 @@ final class LevelCodes {
     return locations;
   }
 
-  /**
-   * Divides the items of order by their counts into tiers of about equal totals, frequent first.
-   */
-  private static int[] sortByTier(int[] order, IntToLongFunction counts) {
-    long[] sortedCounts =
-        Arrays.stream(order).mapToLong(counts).filter(count -> count > 0).sorted().toArray();
-    long total = Arrays.stream(sortedCounts).sum();
-    long[] maxCounts = new long[TIER_COUNT];
-    long runningTotal = 0;
-    for (long count : sortedCounts) {
-      Arrays.fill(maxCounts, (int) (runningTotal * TIER_COUNT / total), TIER_COUNT, count);
-      runningTotal += count;
-    }
-    return IntStream.iterate(TIER_COUNT - 1, tier -> tier >= 0, tier -> tier - 1)
-        .flatMap(
-            tier ->
-                Arrays.stream(order)
-                    .filter(
-                        item ->
-                            counts.applyAsLong(item) <= maxCounts[tier]
-                                && (tier == 0 || counts.applyAsLong(item) > maxCounts[tier - 1])))
-        .toArray();
-  }
-
   /** Returns a function from an index of tuples to the rank of that tuple's value of dimension. */
   private static IntUnaryOperator rankValues(
-      Dictionary dictionary, Dimension dimension, int[] tuples, int[] sampleCounts) {
+      Dictionary dictionary, Dimension dimension, int[] tuples) {
     int[] codes = new int[tuples.length];
     dictionary.projectCodes(dimension, tuples, tuples.length, codes);
     BitSet usedCodes = new BitSet();
@@ -149,13 +120,6 @@ final class LevelCodes {
                 item -> dictionary.getUtf8(dimension, distinct[item]),
                 MAX_SORTED_BYTES);
     int[] ranksByCode = new int[usedCodes.length()];
-    if (dimension == Dimension.PUBLISHER && TIER_COUNT > 1) {
-      long[] countsByCode = new long[usedCodes.length()];
-      for (int index = 0; index < tuples.length; index++) {
-        countsByCode[codes[index]] += sampleCounts[tuples[index]];
-      }
-      order = sortByTier(order, item -> countsByCode[distinct[item]]);
-    }
     for (int rank = 0; rank < order.length; rank++) {
       ranksByCode[distinct[order[rank]]] = rank;
     }

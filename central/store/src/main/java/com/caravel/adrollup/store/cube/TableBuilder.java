@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TableBuilder {
   /** What all tables may take, in a partition that spans most of its day. */
-  private static final double MAX_BYTES_PER_EVENT = 11.5;
+  private static final double MAX_BYTES_PER_EVENT = 11.25;
 
   /** The budget of rollups in other partitions, and in sections without {@link Cuboid#BASE}. */
   private static final double MIN_ROLLUP_ROWS_PER_EVENT = 0.2;
