@@ -41,7 +41,7 @@ The profile of Java code is flat: the largest entries are TLS (8% of samples), H
 locks and buffer pool (5%). It does not show the kernel. So it is not established that Jetty is the limit, and Netty was not tried.
 
 The monitor of `RequestCombiner.saveRequest` was the most contended one: about 1,200 waits of 3 to 7 ms on one node in
-30 s. A possible cause is that it wakes the event loop while it is held.
+30 s. It woke the event loop while it was held. It no longer does, and the gain of that is not measured.
 
 The event loop keeps its timer heap, since it now runs tasks per group and not per request. The longest collector pause was
 36 ms, and the acknowledgement p99 of 421 ms ([site-cost.md](site-cost.md)) is still unexplained.

@@ -87,22 +87,31 @@ final class RequestCombiner {
    *
    * @param resultCheck runs after parsing, and may throw to refuse the request as a whole
    */
-  synchronized CompletableFuture<SavedRequest> saveRequest(
+  CompletableFuture<SavedRequest> saveRequest(
       IngestRequest request, byte[] body, Consumer<IngestResult> resultCheck) {
     CompletableFuture<SavedRequest> outcome = new CompletableFuture<>();
-    openGroup.add(new Member(request, new ByteArrayInputStream(body), resultCheck, outcome));
-    openGroupBytes += body.length;
+    Member member = new Member(request, new ByteArrayInputStream(body), resultCheck, outcome);
+    addMember(member, body.length).run();
+    return outcome;
+  }
+
+  /** Returns an action to run outside of the lock, because waking a thread can preempt this one. */
+  private synchronized Runnable addMember(Member member, int bodyBytes) {
+    openGroup.add(member);
+    openGroupBytes += bodyBytes;
     if (openGroupBytes >= MAX_GROUP_BYTES) {
       List<Member> group = takeOpenGroup();
-      loop.execute(() -> saveGroup(group));
-    } else if (!isStartScheduled) {
-      isStartScheduled = true;
-      long nowMs = clock.getMonotonicMs();
-      nextStartMs =
-          Math.max(nextStartMs + GROUP_INTERVAL_MS, nowMs - MAX_BURST_GROUPS * GROUP_INTERVAL_MS);
-      loop.schedule(Math.max(0, nextStartMs - nowMs), () -> saveGroup(takeScheduledGroup()));
+      return () -> loop.execute(() -> saveGroup(group));
     }
-    return outcome;
+    if (isStartScheduled) {
+      return () -> {};
+    }
+    isStartScheduled = true;
+    long nowMs = clock.getMonotonicMs();
+    nextStartMs =
+        Math.max(nextStartMs + GROUP_INTERVAL_MS, nowMs - MAX_BURST_GROUPS * GROUP_INTERVAL_MS);
+    long delayMs = Math.max(0, nextStartMs - nowMs);
+    return () -> loop.schedule(delayMs, () -> saveGroup(takeScheduledGroup()));
   }
 
   private synchronized List<Member> takeScheduledGroup() {
