@@ -1,0 +1,26 @@
+package com.caravel.adrollup.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.settings.RetentionSettings;
+import com.caravel.adrollup.model.settings.Settings;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+
+class EventRulesTest {
+  @Test
+  void rejectsAnAdvertiserWhileItsPurgeIsBeingChecked() {
+    long nowMs = Instant.parse("2026-03-01T00:00:00Z").toEpochMilli();
+    Event event = Event.builder("a", nowMs, EventType.CLICK, 7).build();
+    Settings purging =
+        RetentionSettings.addId(Settings.DEFAULTS, RetentionSettings.PURGING_ADVERTISERS, 7);
+    Settings cancelled =
+        RetentionSettings.removeId(purging, RetentionSettings.PURGING_ADVERTISERS, 7);
+
+    assertThat(EventRules.create(purging, true, nowMs).findError(1, event).code())
+        .isEqualTo("advertiser_purged");
+    assertThat(EventRules.create(cancelled, true, nowMs).findError(1, event)).isNull();
+  }
+}
