@@ -103,7 +103,9 @@ final class JsonDocumentReader {
     int next = text.findNonWhitespace(text.start + 1, text.end);
     if (next < text.end
         && (text.bytes[next] == ']'
-            || (text.bytes[next] == '{' && !hasBareElement && !isNextLineBareObject()))) {
+            || ((text.bytes[next] == '{' || text.bytes[next] == '[')
+                && !hasBareElement
+                && !isNextLineBareObject()))) {
       return true;
     }
     SyntaxEnd end = findSyntaxEnd();

@@ -257,6 +257,7 @@ class JsonInputTest {
   @Test
   void refusesATruncatedArrayWithoutLeakingItsEvents() throws IOException {
     assertRefused("malformed_json", () -> parseBody("application/json", "[" + createLine("a")));
+    assertRefused("malformed_json", () -> parseBody("application/json", "[".repeat(5 << 20)));
     assertThat(decodeEvents(parseBody("application/json", createLine("b"))))
         .containsExactly(createEvent("b").build());
   }
