@@ -71,6 +71,11 @@ public final class DocumentStore implements AutoCloseable {
     return caughtUp;
   }
 
+  /** Returns whether this node has copied the documents of every peer since it started. */
+  public boolean hasCopiedAllPeers() {
+    return documents.selectUncopied(DocumentProtocol.listPeers(environment)).isEmpty();
+  }
+
   /**
    * Stores a revision here and on at least one other node, and offers it to all. A node that has a
    * higher version keeps that one. An immutable document has version 0.
@@ -214,9 +219,7 @@ public final class DocumentStore implements AutoCloseable {
       do {
         runSynchronizationRound(round++);
       } while (!closed.await(
-          documents.selectUncopied(DocumentProtocol.listPeers(environment)).isEmpty()
-              ? SYNCHRONIZATION_INTERVAL_MS
-              : RETRY_AFTER_MS,
+          hasCopiedAllPeers() ? SYNCHRONIZATION_INTERVAL_MS : RETRY_AFTER_MS,
           TimeUnit.MILLISECONDS));
     } catch (InterruptedException e) {
       environment.loop().halt(e);

@@ -97,6 +97,7 @@ class ChangeRecoveryTest {
       sendEvents(cluster, 0, 100);
       assertTotals(cluster, "central-1", 100);
 
+      cluster.waitUntilFolded("central-1");
       assertThat(createBackup(cluster, "central-1").requestError()).isNull();
       try (var paths =
               Files.newDirectoryStream(root.resolve("data/central-1/store"), "*.dictionary");

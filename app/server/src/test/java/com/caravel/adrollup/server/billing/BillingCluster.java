@@ -14,8 +14,10 @@ import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.setup.ClusterInitializer;
 import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.store.StoreSettings;
+import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.transport.Futures;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
@@ -62,6 +64,17 @@ public final class BillingCluster implements AutoCloseable {
         .isEqualTo(200);
   }
 
+  /** Waits until the store of node has every acknowledged event. A report may read another one. */
+  public void waitUntilFolded(String node) throws Exception {
+    long nowMs = System.currentTimeMillis();
+    TestCluster.waitUntil(
+        () -> {
+          try (StoreSnapshot snapshot = getStore(node).pinSnapshot()) {
+            return snapshot.getWatermarksMs().getOrDefault("east", 0L) > nowMs;
+          }
+        });
+  }
+
   public HttpResponse<String> sendRequest(
       String node, Scope scope, String path, @Nullable Object body) throws Exception {
     HttpRequest.Builder request =
@@ -77,11 +90,17 @@ public final class BillingCluster implements AutoCloseable {
   /** Repeats a request while it is refused, and returns its successful answer. */
   public JsonNode fetchJson(String node, String path, @Nullable Object body) throws Exception {
     AtomicReference<HttpResponse<String>> response = new AtomicReference<>();
-    TestCluster.waitUntil(
-        () -> {
-          response.set(sendRequest(node, Scope.ADMIN, path, body));
-          return response.get().statusCode() != 503;
-        });
+    try {
+      TestCluster.waitUntil(
+          () -> {
+            response.set(sendRequest(node, Scope.ADMIN, path, body));
+            return response.get().statusCode() != 503;
+          });
+    } catch (IOException e) {
+      throw response.get() == null
+          ? e
+          : new IOException("Last response: " + response.get().body(), e);
+    }
     assertThat(response.get().statusCode()).as("%s", response.get().body()).isIn(200, 202);
     return Json.MAPPER.readTree(response.get().body());
   }

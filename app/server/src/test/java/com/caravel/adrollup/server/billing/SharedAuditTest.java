@@ -22,6 +22,7 @@ class SharedAuditTest {
         cluster.sendEvents(
             List.of(BillingCluster.createEvent(index, START_MS + index * 1_000_000L, 10)));
       }
+      cluster.waitUntilFolded("central-1");
       assertThat(cluster.reconcile(false).get("differences")).isEmpty();
 
       cluster.nodes.stopNode("central-2");
