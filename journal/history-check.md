@@ -182,3 +182,39 @@ stays as it is. The remedy is to rename the file to `.open` before the truncatio
   4.17, so the guarantees now require that version.
 - Mapped files are never truncated, and each block is copied and verified before it is used.
 - A failed read of an open or mapped file starts a repair; `replica-repair.md` says why other I/O errors do not.
+
+## Review of the fault tests that changed after release 0.1.0
+
+Somebody who had not written the changes compared each test with commit a66a132.
+
+| Change | Verdict |
+|---|---|
+| The history model lets either of two overlapping conflicts win, and revises their events at the end | **Weaker.** The first part follows from the new rule. But the revision hid whether replicas had chosen the same winner, in just the case where they could differ, and would have hidden the loss of both copies. The lists of bodies below close that gap. |
+| `RepairTest` adds 100 ms of latency while a shard restarts | **Narrower.** Without the latency, in 14 of 20 seeds the largest disk was not answering after 2 s: it waited for the middle one, which had reached only the smallest and answered. The promise named the wrong replica. In all 20, some replica answered within 1 s and all converged. The promise now says that, and a second test checks it with a staggered start. |
+| `MutationTest` also accepts `SITE_LOSS` | As strict. Only an `InvariantViolation` has that text, and the pattern accepted those already. The run without the mutation moved into the runner. |
+| `INVENTORY_QUORUM` exempts batches from before the loss of two disks | As strict. The exempt set is empty in every earlier scenario. In the new ones, `WATERMARK` still requires those batches until a declared loss covers them. |
+| `ClockJumpTest` turns `WATERMARK` off while all clocks are wrong | A new scenario, outside the tolerated faults. No other test uses the switch. |
+| `AccessControlTest` lets site credentials call `log.heartbeat` on a central node | As strict. The list is still exact, the response is empty, and the handler keeps only the caller's own group. Audit entries must now precede the response, which is stricter. |
+| `SiteProtocolCompatibilityTest` ignores the heartbeat's response | As strict. Release 0.1.0 never sends the request. |
+| `TierRunTest` and `IdleTrafficTest` no longer use home replicas | As strict for what remains, with the same seeds and limits. |
+| `SharedAuditTest` expects errors while a node is down | Stricter. It requires errors that name only that node, and the same count of audited events. |
+| `PollLoopTest` expects a stop at deleted records | Stricter. The old test required the silent skip. |
+| The simulator's `REPLICA_CONTENTS` | Stricter. It also requires every superseded body and its first time of saving. |
+| `ThreadedStoreTest` closes its store | The same assertions. |
+| `CorruptionAndTransferTest` corrupts a cube instead of a rollup file | As strict for new files. It no longer covers the rollup files of release 0.1.0. |
+
+The documents' caveats were read for remaining faults too. One was reproduced in the simulator, in 4 of 4 seeds: a central node that was
+killed or only paused while fast clocks were corrected came back with a watermark an hour too late. It is now a case of `ClockJumpTest`.
+
+## Checking the promises of release 0.2.0
+
+| Promise | Check | Alternative |
+|---|---|---|
+| A log position includes its write | Each round reads the last 1 to 8 acknowledged writes at their joined positions, or at that of `GET /v1/watermark`. A pass needs rows that the watermarks alone did not require. | Older positions were not used: the watermarks have passed them, so they would prove nothing. |
+| The first saved copy wins | Each replica lists the bodies of one event from every slice that has several. A slice is always sent whole. | Inferring the winner from the first replica's report was not built: it shows agreement, but not that the right copy won. |
+| Small requests that share a batch | Eight concurrent requests of 1 to 7 events, with racing copies. One in 50 is abandoned early. | |
+| Pruned top-N reports are exact | Returned rows have the usual limits, which reveal a missing shard's part. An omitted block is compared with the last row if the history determines its sums. | Limits on ratios of undetermined blocks were not built, since 97% of rows are determined. |
+
+The first run with these checks, at commit cbc1df55 with seed 8215083360670980607, passed: three sites, TLS, a split, 25 faults, 12.4M events and 1,018 answers.
+So did 5,000 new seeds from 9,000,001: 1,500 plain, 300 with `--tiers`, 300 with `--topology-changes`, 1,900 with `--site-loss`, and 1,000 clock jumps.
+The first 400 of `--site-loss` were stopped after 80 s and looked like a hang. They had shared a saturated machine at low priority, and passed in 32 s alone.
