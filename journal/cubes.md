@@ -45,6 +45,11 @@ with the same timeout are comparable.
 | A longer warm-up, and fewer threads for sparse arrays | 1 s | 195 |
 | No tiers, and 11.6 bytes per event instead of 10.0 | 1 s | 184 |
 | [Proofs in the merge](shard-merge.md) | 1 s | 103 |
+| A second round of rollups, and days minus their edges | 1 s | 92 |
+
+The rows with a 1 s timeout have the same 500 ad hoc queries. The last step read as many rows as the one before, so its gain may be noise.
+The final run had 2,000 new queries and a 10 s timeout, which cancelled none outside the most expensive 1%, and needed **169 cores**.
+The short timeout and the small sample had hidden much of the tail.
 
 The first builder computed each rollup from its smallest stored parent, at 2.7 µs per event. Temporary intermediate tables brought that to 0.88 to 1.09 µs.
 
@@ -56,6 +61,15 @@ The first builder computed each rollup from its smallest stored parent, at 2.7 �
 - Bounds from marginals rarely applied while each shard was asked for at least 520 groups, because the 520th sum is a low threshold.
 - A rollup that replaced a slightly smaller one could be replaced in turn, until a narrow query read a far wider table. A second round now spends the last 2% of the budget on those queries.
 - The first outliers were code that was not yet compiled, which is far slower on 32 threads than on one.
+
+## What limits it
+
+In the final run the median ad hoc query takes 0.13 CPU seconds and the mean of the cheapest 99% takes 2.0, so the cost is in the tail: 66 of 2,000
+took over a second on 32 cores. The mean query reads 135M rows, within the roofline, but at 15 ns each. The tail has three kinds of query:
+
+- An order by a descending ratio, or a `having` that small groups satisfy, has no bound. Every group is hashed, at up to 300 ns a row.
+- Keys and filters on three or more axes find no rollup, and a filter that most rows pass skips few leaves. They read 3 to 15 billion rows.
+- A failed proof reads the same rows again.
 
 ## Not tried
 
