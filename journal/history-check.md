@@ -200,6 +200,7 @@ Somebody who had not written the changes compared each test with commit a66a132.
 | `SharedAuditTest` expects errors while a node is down | Stricter. It requires errors that name only that node, and the same count of audited events. |
 | `PollLoopTest` expects a stop at deleted records | Stricter. The old test required the silent skip. |
 | The simulator's `REPLICA_CONTENTS` | Stricter. It also requires every superseded body and its first time of saving. |
+| `TestCluster` waits until central nodes have copied each other's documents; `SharedAuditTest` and `ChangeRecoveryTest` wait until a store has folded | The same assertions, from a defined state. These tests no longer stop a node just after the cluster's start, when statements are refused, as `billing.md` says. |
 | `ThreadedStoreTest` closes its store | The same assertions. |
 | `CorruptionAndTransferTest` corrupts a cube instead of a rollup file | As strict for new files. It no longer covers the rollup files of release 0.1.0. |
 
@@ -218,3 +219,18 @@ killed or only paused while fast clocks were corrected came back with a watermar
 The first run with these checks, at commit cbc1df55 with seed 8215083360670980607, passed: three sites, TLS, a split, 25 faults, 12.4M events and 1,018 answers.
 So did 5,000 new seeds from 9,000,001: 1,500 plain, 300 with `--tiers`, 300 with `--topology-changes`, 1,900 with `--site-loss`, and 1,000 clock jumps.
 The first 400 of `--site-loss` were stopped after 80 s and looked like a hang. They had shared a saturated machine at low priority, and passed in 32 s alone.
+
+The same command at commit 9c4f897d, with seed 7612805618433128642, passed too, and its 8 retained backups verified. `docs/guarantees.md` has its figures
+and those of 11,400 further seeds. A disk of 8 GB limited the rate. The simulator shared the machine, and report p99 reached 22 s in one
+interval, so the run says nothing about speed. One scheduled reconciliation failed because a peer no longer had a document that it had listed,
+probably because it had just replaced it. That was not reproduced.
+
+The last runs of release 0.1.0 had six sites and higher rates. The first is of commit ccd1362, and the others of 699e6c6. With the split's nodes,
+30 JVMs saturated the machine, and the shards lagged by up to 2 minutes. Accepted rates include repeats and corrections. The end of each split, and the last
+three central faults of each of those runs, fell in the period with the lower rate.
+
+| Run | Events/s offered | Events/s accepted | Events | Faults | Answers checked | Violations |
+|---|---|---|---|---|---|---|
+| A shard split, and backup and reconciliation every 15 s | 1,500,000 for 60 s, then 100,000 for 100 s | **1,400,000** in seconds 8 to 58 | 80.1M | 23 | 932, of which 702 `partial` | 0 |
+| The same | 1,500,000 for 60 s, then 100,000 for 54 s | **950,000** in those 60 s | 57.3M | 22 | 722, of which 425 `partial` | 0 |
+| Power loss of every node under load, which drops unsynced writes; `log_retention=0s` | 600,000 | All | 29.8M | 2 | 1,036 | 0 |
