@@ -20,7 +20,13 @@ import java.util.stream.IntStream;
 
 /** Creates the {@link RowCondition}s of one query, whose tables come from {@code memory}. */
 public record ConditionFactory(DictionaryCache dictionaries, MemoryQuota.Account memory) {
-  /** A text test is cached by value if each value is in at least this many tuples. */
+  /** Testing a text costs as much as looking up this many rows' cached results. */
+  private static final int ROWS_PER_TEXT_TEST = 8;
+
+  /** Up to this many values, a text test's results are kept in a table with a byte for each. */
+  private static final int MAX_TABLE_VALUE_COUNT = 1 << 22;
+
+  /** Beyond that, it is cached if each value is in at least this many tuples. */
   private static final int MIN_TUPLES_PER_CACHED_VALUE = 2;
 
   private static final int MAX_CACHED_VALUE_COUNT = 1 << 14;
@@ -54,7 +60,7 @@ public record ConditionFactory(DictionaryCache dictionaries, MemoryQuota.Account
                       texts.values().stream()
                           .mapToInt(text -> dictionary.findValueCode(texts.dimension(), text))));
       case Filter.TextLeaf pattern ->
-          matchValues(pattern.dimension(), dictionary -> matchPattern(dictionary, pattern));
+          matchSets(pattern.dimension(), dictionary -> matchPattern(dictionary, pattern));
     };
   }
 
@@ -63,26 +69,61 @@ public record ConditionFactory(DictionaryCache dictionaries, MemoryQuota.Account
    */
   RowCondition matchValues(
       Dimension dimension, Function<DictionaryCache.View, IntPredicate> tests) {
+    return matchSets(
+        dimension, view -> new ValueSet(view, dimension, tests.apply(view), 0, memory));
+  }
+
+  private RowCondition matchSets(
+      Dimension dimension, Function<DictionaryCache.View, TupleSet> viewSets) {
     Map<StoreDictionary, TupleSet> sets = new ConcurrentHashMap<>();
-    Function<StoreDictionary, TupleSet> setFactory =
-        dictionary -> {
-          DictionaryCache.View view = dictionaries.createView(dictionary);
-          return new ValueSet(view, dimension, tests.apply(view), memory);
-        };
+    Function<StoreDictionary, TupleSet> setFactory = viewSets.compose(dictionaries::createView);
     return new RowCondition.Values(
         dimension, dictionary -> sets.computeIfAbsent(dictionary, setFactory), false);
   }
 
-  private IntPredicate matchPattern(StoreDictionary dictionary, Filter.TextLeaf pattern) {
+  private ValueSet matchPattern(StoreDictionary dictionary, Filter.TextLeaf pattern) {
     Dimension dimension = pattern.dimension();
     IntPredicate test =
         code ->
             pattern.matchesText(
                 new String(dictionary.getUtf8(dimension, code), StandardCharsets.UTF_8));
     int valueCount = dictionary.getValueCount(dimension);
-    if (valueCount > dictionary.getTupleCount(dimension.getGroup()) / MIN_TUPLES_PER_CACHED_VALUE) {
-      return test;
+    if (valueCount <= MAX_TABLE_VALUE_COUNT && memory.tryReserve(valueCount)) {
+      return new ValueSet(
+          dictionary,
+          dimension,
+          cacheAllResults(test, valueCount),
+          (long) ROWS_PER_TEXT_TEST * valueCount,
+          memory);
     }
+    boolean hasRepeatedValues =
+        valueCount <= dictionary.getTupleCount(dimension.getGroup()) / MIN_TUPLES_PER_CACHED_VALUE;
+    return new ValueSet(
+        dictionary,
+        dimension,
+        hasRepeatedValues ? cacheRecentResults(test, valueCount) : test,
+        0,
+        memory);
+  }
+
+  /** An element is 0 until it is tested, then 1 or -1. Racing threads write the same value. */
+  private static IntPredicate cacheAllResults(IntPredicate test, int valueCount) {
+    byte[] results = new byte[valueCount];
+    return code -> {
+      // The dictionary may have grown since valueCount was read.
+      if (code >= results.length) {
+        return test.test(code);
+      }
+      byte result = results[code];
+      if (result == 0) {
+        result = (byte) (test.test(code) ? 1 : -1);
+        results[code] = result;
+      }
+      return result > 0;
+    };
+  }
+
+  private IntPredicate cacheRecentResults(IntPredicate test, int valueCount) {
     CodeCache cache =
         new CodeCache(
             Math.min(valueCount, MAX_CACHED_VALUE_COUNT), memory, code -> test.test(code) ? 1 : 0);

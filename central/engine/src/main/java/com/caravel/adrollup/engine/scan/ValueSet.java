@@ -11,15 +11,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The tuples of one dictionary whose value of a dimension passes a test. Once it has tested enough
- * rows to pay for it, and if memory is available, one thread tests every tuple and publishes a bit
- * set. Filling a shared table on demand would evict its lines from the other threads' caches.
- * Thread-safe.
+ * rows to pay for it, and if memory is available, each further batch tests a range of all tuples,
+ * and the last one publishes a bit set. Filling a shared table on demand would evict its lines from
+ * the other threads' caches. Thread-safe.
  */
 final class ValueSet implements TupleSet {
   /** Testing this many tuples in sequence costs as much as testing one at random. */
   private static final int TUPLES_PER_TESTED_ROW = 4;
 
   private static final int MAX_EXCEPTION_COUNT = 1 << 14;
+
+  /** A multiple of 64, so that no two threads write the same word. */
+  private static final int RANGE_TUPLE_COUNT = 1 << 12;
 
   private final StoreDictionary dictionary;
   private final Dimension dimension;
@@ -31,20 +34,30 @@ final class ValueSet implements TupleSet {
   /** A bit for each tuple. Empty until it pays off. */
   private volatile long[] members = new long[0];
 
+  /** The bits that {@link #testNextRange} is filling in, or empty. */
+  private volatile long[] pendingMembers = new long[0];
+
+  private final AtomicLong startedTupleCount = new AtomicLong();
+  private final AtomicLong testedTupleCount = new AtomicLong();
   private @Nullable Exceptions exceptions;
 
-  /** Creates the set of the tuples whose value code passes {@code valueTest}. */
+  /**
+   * Creates the set of the tuples whose value code passes {@code valueTest}.
+   *
+   * @param extraRowCount what testing every value for the first time costs, in tested rows
+   */
   ValueSet(
       StoreDictionary dictionary,
       Dimension dimension,
       IntPredicate valueTest,
+      long extraRowCount,
       MemoryQuota.Account memory) {
     this.dictionary = dictionary;
     this.dimension = dimension;
     this.valueTest = valueTest;
     this.memory = memory;
     tupleCount = dictionary.getTupleCount(dimension.getGroup());
-    untestedRowCount = new AtomicLong(tupleCount / TUPLES_PER_TESTED_ROW);
+    untestedRowCount = new AtomicLong(tupleCount / TUPLES_PER_TESTED_ROW + extraRowCount);
   }
 
   @Override
@@ -60,7 +73,10 @@ final class ValueSet implements TupleSet {
     if (members.length == 0) {
       long remainingCount = untestedRowCount.getAndAdd(-count);
       if (remainingCount >= 0 && remainingCount < count) {
-        testAllTuples();
+        pendingMembers = tryAllocateWords();
+      }
+      if (pendingMembers.length > 0) {
+        testNextRange(pendingMembers);
       }
     }
     long[] words = members;
@@ -88,14 +104,35 @@ final class ValueSet implements TupleSet {
     return exceptions;
   }
 
-  private synchronized void testAllTuples() {
-    if (members.length > 0 || !memory.tryReserve(tupleCount / Byte.SIZE)) {
-      return;
+  private void testNextRange(long[] words) {
+    long start = startedTupleCount.getAndAdd(RANGE_TUPLE_COUNT);
+    if (start < tupleCount) {
+      int end = (int) Math.min(tupleCount, start + RANGE_TUPLE_COUNT);
+      testRange((int) start, end, words);
+      if (testedTupleCount.addAndGet(end - start) == tupleCount) {
+        members = words;
+      }
     }
-    long[] words = new long[Math.ceilDiv(tupleCount, Long.SIZE)];
-    int[] flags = new int[Math.min(tupleCount, RowBatch.MAX_CAPACITY)];
-    for (int start = 0; start < tupleCount; start += flags.length) {
-      int count = Math.min(flags.length, tupleCount - start);
+  }
+
+  private void testAllTuples() {
+    long[] words = members.length == 0 ? tryAllocateWords() : new long[0];
+    if (words.length > 0) {
+      testRange(0, tupleCount, words);
+      members = words;
+    }
+  }
+
+  /** Returns a zero bit for each tuple, or an empty array if there is no memory for it. */
+  private long[] tryAllocateWords() {
+    return new long
+        [memory.tryReserve(tupleCount / Byte.SIZE) ? Math.ceilDiv(tupleCount, Long.SIZE) : 0];
+  }
+
+  private void testRange(int startTuple, int endTuple, long[] words) {
+    int[] flags = new int[Math.min(endTuple - startTuple, RowBatch.MAX_CAPACITY)];
+    for (int start = startTuple; start < endTuple; start += flags.length) {
+      int count = Math.min(flags.length, endTuple - start);
       for (int index = 0; index < count; index++) {
         flags[index] = start + index;
       }
@@ -105,7 +142,6 @@ final class ValueSet implements TupleSet {
         words[(start + index) >>> 6] |= (long) flags[index] << (start + index);
       }
     }
-    members = words;
   }
 
   /** Replaces each value code by 1 if it passes the test, and else by 0. */
