@@ -23,6 +23,11 @@ final class LevelCodes {
   /** The text limit of any dimension is below this. */
   private static final int MAX_SORTED_BYTES = 2048;
 
+  private static final long MAX_COPIED_TEXT_BYTES = 16 << 20;
+
+  /** An array's header, padding and reference. */
+  private static final int ARRAY_OVERHEAD_BYTES = 24;
+
   private final int[][] tuplesByLevel;
 
   /** For each level, the code of each of the last level's codes. */
@@ -101,6 +106,21 @@ final class LevelCodes {
     return locations;
   }
 
+  /** The sort reads a text once for every three bytes, so it gets heap copies of as many as fit. */
+  private static int[] sortTexts(Dictionary dictionary, Dimension dimension, int[] codes) {
+    List<byte[]> copies = new ArrayList<>();
+    long byteCount = 0;
+    while (copies.size() < codes.length && byteCount < MAX_COPIED_TEXT_BYTES) {
+      copies.add(dictionary.getUtf8(dimension, codes[copies.size()]));
+      byteCount += ARRAY_OVERHEAD_BYTES + copies.getLast().length;
+    }
+    return DigitSorter.sortTexts(
+        codes.length,
+        item ->
+            item < copies.size() ? copies.get(item) : dictionary.getUtf8(dimension, codes[item]),
+        MAX_SORTED_BYTES);
+  }
+
   /** Returns a function from an index of tuples to the rank of that tuple's value of dimension. */
   private static IntUnaryOperator rankValues(
       Dictionary dictionary, Dimension dimension, int[] tuples) {
@@ -115,10 +135,7 @@ final class LevelCodes {
                 distinct.length,
                 DigitSorter.createLongDigits(item -> dictionary.getLong(dimension, distinct[item])),
                 distinct.length)
-            : DigitSorter.sortTexts(
-                distinct.length,
-                item -> dictionary.getUtf8(dimension, distinct[item]),
-                MAX_SORTED_BYTES);
+            : sortTexts(dictionary, dimension, distinct);
     int[] ranksByCode = new int[usedCodes.length()];
     for (int rank = 0; rank < order.length; rank++) {
       ranksByCode[distinct[order[rank]]] = rank;
