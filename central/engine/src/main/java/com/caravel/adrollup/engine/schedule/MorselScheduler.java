@@ -10,7 +10,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Shares a worker pool among jobs. After every task a thread turns to the job that has run the
  * fewest tasks (least attained service), so a new query waits for at most one short task however
- * many large ones are running. Thread-safe.
+ * many large ones are running. The low-priority pool is saturated by design, and new jobs would
+ * starve the others there, so every fourth task goes to the job that has waited longest.
+ * Thread-safe.
  */
 public final class MorselScheduler {
   /** A thread returns to the pool after this many tasks, so that the pool's other users can run. */
@@ -22,11 +24,14 @@ public final class MorselScheduler {
    */
   private static final int WAKE_UP_DEGREE = 2;
 
+  private static final int ROUND_ROBIN_INTERVAL = 4;
+
   private final EventLoop loop;
   private final WorkerPool pool;
   private final int maxThreadCount;
   private final List<Stage> stages = new ArrayList<>();
   private int threadCount;
+  private long startedTaskCount;
 
   /** The threads that have been woken and have not yet asked for a task. */
   private int startingThreadCount;
@@ -60,6 +65,7 @@ public final class MorselScheduler {
     synchronized (this) {
       stages.add(stage);
       stage.isSuspended = false;
+      stage.waitStartCount = startedTaskCount;
       newThreadCount = stage.job.continuingScheduler == this ? 0 : reserveThreads(1);
       stage.job.continuingScheduler = null;
     }
@@ -122,11 +128,15 @@ public final class MorselScheduler {
   }
 
   private synchronized Stage.@Nullable Assignment takeAssignmentOrExit() {
+    boolean isRoundRobinTurn =
+        pool == WorkerPool.LOW_PRIORITY_QUERY && startedTaskCount % ROUND_ROBIN_INTERVAL == 0;
     Stage selected = null;
     for (Stage stage : stages) {
       if (stage.getStartableTaskCount() > 0
           && (selected == null
-              || stage.job.startedTaskCount < selected.job.startedTaskCount
+              || (isRoundRobinTurn
+                  ? stage.waitStartCount < selected.waitStartCount
+                  : stage.job.startedTaskCount < selected.job.startedTaskCount)
               || stage.job.cancellation.isCancelled())) {
         selected = stage;
       }
@@ -135,6 +145,7 @@ public final class MorselScheduler {
       threadCount--;
       return null;
     }
+    selected.waitStartCount = ++startedTaskCount;
     return selected.startTask();
   }
 

@@ -13,6 +13,9 @@ final class Stage {
   /** True while the running tasks end, before the stage moves to another scheduler. */
   boolean isSuspended;
 
+  /** The scheduler's count of started tasks when this stage was submitted or last served. */
+  long waitStartCount;
+
   private final int taskCount;
 
   /** A stack, so that a thread that stays on this stage keeps its index and its cached state. */

@@ -46,6 +46,31 @@ class MorselSchedulerTest {
   }
 
   @Test
+  void newJobsDoNotStarveALowPriorityJob() {
+    MorselScheduler lowPriorityScheduler =
+        new MorselScheduler(
+            simulation.getMachine("central-2").start().loop(), WorkerPool.LOW_PRIORITY_QUERY, 1);
+    AtomicInteger newJobCount = new AtomicInteger();
+    CompletableFuture<Integer> newJobCountAtEnd =
+        lowPriorityScheduler
+            .createJob(new Cancellation())
+            .runStage(10, 1, (_, _) -> {})
+            .thenApply(_ -> newJobCount.get());
+    CompletableFuture<Integer> newJobs = CompletableFuture.completedFuture(0);
+    for (int index = 0; index < 100; index++) {
+      newJobs =
+          newJobs.thenCompose(
+              _ ->
+                  lowPriorityScheduler
+                      .createJob(new Cancellation())
+                      .runTask(newJobCount::incrementAndGet));
+    }
+
+    assertThat(simulation.await(newJobCountAtEnd)).isBetween(5, 30);
+    assertThat(simulation.await(newJobs)).isEqualTo(100);
+  }
+
+  @Test
   void movedJobRunsEachTaskOnceAndEndsOnTheTargetPool() throws InterruptedException {
     try (ThreadEventLoop loop = new ThreadEventLoop(_ -> {})) {
       MorselScheduler source = new MorselScheduler(loop, WorkerPool.QUERY, 2);

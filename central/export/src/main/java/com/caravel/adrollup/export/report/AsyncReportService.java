@@ -70,7 +70,8 @@ public final class AsyncReportService {
     this.environment = environment;
     directory = new SpillDirectory(environment);
     AdmissionQueue queue =
-        new AdmissionQueue(environment.clock(), CONCURRENT_RUNS, 1, 1, () -> Long.MAX_VALUE);
+        new AdmissionQueue(
+            environment.clock(), CONCURRENT_RUNS, 1, 1, () -> Long.MAX_VALUE, () -> Long.MAX_VALUE);
     var _ =
         new ReportHost(new ReportRun.Context(environment, queries, directory, queue, maxRoundRows));
   }

@@ -136,6 +136,16 @@ public final class AdmissionController {
     return 1_000 * environment.settings().getMillis(QuerySettings.LARGE_QUERY_COST);
   }
 
+  /**
+   * Returns the age from which a small query has the normal priority, and may use any free slot. A
+   * node's overload would otherwise starve it. One advertiser's flood stays confined. Thread-safe.
+   */
+  long getOverdueAgeMs() {
+    return environment.clock().getMonotonicMs() < overloadEndMs
+        ? environment.settings().getMillis(QuerySettings.MAX_QUEUE_DELAY) / 2
+        : Long.MAX_VALUE;
+  }
+
   long getSpareCostMicros() {
     return SPARE_COST_MICROS_PER_THREAD * threadCount;
   }
@@ -150,6 +160,7 @@ public final class AdmissionController {
             2 * slotsPerAdvertiser,
             slotsPerAdvertiser,
             threadsPerTask,
-            maxDelayMs));
+            maxDelayMs,
+            queryClass == QueryClass.SMALL ? this::getOverdueAgeMs : () -> Long.MAX_VALUE));
   }
 }

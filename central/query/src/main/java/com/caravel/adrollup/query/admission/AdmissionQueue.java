@@ -37,6 +37,7 @@ public final class AdmissionQueue {
   private final int slotCount;
   private final int slotsPerAdvertiser;
   private final LongSupplier maxDelayMs;
+  private final LongSupplier overdueAgeMs;
   private final FairQueue<Ticket> queue = new FairQueue<>();
   private final Map<Long, Integer> runningCountByAdvertiser = new HashMap<>();
   private int runningCount;
@@ -50,12 +51,14 @@ public final class AdmissionQueue {
   public final class Ticket {
     private final long advertiser;
     private final long costMicros;
+    private final long arrivalTimeMs;
     private final CompletableFuture<Ticket> granted = new CompletableFuture<>();
     private long startTimeMs;
 
-    private Ticket(long advertiser, long costMicros) {
-      this.advertiser = advertiser;
-      this.costMicros = costMicros;
+    private Ticket(TaskRequest request) {
+      advertiser = request.flowKey();
+      costMicros = request.costMicros();
+      arrivalTimeMs = request.arrivalTimeMs();
     }
 
     /** Starts {@code task} once it has a slot, and frees the slot when its future completes. */
@@ -86,12 +89,14 @@ public final class AdmissionQueue {
       int slotCount,
       int slotsPerAdvertiser,
       int threadsPerTask,
-      LongSupplier maxDelayMs) {
+      LongSupplier maxDelayMs,
+      LongSupplier overdueAgeMs) {
     measuredCostMicros = 1_000 * measuredTimeMs * threadsPerTask;
     this.clock = clock;
     this.slotCount = slotCount;
     this.slotsPerAdvertiser = slotsPerAdvertiser;
     this.maxDelayMs = maxDelayMs;
+    this.overdueAgeMs = overdueAgeMs;
   }
 
   /** Returns the refusal of a query, with a retry hint of at least a second. */
@@ -106,7 +111,7 @@ public final class AdmissionQueue {
    * Queues a task without a capacity check. The caller must call {@link Ticket#runTask} at once.
    */
   public Ticket enqueueTask(TaskRequest request) {
-    Ticket ticket = new Ticket(request.flowKey(), request.costMicros());
+    Ticket ticket = new Ticket(request);
     queue.addElement(request.flowKey(), ticket, request.costMicros(), request.getRank());
     dispatchTasks();
     return ticket;
@@ -198,9 +203,20 @@ public final class AdmissionQueue {
     dispatching = false;
   }
 
-  /** The slots beyond {@code slotsPerAdvertiser} are only for advertisers that have none. */
+  /**
+   * The slots beyond {@code slotsPerAdvertiser} are only for advertisers that have none, and for
+   * overdue tasks. Under a lasting overload, one slot would never drain an advertiser's queue.
+   */
   private boolean hasFreeSlot(Long advertiser) {
-    return runningCount < slotsPerAdvertiser || !runningCountByAdvertiser.containsKey(advertiser);
+    int ownCount = runningCountByAdvertiser.getOrDefault(advertiser, 0);
+    return runningCount < slotsPerAdvertiser
+        || ownCount == 0
+        || (ownCount < slotsPerAdvertiser && hasOverdueTask(advertiser));
+  }
+
+  private boolean hasOverdueTask(long advertiser) {
+    Ticket next = queue.peekElement(advertiser);
+    return next != null && clock.getMonotonicMs() - next.arrivalTimeMs > overdueAgeMs.getAsLong();
   }
 
   private void releaseSlot(Ticket ticket, boolean succeeded) {

@@ -25,7 +25,8 @@ final class AdmittedTask implements JobControl {
   private CompletableFuture<?> latestGrant = CompletableFuture.completedFuture(true);
 
   /**
-   * A demotion is final, because a backlog is renewed only when one of its tasks arrives or starts.
+   * A demotion outlasts its backlog, because a backlog is renewed only when one of its tasks
+   * arrives or starts.
    */
   private volatile boolean demoted;
 
@@ -49,7 +50,9 @@ final class AdmittedTask implements JobControl {
     if (!demoted && session.selectPriority(queryClass, progress.remainingNanos()) == Priority.LOW) {
       demoted = true;
     }
-    return demoted ? Priority.LOW : Priority.NORMAL;
+    return demoted && !(queryClass == QueryClass.SMALL && session.isOverdue())
+        ? Priority.LOW
+        : Priority.NORMAL;
   }
 
   @Override

@@ -84,6 +84,11 @@ final class FairQueue<T> {
     }
   }
 
+  @Nullable T peekElement(long advertiser) {
+    Flow<T> flow = flowsByAdvertiser.get(advertiser);
+    return flow == null ? null : flow.entries.getFirst().element();
+  }
+
   /** Estimates the cost that is dequeued before a new element of {@code advertiser}. */
   long estimateCostAhead(long advertiser, long rank) {
     Flow<T> ownFlow = flowsByAdvertiser.get(advertiser);

@@ -31,12 +31,16 @@ public final class SessionAdmission {
 
   private static final int TINY_COST_DIVISOR = 8;
 
+  /** A query of many small rounds is not small, so it is never overdue. */
+  private static final int MAX_OVERDUE_COST_FACTOR = 3;
+
   final NodeEnvironment environment;
   final AdmissionController controller;
   private final SessionOptions options;
   private final Consumer<ServiceException> abortAction;
   private final long arrivalTimeMs;
   private final long largeCostNanos;
+
   private final Set<AdmittedTask> tasks = new LinkedHashSet<>();
   private final AtomicLong attainedNanos = new AtomicLong();
   private volatile long refusalDeadlineMs = Long.MAX_VALUE;
@@ -120,6 +124,15 @@ public final class SessionAdmission {
     return needsSpareCapacity(remainingNanos) || controller.hasBacklog(queryClass, getFlowKey())
         ? Priority.LOW
         : Priority.NORMAL;
+  }
+
+  /**
+   * Returns whether a small query is so old that it must not wait for an idle core. Thread-safe.
+   */
+  boolean isOverdue() {
+    return !options.background()
+        && attainedNanos.get() <= MAX_OVERDUE_COST_FACTOR * largeCostNanos
+        && getAgeMs() > controller.getOverdueAgeMs();
   }
 
   /** Adds to the service that all of the query's tasks have attained. Thread-safe. */

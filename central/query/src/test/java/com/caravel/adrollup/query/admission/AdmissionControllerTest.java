@@ -10,6 +10,7 @@ import com.caravel.adrollup.query.session.SessionOptions;
 import com.caravel.adrollup.query.session.ShardTask;
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.WorkerPool;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -53,6 +54,36 @@ class AdmissionControllerTest {
 
     simulation.runFor(1_100);
     assertThat(admission.selectPriority(1L)).isEqualTo(Priority.NORMAL);
+  }
+
+  @Test
+  void overdueSmallTaskRegainsTheNormalPriorityOnlyUnderOverload() {
+    JobControl task = startTask();
+    addTasks(1, 8);
+    assertThat(task.getPriority()).isEqualTo(Priority.LOW);
+    simulation.runFor(400);
+    assertThat(task.getPriority()).isEqualTo(Priority.LOW);
+
+    admission.recordOverload();
+
+    assertThat(task.getPriority()).isEqualTo(Priority.NORMAL);
+  }
+
+  @Test
+  void overdueTasksTakeUpToHalfOfTheSlotsUnderOverload() {
+    int threadCount = environment.loop().getParallelism(WorkerPool.QUERY);
+    AdmissionQueue queue = admission.getQueue(QueryClass.SMALL);
+    for (int index = 1; index < threadCount; index++) {
+      addTasks(100 + index, 1);
+    }
+    addTasks(1, 4 * threadCount);
+    assertThat(queue.getRunningCount()).isEqualTo(threadCount);
+
+    simulation.runFor(400);
+    admission.recordOverload();
+    addTasks(1, 1);
+
+    assertThat(queue.getRunningCount()).isEqualTo(2 * threadCount - 1).isGreaterThan(threadCount);
   }
 
   @Test
