@@ -147,5 +147,5 @@ In G, the coordinator's eight further permits took any query below `large_query_
 had the low priority, and one waiting large task was a backlog. The simulation's uniform floods hid the flaw: much of a real ad hoc
 flood is below that cost, and probably filled those permits. The current version lowers the cost limit with each further permit,
 keeps small merges and the cheapest of those queries at the normal priority, and needs eight tasks for a backlog again. The late
-refusals in G presumably came from the limits on merge and response memory, which apply after the work. The current
-version has run only in the simulation, and the cause of the lower capacity is not known.
+refusals in G presumably came from the limits on merge and response memory, which apply after the work. Later runs, and
+the cause of the lower capacity, are in [small installations](small-installations.md).

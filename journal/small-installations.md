@@ -1,0 +1,87 @@
+# Small installations
+
+**Problem.** With 20M events, release 0.2.0 had [slower ad hoc queries and dearer builds](cube-compaction.md#a-small-installation) than 0.1.0, and
+[half of its closed-loop capacity](query-admission.md#admission-by-announced-cost). Under overload, answered queries took as long as the overload lasted.
+The last fault is fixed. The other losses are smaller or explained, but **remain**.
+
+All runs are on a 32-core machine. Scenarios have one site, two shards, 15M events of history and 200,000 events/s. Every run that finished had exact totals.
+
+## Starvation under overload
+
+Counters per queue and advertiser showed the largest advertiser's dashboards at a median of 2.6 to 5.5 s in an overload of 5 s, and other advertisers at 0.1 to 0.2 s.
+The time passed in the `small` queue. The `spare` class, which I had suspected, ran no task. Three rules combined, and 0.1.0 has the same symptom:
+
+- With half of the slots taken, an advertiser gets only one.
+- Under overload every task has the low priority, whose pool averaged 1.2 to 2.7 of a node's 16 threads.
+- Least attained service prefers every newer job to the one in that slot.
+
+Temporary switches selected the variants within the same processes, with phases of 5 s. Each figure is one phase. Compilation continued throughout,
+so rates are comparable only between neighboring phases.
+
+| Variant | Answers' p99, ms | Refusal p99, ms | Others' p99 in `query-flood`, ms |
+|---|---|---|---|
+| Unchanged | 5,286 to 5,722 | 84 to 174 | 68, 54 |
+| A: every second task in round robin, in all pools | 5,223 | 42 | |
+| A, and at least 4 low-priority threads | 2,861 | 326 | |
+| A, and tasks under 12.5 ms at the normal priority | 2,187 | 178 | |
+| A, and all small tasks at the normal priority | 831 | 270 | |
+| B: A in the low-priority pool; normal priority from an age of 350 ms | 1,915 | 119 | |
+| C: B, and such tasks may take half of the slots | 913, 839 | 96, 122 | **134, 181** |
+| C, and tasks under 12.5 ms at the normal priority | 1,028, 1,205 | 307, 488 | **208, 253** |
+
+C lets one advertiser's flood regain the normal priority, and failed `OverloadTest`. So **D**, the current version, applies C only while the whole node is overloaded.
+It also uses round robin for every fourth task, which was not measured by itself.
+
+The next runs alternated, with 15 s of warm-up and phases of 4 s. Each had two overloads, separated here by a semicolon.
+
+| | 0.1.0, two runs | C, three runs | D, one run with 6 cores lost |
+|---|---|---|---|
+| Closed-loop capacity per second | 699 to 795; 856 to 865 | 365 to 544; 669 to 914 | 324; 553 |
+| Answers per second | 749 to 900; 1,213 to 1,375 | **444 to 471; 569 to 759** | 310; 365 |
+| Answers' p99, ms | 4,398 to 4,583; 4,620 to 4,653 | 1,267 to 1,306; 988 to 1,038 | 1,595; 1,793 |
+| Refusal p99, ms | 133 to 248; 32 to 124 | 77 to 135; 67 to 105 | 301; 157 |
+| Others' p99 in a later flood, times that before | | 7 to 13 | 1.6 |
+
+**D has no clean measurement.** Other tenants of the host took 17, 14 and 6 of the 32 cores in its three runs. The first exceeded its timeout of 140 s.
+In the second the answers' p99 was 4,366 and 2,256 ms, at 67% and 77% of capacity, and the flood raised the others' p99 4.4 times.
+
+Fewer queries are answered under overload. In neighboring phases C answered 1,414/s and the unchanged version 1,649/s, but C answered 650 of the
+largest advertiser's expensive queries instead of 258.
+
+## Capacity
+
+Compilation explains most of the lower capacity. In one set of processes, the unchanged policy's closed loop gave 470/s while the compilers reported 46 s of work,
+and 849/s with 12 s. In another it gave 838/s with 11 s, and 1,033/s with 0.8 s. Release 0.1.0 was not measured after so long a warm-up. Nothing was changed for this.
+
+## Ad hoc queries
+
+The slowest queries of `bin/benchmark run` (seed 77123, 20M events) read about the same rows as in 0.1.0, so pruning passes were not the cause. `ValueSet.matchTuples` had
+18% of the query threads' samples, over a third of it where one thread tested every dictionary tuple while its query waited.
+
+| One run each, ms | 0.1.0 | Before, under a profiler | With a byte per value for text filters |
+|---|---|---|---|
+| Mix p50 / p99 | 9 / 38 | 13 / 61 | 11 / 53 |
+| Ad hoc p99; the same at rest | 83; 37 | 161; 91 | 101; 65 |
+| Largest advertiser's ad hoc p50 | 14 | 26 | 21 |
+| `contains` on placements, at rest | 37 | 119 | 56 |
+| `starts_with` on placements, at rest | 22 | 169 | **201** |
+| Slowest billing report, at rest | 58 | 98 | 104 |
+
+I attribute the `starts_with` query's time to the test of all tuples, which all scanning threads now share. **That change is not measured**: its run timed out on the busy host.
+Billing was not investigated. During the live load, the compilers reported 93 to 104 s of work, beside the nodes' 165 CPU seconds.
+
+A cache of each memtable view's row selections had 14% hits with one shard, and 35 to 70% with two. Selection takes 5% of the query threads, so it was dropped.
+
+## Builds
+
+| Share of the background threads' samples during the backfill | |
+|---|---|
+| Summing and writing tables | 30% |
+| `LevelCodes`, half of it sorting texts | 27% |
+| The first pass over the rows | 13% |
+| `SizeModel` | 11% |
+| Merging segments | 8% |
+| `RollupChooser` and the rest of planning | 3% |
+
+No part dominates. Sorting heap copies of the texts, which this profile includes, took a text from 821 to 511 ns, in calls chosen at random within one run.
+That is 4 of the 41 CPU seconds lost to 0.1.0, and does not show in the backfill's events per CPU second: 64,000 and 57,000, against 76,000 for 0.1.0 beside the first.
