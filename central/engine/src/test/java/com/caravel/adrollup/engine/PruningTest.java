@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.caravel.adrollup.engine.aggregate.Resources;
 import com.caravel.adrollup.engine.aggregate.Tuning;
 import com.caravel.adrollup.engine.gather.ReportGatherer;
-import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.PartialResult;
+import com.caravel.adrollup.engine.result.Subquery;
 import com.caravel.adrollup.engine.result.TextColumn;
 import com.caravel.adrollup.engine.schedule.Cancellation;
 import com.caravel.adrollup.model.batch.EventBatch;
@@ -81,10 +81,10 @@ class PruningTest {
             ShardPlan rawPlan =
                 simulation.await(
                     plainEngine.planQuery(query.toBuilder().rawOnly(true).build(), snapshot))) {
-          PartialResult pruned = executePlan(pruningEngine, plan, query.limit());
+          PartialResult pruned = executePlan(pruningEngine, plan, query);
           assertThat(listCells(query, pruned))
               .as("%s", query)
-              .isEqualTo(listCells(query, executePlan(plainEngine, rawPlan, query.limit())));
+              .isEqualTo(listCells(query, executePlan(plainEngine, rawPlan, query)));
           long savedRowCount =
               plan.getStats().getTotalRowCount() - pruned.getStats().getTotalRowCount();
           SortKey first = query.getTotalOrder().getFirst();
@@ -101,9 +101,9 @@ class PruningTest {
     assertThat(pruningEngine.getReservedBytes()).isZero();
   }
 
-  private PartialResult executePlan(ShardEngine engine, ShardPlan plan, int limit) {
+  private PartialResult executePlan(ShardEngine engine, ShardPlan plan, ReportQuery query) {
     return simulation.await(
-        engine.execute(plan, GroupSelection.ofLeadingGroups(limit), new Cancellation()));
+        engine.execute(plan, new Subquery(query).selectReport(query.limit()), new Cancellation()));
   }
 
   private static ReportQuery createQuery(SplittableRandom random) {
