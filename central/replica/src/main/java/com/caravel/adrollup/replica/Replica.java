@@ -112,10 +112,6 @@ public final class Replica {
     return current == null ? status : status.withStore(current.getContext().store().getStatus());
   }
 
-  ObjectStorage.Factory getStorageFactory() {
-    return storageFactory;
-  }
-
   private ReplicaNode getNode() {
     ReplicaNode current = node;
     if (current == null) {

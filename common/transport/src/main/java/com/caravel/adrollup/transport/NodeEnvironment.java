@@ -23,10 +23,6 @@ public record NodeEnvironment(
     return topologyStore.getTopology();
   }
 
-  public NodeEnvironment withDisk(Disk newDisk) {
-    return new NodeEnvironment(nodeName, loop, clock, newDisk, rpc, topologyStore, random);
-  }
-
   public Settings settings() {
     return topology().settings();
   }

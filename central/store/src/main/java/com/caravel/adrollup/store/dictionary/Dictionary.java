@@ -179,12 +179,6 @@ public final class Dictionary implements StoreDictionary {
     return getValues(dimension).getBytes(valueCode);
   }
 
-  /** Returns a hash of a value's bytes, which is the same in every dictionary. */
-  public long computeValueHash(Dimension dimension, int valueCode) {
-    byte[] bytes = getValues(dimension).getBytes(valueCode);
-    return ByteDictionary.computeHash(bytes, 0, bytes.length);
-  }
-
   private int findEncodedValue(Dimension dimension, byte[] bytes) {
     return getValues(dimension)
         .findCode(ByteDictionary.computeHash(bytes, 0, bytes.length), bytes, 0, bytes.length);

@@ -18,7 +18,6 @@ final class CellCursor {
 
   private final List<TableScan> cellRows = new ArrayList<>();
   private long cellStartMs;
-  private long visitedRowCount;
 
   CellCursor(ReadBuffers buffers, List<TableScan> sources, Grain grain) {
     this.buffers = buffers;
@@ -44,7 +43,6 @@ final class CellCursor {
       if (nextTimesMs[index] < cellEndMs) {
         TableScan rows = remainingRows[index].sliceRows(buffers, Long.MIN_VALUE, cellEndMs);
         cellRows.add(rows);
-        visitedRowCount += rows.getRowCount();
         remainingRows[index] = remainingRows[index].skipRows(rows.getRowCount(), cellEndMs);
         nextTimesMs[index] = readNextTimeMs(index);
       }
@@ -59,11 +57,6 @@ final class CellCursor {
   /** Returns the current cell's non-empty parts of the sources. */
   List<TableScan> getCellRows() {
     return cellRows;
-  }
-
-  /** Returns the number of rows up to the end of the current cell. */
-  long getVisitedRowCount() {
-    return visitedRowCount;
   }
 
   private long readNextTimeMs(int index) {

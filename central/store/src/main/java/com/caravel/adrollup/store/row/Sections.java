@@ -67,11 +67,6 @@ public final class Sections {
     return sectionId | RETRACTION_BIT;
   }
 
-  /** Returns the section that holds the rows that sectionId retracts. */
-  public static int getRetractedSection(int sectionId) {
-    return sectionId & ~RETRACTION_BIT;
-  }
-
   /** Returns the ids of all kinds of sections of an advertiser. */
   public static IntStream listSections(int advertiserCode) {
     return IntStream.of(
