@@ -2,7 +2,9 @@ package com.caravel.adrollup.store;
 
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.store.archive.ArchiveId;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The JSON-mappable description of a {@link FileSnapshot}.
@@ -12,6 +14,22 @@ import java.util.List;
  */
 public record SnapshotDescriptor(
     Coverage coverage, List<FileEntry> files, List<ArchiveId> archiveIds, String manifest) {
-  /** The first sizeBytes bytes of a file. Within one store's history they never change. */
-  public record FileEntry(String name, long sizeBytes) {}
+  /**
+   * The first sizeBytes bytes of a file. Within one store's history they never change.
+   *
+   * @param contentHash the SHA-256 of a sealed day's file, in hexadecimal, which identifies it on
+   *     every replica and in object storage; null for other files
+   */
+  public record FileEntry(
+      String name,
+      long sizeBytes,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String contentHash) {
+    public FileEntry(String name, long sizeBytes) {
+      this(name, sizeBytes, null);
+    }
+
+    public FileEntry withName(String newName) {
+      return new FileEntry(newName, sizeBytes, contentHash);
+    }
+  }
 }

@@ -1,9 +1,8 @@
 package com.caravel.adrollup.metadata;
 
+import com.caravel.adrollup.model.Checksums;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -33,11 +32,7 @@ public record DocumentId(String kind, String name, long version, String digest) 
 
   /** Returns the SHA-256 of content as hexadecimal digits. */
   public static String computeDigest(byte[] content) {
-    try {
-      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(content));
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("Every JDK provides SHA-256", e);
-    }
+    return HexFormat.of().formatHex(Checksums.createSha256().digest(content));
   }
 
   static boolean isValid(String text) {

@@ -94,7 +94,8 @@ class ReconciliationTest {
                     partition.dictionaryIndex(),
                     partition.segments(),
                     staleRollups,
-                    0)));
+                    0,
+                    /* sealed= */ false)));
     assertRepaired("rollup");
   }
 
@@ -114,7 +115,12 @@ class ReconciliationTest {
             List.of(
                 partition,
                 new Manifest.PartitionEntry(
-                    partition.dayStartMs(), partition.dictionaryIndex(), List.of(copy), null, 0)));
+                    partition.dayStartMs(),
+                    partition.dictionaryIndex(),
+                    List.of(copy),
+                    null,
+                    0,
+                    /* sealed= */ false)));
     assertRepaired("raw_rows");
   }
 

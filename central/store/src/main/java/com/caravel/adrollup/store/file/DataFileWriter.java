@@ -13,9 +13,12 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
+import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a {@link DataFile}. Closing it before {@link #finishFile} deletes the file. */
 public final class DataFileWriter implements ByteSink, Closeable {
@@ -30,6 +33,7 @@ public final class DataFileWriter implements ByteSink, Closeable {
   private final ByteOutput buffer = new ByteOutput();
   private final CRC32C checksum = new CRC32C();
   private final List<MappedFile> mappings = new ArrayList<>();
+  private final @Nullable MessageDigest contentDigest;
   private long position;
   private long syncedPosition;
   private boolean finished;
@@ -37,6 +41,7 @@ public final class DataFileWriter implements ByteSink, Closeable {
   public DataFileWriter(StoreDirectory directory, String extension) throws IOException {
     this.directory = directory;
     name = directory.createFileName(extension);
+    contentDigest = directory.hashesFiles() ? Checksums.createSha256() : null;
     file = directory.getDisk().create(StoreDirectory.getPath(name));
   }
 
@@ -54,7 +59,7 @@ public final class DataFileWriter implements ByteSink, Closeable {
       return;
     }
     writeBuffer();
-    file.append(ByteBuffer.wrap(source, 0, byteCount));
+    appendBytes(source, byteCount);
     if (position - syncedPosition >= SYNC_INTERVAL_BYTES) {
       file.sync();
       syncedPosition = position;
@@ -93,7 +98,10 @@ public final class DataFileWriter implements ByteSink, Closeable {
     writeBuffer();
     file.sync();
     finished = true;
-    return new FileEntry(name, position + Integer.BYTES);
+    return new FileEntry(
+        name,
+        position + Integer.BYTES,
+        contentDigest == null ? null : HexFormat.of().formatHex(contentDigest.digest()));
   }
 
   @Override
@@ -107,7 +115,14 @@ public final class DataFileWriter implements ByteSink, Closeable {
   }
 
   private void writeBuffer() throws IOException {
-    file.append(ByteBuffer.wrap(buffer.getBytes(), 0, buffer.getLength()));
+    appendBytes(buffer.getBytes(), buffer.getLength());
     buffer.setLength(0);
+  }
+
+  private void appendBytes(byte[] source, int byteCount) throws IOException {
+    if (contentDigest != null) {
+      contentDigest.update(source, 0, byteCount);
+    }
+    file.append(ByteBuffer.wrap(source, 0, byteCount));
   }
 }

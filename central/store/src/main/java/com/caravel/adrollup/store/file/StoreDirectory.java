@@ -17,9 +17,13 @@ import org.slf4j.LoggerFactory;
  * The directory of a store's files. Thread-safe.
  *
  * @param corruptionListener receives a description of each checksum mismatch, on any thread
+ * @param hashesFiles whether the files written through this instance get a content hash
  */
 public record StoreDirectory(
-    NodeEnvironment environment, Archive archive, Consumer<String> corruptionListener) {
+    NodeEnvironment environment,
+    Archive archive,
+    Consumer<String> corruptionListener,
+    boolean hashesFiles) {
   public static final String PATH = "store";
 
   private static final Logger LOG = LoggerFactory.getLogger(StoreDirectory.class);
@@ -27,6 +31,16 @@ public record StoreDirectory(
   /** Creates a directory without access to an archive. */
   public StoreDirectory(NodeEnvironment environment, Consumer<String> corruptionListener) {
     this(environment, new Archive(environment, ObjectStorage.Factory.NONE), corruptionListener);
+  }
+
+  public StoreDirectory(
+      NodeEnvironment environment, Archive archive, Consumer<String> corruptionListener) {
+    this(environment, archive, corruptionListener, /* hashesFiles= */ false);
+  }
+
+  /** Returns the directory through which to write the files of a sealed day. */
+  public StoreDirectory withContentHashes() {
+    return new StoreDirectory(environment, archive, corruptionListener, /* hashesFiles= */ true);
   }
 
   public static String getPath(String fileName) {

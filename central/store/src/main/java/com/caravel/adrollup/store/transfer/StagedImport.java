@@ -106,7 +106,7 @@ public final class StagedImport implements SnapshotImport {
           obsoleteNames.remove(entry.name())
               ? getLocalEntry(entry.name()).name()
               : directory.createFileName(extension);
-      localEntriesByName.put(entry.name(), new FileEntry(localName, entry.sizeBytes()));
+      localEntriesByName.put(entry.name(), entry.withName(localName));
     }
     directory.deleteLater(obsoleteNames.stream().map(name -> getLocalEntry(name).name()).toList());
     localEntriesByName.keySet().removeAll(obsoleteNames);

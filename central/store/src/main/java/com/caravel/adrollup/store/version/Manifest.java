@@ -26,8 +26,9 @@ public record Manifest(
 
   /**
    * Version 2 has the JSON of version 1, but can name files that 0.1.0 would discard as corrupt.
+   * Version 3 adds sealed days.
    */
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   public static final StateFile<Manifest> FILE =
       new StateFile<>(StoreDirectory.getPath(FILE_NAME), FORMAT_VERSION, Manifest.class);
@@ -38,9 +39,10 @@ public record Manifest(
       int dictionaryIndex,
       List<FileEntry> segments,
       @Nullable FileEntry rollups,
-      int purgedCount) {
+      int purgedCount,
+      boolean sealed) {
     PartitionEntry withDictionaryIndex(int newIndex) {
-      return new PartitionEntry(dayStartMs, newIndex, segments, rollups, purgedCount);
+      return new PartitionEntry(dayStartMs, newIndex, segments, rollups, purgedCount, sealed);
     }
   }
 
@@ -56,7 +58,8 @@ public record Manifest(
               generations.indexOf(partition.getDictionary()),
               partition.segments().stream().map(segment -> segment.getFile().getEntry()).toList(),
               rollups == null ? null : rollups.getFile().getEntry(),
-              partition.purgedCount()));
+              partition.purgedCount(),
+              partition.isSealed()));
     }
     return new Manifest(
         contents.progress(),
@@ -94,7 +97,8 @@ public record Manifest(
               partition.dictionaryIndex,
               partition.segments.stream().map(renaming).toList(),
               partition.rollups == null ? null : renaming.apply(partition.rollups),
-              partition.purgedCount));
+              partition.purgedCount,
+              partition.sealed));
     }
     return new Manifest(progress, dictionaries.stream().map(renaming).toList(), renamed);
   }
@@ -165,7 +169,8 @@ public record Manifest(
                     : partition.rollups.name().endsWith(CubeFile.EXTENSION)
                         ? CubeFile.open(directory, partition.rollups, dictionary)
                         : RollupFile.open(directory, partition.rollups, dictionary),
-                partition.purgedCount));
+                partition.purgedCount,
+                partition.sealed));
         segments.clear();
       }
     } catch (IOException e) {

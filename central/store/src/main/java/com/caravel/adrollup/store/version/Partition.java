@@ -26,8 +26,14 @@ import org.jspecify.annotations.Nullable;
  * have expired it has long-term rollups alone.
  *
  * @param purgedCount the number of purged advertisers at the time when they were last left out
+ * @param isSealed whether it was written as a sealed day, which has a dictionary of its own
  */
-public record Partition(List<Segment> segments, @Nullable SummaryFile rollups, int purgedCount) {
+public record Partition(
+    List<Segment> segments, @Nullable SummaryFile rollups, int purgedCount, boolean isSealed) {
+  public Partition(List<Segment> segments, @Nullable SummaryFile rollups, int purgedCount) {
+    this(segments, rollups, purgedCount, /* isSealed= */ false);
+  }
+
   public static List<Segment> listSegments(List<Partition> partitions) {
     return partitions.stream().flatMap(partition -> partition.segments.stream()).toList();
   }
@@ -66,6 +72,12 @@ public record Partition(List<Segment> segments, @Nullable SummaryFile rollups, i
 
   public static long findMaxTimeMs(List<Partition> partitions) {
     return partitions.stream().mapToLong(Partition::getMaxTimeMs).max().orElseThrow();
+  }
+
+  /** Returns a partition of other files that is sealed if this one is. */
+  public Partition withFiles(
+      List<Segment> newSegments, @Nullable SummaryFile newRollups, int newPurgedCount) {
+    return new Partition(List.copyOf(newSegments), newRollups, newPurgedCount, isSealed);
   }
 
   /** Returns whether the raw rows are gone. */
