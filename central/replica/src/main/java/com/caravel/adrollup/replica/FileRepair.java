@@ -6,18 +6,13 @@ import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.store.SnapshotDescriptor;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.SnapshotImport;
-import com.caravel.adrollup.transport.Empty;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,13 +24,6 @@ import org.slf4j.LoggerFactory;
  */
 final class FileRepair extends Repair {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileRepair.class);
-  private static final int CONCURRENT_FILE_COUNT = 8;
-  private static final int BLOCKS_IN_FLIGHT = 4;
-
-  /** The first file is a dictionary, whose loading should overlap the rest of the copy. */
-  private static final int FIRST_FILE_BLOCKS_IN_FLIGHT = 48;
-
-  private static final long SYNC_INTERVAL_BYTES = 16 << 20;
 
   /** After a shorter round, the mirrors still have what the peer has folded meanwhile. */
   private static final long LONG_ROUND_MS = 15_000;
@@ -46,10 +34,10 @@ final class FileRepair extends Repair {
   /** A replica of the parent shard supplies only its retention and long-term rollups. */
   private final boolean fromParent;
 
-  private final Deque<FileEntry> remainingFiles = new ArrayDeque<>();
+  private List<FileEntry> remainingFiles = List.of();
   private CompletableFuture<?> preloads = CompletableFuture.allOf();
   private int round;
-  private int startedFileCount;
+
   private long previousRoundMs = Long.MAX_VALUE;
 
   FileRepair(ReplicaContext context, PeerMonitor source, boolean discardLocal) {
@@ -97,7 +85,7 @@ final class FileRepair extends Repair {
   }
 
   private void queueFiles(SnapshotImport target, SnapshotDescriptor descriptor) {
-    remainingFiles.addAll(target.getRequiredFiles());
+    remainingFiles = target.getRequiredFiles();
     recordSnapshot(
         descriptor.coverage(),
         remainingFiles.stream()
@@ -108,11 +96,15 @@ final class FileRepair extends Repair {
   /** Copies the queued files. Completes with whether it has queued those of another round. */
   private CompletableFuture<Boolean> copyRound(SnapshotImport target) {
     long startMs = context.getNowMs();
-    List<CompletableFuture<Void>> workers =
-        IntStream.range(0, CONCURRENT_FILE_COUNT)
-            .mapToObj(_ -> Futures.repeatWhile(context.getLoop(), () -> copyNextFile(target)))
-            .toList();
-    return Futures.collectAll(workers)
+    return new FileCopier(
+            context.getLoop(),
+            this::readBlock,
+            target,
+            file -> {
+              startPreload(target, file);
+              return CompletableFuture.allOf();
+            })
+        .copyFiles(remainingFiles)
         .thenCompose(_ -> finishRound(target, context.getNowMs() - startMs));
   }
 
@@ -142,99 +134,12 @@ final class FileRepair extends Repair {
     }
   }
 
-  private CompletableFuture<Boolean> copyNextFile(SnapshotImport target) {
-    FileEntry file = remainingFiles.poll();
-    if (file == null) {
-      return CompletableFuture.completedFuture(false);
-    }
-    return Futures.repeatWhile(context.getLoop(), new FileCopy(file, target)::copyBlock)
-        .whenComplete(
-            (_, failure) -> {
-              if (failure != null) {
-                remainingFiles.clear();
-              }
-            })
+  private CompletableFuture<ByteBuffer> readBlock(String name, long offset) {
+    return callSource(ReplicaProtocol.READ_FILE, new ReadFileRequest(sessionId, name, offset))
         .thenApply(
-            _ -> {
-              startPreload(target, file);
-              return true;
+            block -> {
+              recordProgress(block.payload().remaining());
+              return block.payload();
             });
-  }
-
-  /** Reads the blocks of one file ahead, and writes them in order. */
-  private final class FileCopy {
-    private final FileEntry file;
-    private final SnapshotImport target;
-    private final Deque<CompletableFuture<Message<Empty>>> reads = new ArrayDeque<>();
-    private final int maxReadCount =
-        startedFileCount++ == 0 ? FIRST_FILE_BLOCKS_IN_FLIGHT : BLOCKS_IN_FLIGHT;
-    private long readOffset;
-    private long writeOffset;
-    private long syncedOffset;
-    private CompletableFuture<?> lastSync = CompletableFuture.allOf();
-
-    FileCopy(FileEntry file, SnapshotImport target) {
-      this.file = file;
-      this.target = target;
-      readOffset = target.getReceivedBytes(file.name());
-      writeOffset = readOffset;
-      syncedOffset = readOffset;
-    }
-
-    /** Completes with whether another block follows. An empty file has one empty block. */
-    CompletableFuture<Boolean> copyBlock() {
-      while (reads.size() < maxReadCount && readOffset < Math.max(1, file.sizeBytes())) {
-        reads.add(
-            callSource(
-                ReplicaProtocol.READ_FILE,
-                new ReadFileRequest(sessionId, file.name(), readOffset)));
-        readOffset += ReplicaProtocol.FILE_BLOCK_BYTES;
-      }
-      long offset = writeOffset;
-      writeOffset += ReplicaProtocol.FILE_BLOCK_BYTES;
-      boolean hasNext = writeOffset < file.sizeBytes();
-      // A failed sync may be reported only once, so the last block waits for its outcome.
-      return reads
-          .remove()
-          .thenCombine(
-              hasNext ? CompletableFuture.allOf() : lastSync, (block, _) -> block.payload())
-          .thenCompose(payload -> writeBlock(offset, payload))
-          .thenApply(
-              _ -> {
-                if (hasNext) {
-                  startSyncIfDue();
-                }
-                return hasNext;
-              });
-    }
-
-    private CompletableFuture<Boolean> writeBlock(long offset, ByteBuffer payload) {
-      recordProgress(payload.remaining());
-      return context
-          .getLoop()
-          .offload(
-              WorkerPool.DISK,
-              () -> {
-                target.writeFile(file.name(), offset, payload);
-                return true;
-              });
-    }
-
-    /** Keeps the disk busy while further blocks arrive. */
-    private void startSyncIfDue() {
-      if (writeOffset - syncedOffset >= SYNC_INTERVAL_BYTES
-          && lastSync.state() == Future.State.SUCCESS) {
-        syncedOffset = writeOffset;
-        lastSync =
-            context
-                .getLoop()
-                .offload(
-                    WorkerPool.DISK,
-                    () -> {
-                      target.syncFile(file.name());
-                      return true;
-                    });
-      }
-    }
   }
 }
