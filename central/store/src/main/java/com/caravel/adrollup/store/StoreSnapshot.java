@@ -82,6 +82,21 @@ public interface StoreSnapshot extends ScanSource, AutoCloseable {
    */
   RowExport exportHistories(ExportRequest request, @Nullable RowFilter filter);
 
+  /** Plans a scan of the times of saving of all raw rows. Reads no file. */
+  SavedTimeScan scanSavedTimes(long previousCutoffMs, long nextCutoffMs);
+
+  /**
+   * Returns a superset of the advertisers that have raw rows in [fromMs, toMs). It reads no
+   * archived row. Call it on a worker.
+   */
+  Set<Long> listAdvertisers(long fromMs, long toMs);
+
+  /** Returns the advertisers of all dictionaries, with or without rows. Call it on a worker. */
+  Set<Long> listKnownAdvertisers();
+
+  /** Returns the starts of the UTC days that have flushed raw rows or long-term rollups. */
+  Set<Long> listFlushedDays();
+
   /** Releases the files. No read may be running or follow. Idempotent. */
   @Override
   void close();

@@ -89,6 +89,7 @@ record Problem(
       case FORBIDDEN -> HttpStatus.FORBIDDEN_403;
       case NOT_FOUND -> HttpStatus.NOT_FOUND_404;
       case CONFLICT -> HttpStatus.CONFLICT_409;
+      case GONE -> HttpStatus.GONE_410;
       case TOO_LARGE -> HttpStatus.PAYLOAD_TOO_LARGE_413;
       case UNSUPPORTED_MEDIA_TYPE -> HttpStatus.UNSUPPORTED_MEDIA_TYPE_415;
       case OVERLOADED -> HttpStatus.TOO_MANY_REQUESTS_429;

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DataFile {
   static final int MAGIC = 0x46524441;
-  static final int FORMAT_VERSION = 3;
+  static final int FORMAT_VERSION = 4;
   private static final int MIN_FORMAT_VERSION = 2;
 
   private static final int TRAILER_BYTES = 5 * Integer.BYTES;

@@ -1,23 +1,30 @@
 package com.caravel.adrollup.store.read;
 
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.store.BodyProbes;
 import com.caravel.adrollup.store.ExportRequest;
 import com.caravel.adrollup.store.HourDigest;
+import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.RollupSet;
 import com.caravel.adrollup.store.RowExport;
 import com.caravel.adrollup.store.RowFilter;
 import com.caravel.adrollup.store.RowHashes;
+import com.caravel.adrollup.store.SavedTimeScan;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.ScanRequest;
+import com.caravel.adrollup.store.StoreDictionary;
 import com.caravel.adrollup.store.StoreSnapshot;
+import com.caravel.adrollup.store.memtable.MemtableView;
 import com.caravel.adrollup.store.row.DigestAccumulator;
 import com.caravel.adrollup.store.row.RowRun;
+import com.caravel.adrollup.store.row.Sections;
 import com.caravel.adrollup.store.segment.Segment;
 import com.caravel.adrollup.store.version.Partition;
 import com.caravel.adrollup.store.version.StoreView;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -109,6 +116,48 @@ public final class PinnedSnapshot implements StoreSnapshot {
   @Override
   public RowExport exportHistories(ExportRequest request, @Nullable RowFilter filter) {
     return new ViewExport(view, request, BodySelection.HISTORIES, filter);
+  }
+
+  @Override
+  public SavedTimeScan scanSavedTimes(long previousCutoffMs, long nextCutoffMs) {
+    return new ViewSavedTimeScan(view, previousCutoffMs, nextCutoffMs);
+  }
+
+  @Override
+  public Set<Long> listAdvertisers(long fromMs, long toMs) {
+    Set<Long> advertisers = new HashSet<>();
+    ReadBuffers buffers = new ReadBuffers();
+    for (Segment segment : view.version().findSegments(fromMs, toMs)) {
+      segment
+          .listSections(buffers)
+          .forEach(id -> advertisers.add(Sections.getAdvertiser(segment.getDictionary(), id)));
+    }
+    for (MemtableView memtable : view.listMemtables()) {
+      memtable.createRuns(null, fromMs, toMs).forEach(run -> advertisers.add(run.getAdvertiser()));
+    }
+    return advertisers;
+  }
+
+  @Override
+  public Set<Long> listKnownAdvertisers() {
+    List<StoreDictionary> dictionaries = new ArrayList<>();
+    view.version()
+        .getContents()
+        .dictionaries()
+        .forEach(file -> dictionaries.add(file.dictionary()));
+    view.listMemtables().forEach(memtable -> dictionaries.add(memtable.getDictionary()));
+    Set<Long> advertisers = new HashSet<>();
+    for (StoreDictionary dictionary : dictionaries) {
+      for (int code = 0; code < dictionary.getValueCount(Dimension.ADVERTISER); code++) {
+        advertisers.add(dictionary.getLong(Dimension.ADVERTISER, code));
+      }
+    }
+    return advertisers;
+  }
+
+  @Override
+  public Set<Long> listFlushedDays() {
+    return view.version().getDays(getRetention().rollupFloorMs(), Long.MAX_VALUE).keySet();
   }
 
   @Override

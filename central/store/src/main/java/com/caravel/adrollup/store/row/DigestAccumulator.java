@@ -71,6 +71,19 @@ public final class DigestAccumulator {
     }
   }
 
+  /** Adds the digests that rows of a superseded section would have as winners, less their own. */
+  public void addSupersededAdjustments(
+      RowBuffer rows, long[] hashes, Dictionary dictionary, int sectionId) {
+    BodyHasher.hashRows(rows, dictionary, hashes);
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      long savedAtMs = rows.getSavedAtMs(row);
+      long difference =
+          BodyHasher.computeDigestTerm(hashes[row], savedAtMs, false)
+              - BodyHasher.computeDigestTerm(hashes[row], savedAtMs, true);
+      addSums(rows.getTimeMs(row), 0, Sections.getRowWeight(sectionId) * difference);
+    }
+  }
+
   /** Adds all rows of runs, with the weights of their sections. */
   public void addRuns(List<RowRun> runs) {
     RowBuffer block = new RowBuffer(RowRun.getMaxIdWordCount(runs), 0);

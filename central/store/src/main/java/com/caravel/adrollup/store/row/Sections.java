@@ -47,6 +47,11 @@ public final class Sections {
     return getLiveSection(advertiserCode) | SUPERSEDED_BIT;
   }
 
+  /** Returns the section in which the rows of sectionId would be, if they were not superseded. */
+  public static int clearSupersededFlag(int sectionId) {
+    return sectionId & ~SUPERSEDED_BIT;
+  }
+
   public static boolean isRetimed(int sectionId) {
     return (sectionId & RETIMED_BIT) != 0;
   }

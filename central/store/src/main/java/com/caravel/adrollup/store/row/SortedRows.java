@@ -15,4 +15,12 @@ public interface SortedRows {
 
   /** Replaces the contents of target by count rows from startRow. */
   void readRows(int startRow, int count, RowBuffer target);
+
+  /** Copies the event times and the times of saving of count rows from startRow. */
+  default void readTimes(int startRow, int count, long[] eventTimesMs, long[] savedTimesMs) {
+    RowBuffer rows = new RowBuffer(getIdWordCount(), count);
+    readRows(startRow, count, rows);
+    rows.readColumn(RowBuffer.TIME_WORD, 0, count, eventTimesMs, 0);
+    rows.readColumn(RowBuffer.SAVED_TIME_WORD, 0, count, savedTimesMs, 0);
+  }
 }

@@ -4,6 +4,7 @@ import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.archive.ArchivedRange;
 import com.caravel.adrollup.store.column.TableLocation;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * @param savedTimeColumn the column of the times of saving, which follows the id's words; 0 before
  *     format version 3. Any further column follows it and is located by a field of its own
  * @param maxSavedAtMs the latest time of saving of any row
+ * @param minSavedAtMs the earliest time of saving of any row; 0 before format version 4
+ * @param supersededAdjustments added to digests, they give digests in which a superseded body
+ *     counts like a winner; empty before format version 4
  */
 public record SegmentMetadata(
     TableLocation rows,
@@ -31,7 +35,13 @@ public record SegmentMetadata(
     List<HourDigest> digests,
     @Nullable ArchivedRange archivedRows,
     int savedTimeColumn,
-    long maxSavedAtMs) {
+    long maxSavedAtMs,
+    long minSavedAtMs,
+    List<HourDigest> supersededAdjustments) {
+  public SegmentMetadata {
+    supersededAdjustments = Objects.requireNonNullElse(supersededAdjustments, List.of());
+  }
+
   /** Returns the metadata of a file that lacks the first bytes of this one, which are range. */
   public SegmentMetadata withArchivedRows(ArchivedRange range) {
     return new SegmentMetadata(
@@ -47,7 +57,9 @@ public record SegmentMetadata(
         digests,
         range,
         savedTimeColumn,
-        maxSavedAtMs);
+        maxSavedAtMs,
+        minSavedAtMs,
+        supersededAdjustments);
   }
 
   boolean hasSavedTimes() {

@@ -37,11 +37,13 @@ public final class SegmentWriter {
   private final FilterBuilder filter;
   private final long[] hashes;
   private final DigestAccumulator digests = new DigestAccumulator();
+  private final DigestAccumulator supersededAdjustments = new DigestAccumulator();
   private final List<long[]> sectionEntries = new ArrayList<>();
   private final Set<Integer> groupsWithPairs = new HashSet<>();
   private long minTimeMs = Long.MAX_VALUE;
   private long maxTimeMs = Long.MIN_VALUE;
   private long maxSavedAtMs;
+  private long minSavedAtMs = Long.MAX_VALUE;
   private long eventCount;
   private long retractionCount;
 
@@ -105,7 +107,9 @@ public final class SegmentWriter {
         digests.getDigests(),
         /* archivedRows= */ null,
         getSavedTimeColumn(),
-        maxSavedAtMs);
+        maxSavedAtMs,
+        minSavedAtMs,
+        supersededAdjustments.getDigests());
   }
 
   private int getSavedTimeColumn() {
@@ -186,6 +190,9 @@ public final class SegmentWriter {
     maxTimeMs = Math.max(maxTimeMs, block.getTimeMs(count - 1));
     block.computeIdentityHashes(advertiser, hashes);
     filter.addHashes(hashes, count);
+    if (Sections.isSuperseded(sectionId)) {
+      supersededAdjustments.addSupersededAdjustments(block, hashes.clone(), dictionary, sectionId);
+    }
     if (computesDigests) {
       digests.addRows(block, hashes, dictionary, sectionId);
     }
@@ -218,6 +225,7 @@ public final class SegmentWriter {
       savedTimes[start + row] =
           Columns.encodeSavedTime(block.getSavedAtMs(row), block.getTimeMs(row));
       maxSavedAtMs = Math.max(maxSavedAtMs, block.getSavedAtMs(row));
+      minSavedAtMs = Math.min(minSavedAtMs, block.getSavedAtMs(row));
       typeCodes[start + row] = block.getTypeCode(row);
       headers[start + row] = block.getWord(row, RowBuffer.HEADER_WORD) >>> RowBuffer.TYPE_BITS;
     }

@@ -72,6 +72,15 @@ final class SortedSegmentRows implements SortedRows {
     }
   }
 
+  @Override
+  public void readTimes(int startRow, int count, long[] eventTimesMs, long[] savedTimesMs) {
+    table.readLongs(buffers, Columns.TIME, startRow, count, eventTimesMs);
+    readSavedTimeColumn(startRow, count, savedTimesMs);
+    for (int row = 0; row < count; row++) {
+      savedTimesMs[row] = Columns.decodeSavedTime(savedTimesMs[row], eventTimesMs[row]);
+    }
+  }
+
   private void copyColumn(int column, int startRow, RowBuffer target, int word) {
     table.readLongs(buffers, column, startRow, target.getRowCount(), words);
     target.writeColumn(word, words, 0);
@@ -98,13 +107,17 @@ final class SortedSegmentRows implements SortedRows {
     }
   }
 
+  private void readSavedTimeColumn(int startRow, int count, long[] target) {
+    if (metadata.hasSavedTimes()) {
+      table.readLongs(buffers, metadata.savedTimeColumn(), startRow, count, target);
+    } else {
+      Arrays.fill(target, 0, count, 0);
+    }
+  }
+
   private void copySavedTimes(int startRow, RowBuffer target) {
     int count = target.getRowCount();
-    if (metadata.hasSavedTimes()) {
-      table.readLongs(buffers, metadata.savedTimeColumn(), startRow, count, words);
-    } else {
-      Arrays.fill(words, 0, count, 0);
-    }
+    readSavedTimeColumn(startRow, count, words);
     for (int row = 0; row < count; row++) {
       target.setWord(
           row,

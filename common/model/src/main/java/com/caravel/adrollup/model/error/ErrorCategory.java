@@ -7,6 +7,8 @@ public enum ErrorCategory {
   FORBIDDEN,
   NOT_FOUND,
   CONFLICT,
+  /** What the request refers to has expired for good. */
+  GONE,
   TOO_LARGE,
   UNSUPPORTED_MEDIA_TYPE,
   /** The node has no spare capacity; the same request can succeed later. */
