@@ -9,6 +9,7 @@ import com.caravel.adrollup.store.column.TableLocation;
 import com.caravel.adrollup.store.column.TableWriter;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.file.DataFileWriter;
+import com.caravel.adrollup.store.file.ParallelTasks;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.row.Grain;
 import com.caravel.adrollup.store.row.Sections;

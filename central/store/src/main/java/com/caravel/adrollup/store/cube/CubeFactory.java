@@ -2,6 +2,7 @@ package com.caravel.adrollup.store.cube;
 
 import com.caravel.adrollup.store.AdvertiserZones;
 import com.caravel.adrollup.store.file.DataFileWriter;
+import com.caravel.adrollup.store.file.ParallelTasks;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.segment.Segment;
 import java.io.IOException;

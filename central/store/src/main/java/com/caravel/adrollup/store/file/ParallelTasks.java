@@ -1,4 +1,4 @@
-package com.caravel.adrollup.store.cube;
+package com.caravel.adrollup.store.file;
 
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.WorkerPool;
@@ -17,15 +17,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cancellationCheck runs before each task, and throws to end the job
  */
-record ParallelTasks(EventLoop loop, int threadCount, Runnable cancellationCheck) {
+public record ParallelTasks(EventLoop loop, int threadCount, Runnable cancellationCheck) {
   /** A task for one item. */
   @FunctionalInterface
-  interface Action<T> {
+  public interface Action<T> {
     void processItem(T item) throws IOException;
   }
 
   /** Applies action to each item. Returns or throws only once no task is running. */
-  <T> void processAll(List<T> items, Action<T> action) throws IOException {
+  public <T> void processAll(List<T> items, Action<T> action) throws IOException {
     Batch<T> batch = new Batch<>(this, items, action);
     for (int index = 1; index < Math.min(items.size(), threadCount); index++) {
       batch.startWorker();
@@ -79,7 +79,7 @@ record ParallelTasks(EventLoop loop, int threadCount, Runnable cancellationCheck
         case null -> {}
         case IOException e -> throw e;
         case RuntimeException e -> throw e;
-        case Throwable e -> throw new IllegalStateException("A task of a cube build failed", e);
+        case Throwable e -> throw new IllegalStateException("A parallel task failed", e);
       }
     }
 
