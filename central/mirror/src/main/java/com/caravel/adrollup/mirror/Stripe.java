@@ -24,10 +24,16 @@ public record Stripe(String group, int index, int count) {
 
   /** Returns this stripe's part of coverage, which has only streams of siteGroup. */
   public Coverage selectStreams(Coverage coverage, SiteGroup siteGroup) {
-    return count == 1
-        ? coverage
-        : coverage.filterStreams(
-            stream -> Math.floorMod(siteGroup.nodes().indexOf(stream.node()), count) == index);
+    Coverage selected = coverage;
+    if (index < count - 1) {
+      selected = coverage.filterByNode(group, siteGroup.nodes().get(index));
+    } else {
+      // The last stripe also has the streams of nodes that have left the group.
+      for (String nodeName : siteGroup.nodes().subList(0, count - 1)) {
+        selected = selected.difference(coverage.filterByNode(group, nodeName));
+      }
+    }
+    return selected;
   }
 
   String getName() {

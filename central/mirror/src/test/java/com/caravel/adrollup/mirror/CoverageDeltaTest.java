@@ -31,6 +31,6 @@ class CoverageDeltaTest {
       largeMessageCount += Json.toBytes(delta).length > 200 ? 1 : 0;
       simulation.runFor(1_000);
     }
-    assertThat(largeMessageCount).isEqualTo(3);
+    assertThat(largeMessageCount).isEqualTo(1);
   }
 }

@@ -3,9 +3,7 @@ package com.caravel.adrollup.log;
 import com.caravel.adrollup.log.LogProtocol.InventoryRequest;
 import com.caravel.adrollup.log.LogProtocol.InventoryResponse;
 import com.caravel.adrollup.model.coverage.Coverage;
-import com.caravel.adrollup.model.coverage.StreamId;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,9 +16,8 @@ final class InventoryEncoder {
   private long retiredVersion;
 
   InventoryResponse encodeInventory(Inventory inventory, InventoryRequest request) {
-    Set<StreamId> activeStreams = inventory.stored().getStreams();
-    Coverage currentRetired =
-        inventory.released().filterStreams(stream -> !activeStreams.contains(stream));
+    Coverage active = inventory.released().selectStreams(inventory.stored().getStreams());
+    Coverage currentRetired = inventory.released().difference(active);
     if (!currentRetired.equals(retired) || !Objects.equals(inventory.disk(), disk)) {
       disk = inventory.disk();
       retired = currentRetired;
@@ -29,9 +26,6 @@ final class InventoryEncoder {
     String tag = Long.toHexString(inventory.writerStream().incarnation()) + '-' + retiredVersion;
     boolean cached = tag.equals(request.retiredTag());
     return new InventoryResponse(
-        inventory.withReleasedAndDisk(
-            inventory.released().filterStreams(activeStreams::contains), cached ? null : disk),
-        tag,
-        cached ? null : retired);
+        inventory.withReleasedAndDisk(active, cached ? null : disk), tag, cached ? null : retired);
   }
 }

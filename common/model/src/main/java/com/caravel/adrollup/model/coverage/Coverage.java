@@ -2,28 +2,28 @@ package com.caravel.adrollup.model.coverage;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable set of log batches: for each stream, a set of offset ranges. Inventories,
  * checkpoints, manifests and releases are coverages. Streams and ranges iterate in ascending order.
+ * A set operation takes time only for the streams in which its operands differ.
  */
 public final class Coverage {
-  public static final Coverage EMPTY = new Coverage(new TreeMap<>());
+  public static final Coverage EMPTY = new Coverage(null);
 
-  // Every list is normalized and non-empty, so equal sets have equal maps.
-  private final NavigableMap<StreamId, List<OffsetRange>> rangesByStream;
+  private final @Nullable StreamTree tree;
 
-  private Coverage(NavigableMap<StreamId, List<OffsetRange>> rangesByStream) {
-    this.rangesByStream = rangesByStream;
+  private Coverage(@Nullable StreamTree tree) {
+    this.tree = tree;
   }
 
   /** Returns the offsets in [start, end) of stream. */
@@ -38,10 +38,13 @@ public final class Coverage {
   /** Returns the union of ranges, which may be empty, unordered and overlapping. */
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
   public static Coverage of(Map<StreamId, List<OffsetRange>> ranges) {
-    NavigableMap<StreamId, List<OffsetRange>> result = new TreeMap<>();
-    ranges.forEach(
-        (stream, streamRanges) -> putRanges(result, stream, normalizeRanges(streamRanges)));
-    return new Coverage(result);
+    Coverage result = EMPTY;
+    for (var entry : ranges.entrySet()) {
+      result =
+          result.union(
+              new Coverage(StreamTree.of(entry.getKey(), normalizeRanges(entry.getValue()))));
+    }
+    return result;
   }
 
   /** Returns this coverage with the offsets in [start, end) of stream added. */
@@ -50,28 +53,20 @@ public final class Coverage {
   }
 
   public Coverage union(Coverage other) {
-    if (isEmpty() || other.isEmpty()) {
-      return isEmpty() ? other : this;
-    }
-    return other.combineInto(new TreeMap<>(rangesByStream), this, RangeOperation.UNION);
+    return combineWith(other, RangeOperation.UNION);
   }
 
   public Coverage intersection(Coverage other) {
-    return combineInto(new TreeMap<>(), other, RangeOperation.INTERSECTION);
+    return combineWith(other, RangeOperation.INTERSECTION);
   }
 
   /** Returns the batches that are in this coverage and not in other. */
   public Coverage difference(Coverage other) {
-    return combineInto(new TreeMap<>(), other, RangeOperation.DIFFERENCE);
+    return combineWith(other, RangeOperation.DIFFERENCE);
   }
 
   public boolean containsAll(Coverage other) {
-    for (var entry : other.rangesByStream.entrySet()) {
-      if (!RangeOperation.DIFFERENCE.apply(entry.getValue(), getRanges(entry.getKey())).isEmpty()) {
-        return false;
-      }
-    }
-    return true;
+    return other.difference(this).isEmpty();
   }
 
   public boolean contains(StreamId stream, long offset) {
@@ -84,18 +79,27 @@ public final class Coverage {
 
   /** Returns the part that belongs to the streams of one site group. */
   public Coverage filterByGroup(String group) {
-    return new Coverage(
-        new TreeMap<>(
-            rangesByStream.subMap(
-                new StreamId(group, "", Long.MIN_VALUE),
-                new StreamId(group + '\0', "", Long.MIN_VALUE))));
+    return selectBetween(
+        new StreamId(group, "", Long.MIN_VALUE), new StreamId(group + '\0', "", Long.MIN_VALUE));
   }
 
-  /** Returns the part that belongs to the streams that predicate accepts. */
+  /** Returns the part that belongs to the streams of one node of a site group. */
+  public Coverage filterByNode(String group, String node) {
+    return selectBetween(
+        new StreamId(group, node, Long.MIN_VALUE),
+        new StreamId(group, node + '\0', Long.MIN_VALUE));
+  }
+
+  /** Returns the part that belongs to the streams that predicate accepts. Visits all streams. */
   public Coverage filterStreams(Predicate<StreamId> predicate) {
-    NavigableMap<StreamId, List<OffsetRange>> result = new TreeMap<>(rangesByStream);
-    result.keySet().removeIf(predicate.negate());
-    return new Coverage(result);
+    return selectStreams(getStreams().stream().filter(predicate).toList());
+  }
+
+  /** Returns the part that belongs to streams. */
+  public Coverage selectStreams(Collection<StreamId> streams) {
+    return streams.stream()
+        .map(stream -> new Coverage(StreamTree.of(stream, getRanges(stream))))
+        .reduce(EMPTY, Coverage::union);
   }
 
   public Set<StreamId> getStreams() {
@@ -104,7 +108,7 @@ public final class Coverage {
 
   /** Returns the disjoint, non-adjacent ranges of stream; empty for an unknown stream. */
   public List<OffsetRange> getRanges(StreamId stream) {
-    return rangesByStream.getOrDefault(stream, List.of());
+    return StreamTree.findRanges(tree, stream);
   }
 
   /** Returns the offset after the last covered batch of stream, or 0. */
@@ -114,37 +118,29 @@ public final class Coverage {
   }
 
   public long getBatchCount() {
-    return rangesByStream.values().stream()
-        .flatMap(List::stream)
-        .mapToLong(OffsetRange::size)
-        .sum();
+    return StreamTree.countBatches(tree);
   }
 
   public boolean isEmpty() {
-    return rangesByStream.isEmpty();
+    return tree == null;
   }
 
   @JsonValue
   public Map<StreamId, List<OffsetRange>> asMap() {
-    return Collections.unmodifiableSortedMap(rangesByStream);
+    Map<StreamId, List<OffsetRange>> rangesByStream = new LinkedHashMap<>();
+    StreamTree.visitStreams(tree, rangesByStream::put);
+    return Collections.unmodifiableMap(rangesByStream);
   }
 
-  /** Sets, in result, the ranges of each of this coverage's streams to (this operation other). */
-  private Coverage combineInto(
-      NavigableMap<StreamId, List<OffsetRange>> result, Coverage other, RangeOperation operation) {
-    rangesByStream.forEach(
-        (stream, ranges) ->
-            putRanges(result, stream, operation.apply(ranges, other.getRanges(stream))));
-    return new Coverage(result);
+  /** Returns the part that belongs to the streams in [first, end). */
+  private Coverage selectBetween(StreamId first, StreamId end) {
+    StreamTree.Split split = StreamTree.splitTree(tree, first);
+    return new Coverage(StreamTree.of(first, split.ranges()))
+        .union(new Coverage(StreamTree.splitTree(split.after(), end).before()));
   }
 
-  private static void putRanges(
-      Map<StreamId, List<OffsetRange>> target, StreamId stream, List<OffsetRange> ranges) {
-    if (ranges.isEmpty()) {
-      target.remove(stream);
-    } else {
-      target.put(stream, ranges);
-    }
+  private Coverage combineWith(Coverage other, RangeOperation operation) {
+    return new Coverage(StreamTree.combineTrees(tree, other.tree, operation));
   }
 
   private static List<OffsetRange> normalizeRanges(List<OffsetRange> ranges) {
@@ -161,16 +157,16 @@ public final class Coverage {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof Coverage coverage && rangesByStream.equals(coverage.rangesByStream);
+    return other instanceof Coverage coverage && StreamTree.areEqual(tree, coverage.tree);
   }
 
   @Override
   public int hashCode() {
-    return rangesByStream.hashCode();
+    return asMap().hashCode();
   }
 
   @Override
   public String toString() {
-    return rangesByStream.toString();
+    return asMap().toString();
   }
 }

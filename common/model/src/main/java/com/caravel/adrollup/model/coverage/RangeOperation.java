@@ -11,6 +11,10 @@ enum RangeOperation {
 
   /** Returns the normalized result, in time linear in the sizes of the operands. */
   List<OffsetRange> apply(List<OffsetRange> left, List<OffsetRange> right) {
+    if (left.isEmpty() || right.isEmpty()) {
+      List<OffsetRange> operand = left.isEmpty() ? right : left;
+      return includes(!left.isEmpty(), !right.isEmpty()) ? operand : List.of();
+    }
     List<OffsetRange> result = new ArrayList<>();
     // An odd number of passed boundaries means that the sweep is inside a range of that operand.
     int leftIndex = 0;

@@ -15,7 +15,13 @@ import org.junit.jupiter.api.Test;
 class CoverageTest {
   private static final List<StreamId> STREAMS =
       List.of(
-          new StreamId("a", "a-1", -1), new StreamId("a", "a-2", 7), new StreamId("a-b", "b-1", 3));
+          new StreamId("a", "a-1", Long.MIN_VALUE),
+          new StreamId("a", "a-1", -1),
+          new StreamId("a", "a-11", 7),
+          new StreamId("a", "a-2", 7),
+          new StreamId("a-b", "b-1", 3),
+          new StreamId("Aa", "n", 0),
+          new StreamId("BB", "n", 0));
   private static final int OFFSET_LIMIT = 24;
 
   private record Batch(StreamId stream, long offset) {}
@@ -28,6 +34,12 @@ class CoverageTest {
       Set<Batch> rightBatches = new HashSet<>();
       Coverage left = createCoverage(random, leftBatches);
       Coverage right = createCoverage(random, rightBatches);
+      Set<Batch> sharedBatches = new HashSet<>();
+      Coverage shared = createCoverage(random, sharedBatches);
+      left = left.union(shared);
+      right = shared.union(right);
+      leftBatches.addAll(sharedBatches);
+      rightBatches.addAll(sharedBatches);
       assertBatches(
           left.union(right), batch -> leftBatches.contains(batch) || rightBatches.contains(batch));
       assertBatches(
@@ -39,6 +51,11 @@ class CoverageTest {
       assertBatches(
           left.filterByGroup("a"),
           batch -> leftBatches.contains(batch) && batch.stream().group().equals("a"));
+      assertBatches(
+          left.filterByNode("a", "a-1"),
+          batch -> leftBatches.contains(batch) && batch.stream().node().equals("a-1"));
+      assertThat(left.equals(right)).isEqualTo(leftBatches.equals(rightBatches));
+      assertThat(List.copyOf(left.getStreams())).isSorted();
       assertThat(left.containsAll(right)).isEqualTo(leftBatches.containsAll(rightBatches));
       assertThat(left.getBatchCount()).isEqualTo(leftBatches.size());
       assertThat(left.difference(right).union(left.intersection(right))).isEqualTo(left);
