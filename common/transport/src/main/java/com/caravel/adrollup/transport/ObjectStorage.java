@@ -19,7 +19,24 @@ public interface ObjectStorage {
     ObjectStorage openStorage(String url) throws IOException;
   }
 
-  /** Creates or replaces an object, atomically and durably. */
+  /**
+   * An entry of a listing.
+   *
+   * @param name the last segment of the key
+   * @param version changes whenever the contents are replaced by others, as an ETag does
+   */
+  record ListedObject(String name, long sizeBytes, String version) {}
+
+  /** The storage works, but has kept asking the client to slow down. */
+  final class ThrottledException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    public ThrottledException(String message, Throwable cause) {
+      super(message, cause);
+    }
+  }
+
+  /** Creates or replaces an object, atomically and durably. Several nodes may write one key. */
   void putObject(String key, byte[] contents) throws IOException;
 
   byte[] getObject(String key) throws IOException;
@@ -27,8 +44,18 @@ public interface ObjectStorage {
   /** Returns length bytes from offset. A client may be waiting, so the timeouts are short. */
   byte[] getRange(String key, long offset, int length) throws IOException;
 
-  /** Returns the sorted last segments of the keys in directory, which has no subdirectories. */
-  List<String> listNames(String directory) throws IOException;
+  /** Returns the objects in directory, which has no subdirectories, sorted by name. */
+  List<ListedObject> listObjects(String directory) throws IOException;
+
+  /** Returns the names of {@link #listObjects}. */
+  default List<String> listNames(String directory) throws IOException {
+    return listObjects(directory).stream().map(ListedObject::name).toList();
+  }
+
+  /** Returns whether the storage has its own checksums, so that an unchanged object is intact. */
+  default boolean verifiesContents() {
+    return false;
+  }
 
   /** Deletes an object if it exists. */
   void deleteObject(String key) throws IOException;

@@ -107,9 +107,9 @@ final class InterleavedStorage implements ObjectStorage {
   }
 
   @Override
-  public List<String> listNames(String directory) throws IOException {
+  public List<ListedObject> listObjects(String directory) throws IOException {
     injectFault();
-    return contents.listNames(directory);
+    return contents.listObjects(directory);
   }
 
   @Override

@@ -7,6 +7,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** Objects in memory, which can become unreachable. */
@@ -44,11 +45,15 @@ public final class MemoryStorage implements ObjectStorage {
   }
 
   @Override
-  public List<String> listNames(String directory) throws IOException {
+  public List<ListedObject> listObjects(String directory) throws IOException {
     checkReachable();
     return objects.keySet().stream()
         .filter(key -> Disk.getParent(key).equals(directory))
-        .map(key -> key.substring(directory.length() + 1))
+        .map(
+            key ->
+                describeObject(
+                    key.substring(directory.length() + 1),
+                    Objects.requireNonNull(objects.get(key))))
         .toList();
   }
 
@@ -56,6 +61,10 @@ public final class MemoryStorage implements ObjectStorage {
   public void deleteObject(String key) throws IOException {
     checkReachable();
     objects.remove(key);
+  }
+
+  private static ListedObject describeObject(String name, byte[] contents) {
+    return new ListedObject(name, contents.length, Integer.toString(Arrays.hashCode(contents)));
   }
 
   private void checkReachable() throws IOException {

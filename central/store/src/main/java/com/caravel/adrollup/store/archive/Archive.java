@@ -161,8 +161,11 @@ public final class Archive {
     if (!unreachable.get()) {
       try {
         return request.execute(openRepository());
-      } catch (NoSuchFileException | CorruptFileException | EOFException e) {
-        // One object is corrupt, and the others stay readable.
+      } catch (NoSuchFileException
+          | CorruptFileException
+          | EOFException
+          | ObjectStorage.ThrottledException e) {
+        // The storage answers, so other requests can succeed.
         recordFailure(e);
       } catch (IOException | UncheckedIOException e) {
         recordFailure(e);

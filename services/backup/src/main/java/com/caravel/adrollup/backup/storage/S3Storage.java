@@ -1,57 +1,72 @@
 package com.caravel.adrollup.backup.storage;
 
 import com.caravel.adrollup.transport.ObjectStorage;
-import com.github.davidmoten.aws.lw.client.Client;
-import com.github.davidmoten.aws.lw.client.Credentials;
-import com.github.davidmoten.aws.lw.client.HttpMethod;
-import com.github.davidmoten.aws.lw.client.Request;
-import com.github.davidmoten.aws.lw.client.Response;
-import com.github.davidmoten.aws.lw.client.xml.XmlElement;
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
-import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.profiles.ProfileFileSupplier;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** Stores objects in an S3-compatible bucket, with path-style requests. */
 final class S3Storage implements ObjectStorage {
-  private static final int RANGE_TIMEOUT_SECONDS = 4;
-  private static final int RANGE_ATTEMPT_COUNT = 2;
-  private static final int NOT_FOUND = 404;
-  private static final int RANGE_NOT_SATISFIABLE = 416;
+  private static final int MAX_CONNECTION_COUNT = 256;
   private static final Pattern REGIONAL_ENDPOINT =
       Pattern.compile("s3(?:-fips)?(?:\\.dualstack)?\\.([a-z0-9-]+)\\.amazonaws\\.com(?:\\.cn)?");
 
-  private final Client client;
-  private final String bucketUrl;
+  private final S3Client client;
+  private final String baseUrl;
+  private final String bucket;
   private final String keyPrefix;
 
-  S3Storage(URI url, Map<String, String> variables) throws IOException {
-    String accessKey = variables.get("AWS_ACCESS_KEY_ID");
-    String secretKey = variables.get("AWS_SECRET_ACCESS_KEY");
-    String sessionToken = variables.get("AWS_SESSION_TOKEN");
-    if (accessKey == null || secretKey == null) {
-      throw new IOException(
-          "url=%s needs the variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY".formatted(url));
-    }
-    client =
-        Client.s3()
-            .region(selectRegion(url, variables))
-            .credentials(
-                sessionToken == null
-                    ? Credentials.of(accessKey, secretKey)
-                    : Credentials.of(accessKey, secretKey, sessionToken))
-            .build();
+  S3Storage(URI url) {
     String path = url.getPath().endsWith("/") ? url.getPath() : url.getPath() + "/";
     int bucketEnd = path.indexOf('/', 1);
-    bucketUrl = url.resolve(path.substring(0, bucketEnd)).toString();
+    String endpoint = url.getScheme() + "://" + url.getRawAuthority();
+    baseUrl = endpoint + path;
+    bucket = path.substring(1, bucketEnd);
     keyPrefix = path.substring(bucketEnd + 1);
+    client =
+        S3Client.builder()
+            .endpointOverride(URI.create(endpoint))
+            .forcePathStyle(true)
+            .region(Region.of(selectRegion(url, System.getenv())))
+            // This supplier reads the credentials file again when it changes.
+            .credentialsProvider(
+                DefaultCredentialsProvider.builder()
+                    .profileFile(ProfileFileSupplier.defaultSupplier())
+                    .build())
+            // Not every compatible server has trailing checksums, but all have Content-MD5.
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+            .serviceConfiguration(configuration -> configuration.chunkedEncodingEnabled(false))
+            .overrideConfiguration(
+                configuration -> configuration.retryStrategy(AwsRetryStrategy.doNotRetry()))
+            .httpClientBuilder(
+                Apache5HttpClient.builder()
+                    .maxConnections(MAX_CONNECTION_COUNT)
+                    .expectContinueEnabled(false))
+            .build();
   }
 
   /** Amazon's regional endpoints refuse a signature for any region but their own. */
@@ -62,30 +77,32 @@ final class S3Storage implements ObjectStorage {
 
   @Override
   public void putObject(String key, byte[] contents) throws IOException {
-    sendRequest(
-        key,
-        createRequest(key)
-                .method(HttpMethod.PUT)
-                .header("Content-Type", "application/octet-stream")
-                .requestBody(contents)
-            ::responseAsBytes);
+    String checksum = Md5Utils.md5AsBase64(contents);
+    RequestBody body =
+        RequestBody.fromContentProvider(
+            () -> new ByteArrayInputStream(contents), contents.length, "application/octet-stream");
+    RetryPolicy.BULK.sendRequest(
+        baseUrl + key,
+        attempt ->
+            client.putObject(
+                request ->
+                    request
+                        .bucket(bucket)
+                        .key(keyPrefix + key)
+                        .contentMD5(checksum)
+                        .overrideConfiguration(attempt),
+                body));
   }
 
   @Override
   public byte[] getObject(String key) throws IOException {
-    return readObject(key, createRequest(key));
+    return readObject(RetryPolicy.BULK, key, null);
   }
 
   @Override
   public byte[] getRange(String key, long offset, int length) throws IOException {
     byte[] contents =
-        readObject(
-            key,
-            createRequest(key)
-                .header("Range", "bytes=" + offset + "-" + (offset + length - 1))
-                .connectTimeout(RANGE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                .readTimeout(RANGE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                .retryMaxAttempts(RANGE_ATTEMPT_COUNT));
+        readObject(RetryPolicy.INTERACTIVE, key, "bytes=" + offset + "-" + (offset + length - 1));
     if (contents.length != length) {
       throw new EOFException(
           "key=%s has %d bytes at offset=%d, expected %d"
@@ -95,54 +112,71 @@ final class S3Storage implements ObjectStorage {
   }
 
   @Override
-  public List<String> listNames(String directory) throws IOException {
+  public List<ListedObject> listObjects(String directory) throws IOException {
     String prefix = keyPrefix + directory + "/";
-    List<String> names = new ArrayList<>();
-    XmlElement page = null;
+    List<ListedObject> objects = new ArrayList<>();
+    ListObjectsV2Response page = null;
     do {
-      Request request = client.url(bucketUrl).query("list-type", "2").query("prefix", prefix);
-      if (page != null) {
-        request = request.query("continuation-token", page.content("NextContinuationToken"));
+      String token = page == null ? null : page.nextContinuationToken();
+      page =
+          RetryPolicy.LISTING.sendRequest(
+              baseUrl + directory,
+              attempt ->
+                  client.listObjectsV2(
+                      request ->
+                          request
+                              .bucket(bucket)
+                              .prefix(prefix)
+                              .continuationToken(token)
+                              .overrideConfiguration(attempt)));
+      for (S3Object object : page.contents()) {
+        if (object.key().length() > prefix.length()) {
+          objects.add(
+              new ListedObject(
+                  object.key().substring(prefix.length()), object.size(), object.eTag()));
+        }
       }
-      page = sendRequest(directory, request::responseAsXml);
-      page.childrenWithName("Contents")
-          .forEach(entry -> names.add(entry.content("Key").substring(prefix.length())));
-    } while (page.content("IsTruncated").equals("true"));
-    return names.stream().filter(name -> !name.isEmpty()).sorted().toList();
+    } while (Boolean.TRUE.equals(page.isTruncated()));
+    objects.sort(Comparator.comparing(ListedObject::name));
+    return objects;
+  }
+
+  @Override
+  public boolean verifiesContents() {
+    return true;
   }
 
   @Override
   public void deleteObject(String key) throws IOException {
-    sendRequest(key, createRequest(key).method(HttpMethod.DELETE)::responseAsBytes);
+    RetryPolicy.BULK.sendRequest(
+        baseUrl + key,
+        attempt ->
+            client.deleteObject(
+                request ->
+                    request.bucket(bucket).key(keyPrefix + key).overrideConfiguration(attempt)));
   }
 
-  private byte[] readObject(String key, Request request) throws IOException {
-    Response response = sendRequest(key, request::response);
-    if (response.isOk()) {
-      return response.content();
+  private byte[] readObject(RetryPolicy policy, String key, @Nullable String range)
+      throws IOException {
+    return policy.sendRequest(
+        baseUrl + key,
+        attempt ->
+            client.getObject(
+                request ->
+                    request
+                        .bucket(bucket)
+                        .key(keyPrefix + key)
+                        .range(range)
+                        .overrideConfiguration(attempt),
+                S3Storage::readBody));
+  }
+
+  private static byte[] readBody(GetObjectResponse response, InputStream body) throws IOException {
+    if (response.contentLength() == null) {
+      return body.readAllBytes();
     }
-    String message =
-        "The request for %s/%s%s failed with status=%d"
-            .formatted(bucketUrl, keyPrefix, key, response.statusCode());
-    throw switch (response.statusCode()) {
-      case NOT_FOUND -> new NoSuchFileException(message);
-      case RANGE_NOT_SATISFIABLE -> new EOFException(message);
-      default -> new IOException(message + ": " + response.contentUtf8());
-    };
-  }
-
-  private Request createRequest(String key) {
-    return client.url(bucketUrl + "/" + keyPrefix + key);
-  }
-
-  /** The client retries transient failures, and reports the others as unchecked exceptions. */
-  private <T> T sendRequest(String key, Supplier<T> request) throws IOException {
-    try {
-      return request.get();
-    } catch (RuntimeException e) {
-      throw new IOException(
-          "The request for %s/%s%s failed: %s".formatted(bucketUrl, keyPrefix, key, e.getMessage()),
-          e);
-    }
+    byte[] contents = new byte[Math.toIntExact(response.contentLength())];
+    new DataInputStream(body).readFully(contents);
+    return contents;
   }
 }

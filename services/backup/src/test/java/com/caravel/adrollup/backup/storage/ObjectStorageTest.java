@@ -2,36 +2,37 @@ package com.caravel.adrollup.backup.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.caravel.adrollup.backup.storage.FaultyProxy.Fault;
 import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.transport.ObjectStorage;
-import com.caravel.adrollup.transport.system.JvmCommands;
+import com.caravel.adrollup.transport.ObjectStorage.ListedObject;
 import java.io.EOFException;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
-import org.gaul.s3proxy.S3Proxy;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ObjectStorageTest {
-  private static final Map<String, String> CREDENTIALS =
-      Map.of("AWS_ACCESS_KEY_ID", "test-key", "AWS_SECRET_ACCESS_KEY", "test-secret");
 
   @Test
   void storesObjectsInAnExistingDirectory(@TempDir Path root) throws IOException {
-    assertContract(ObjectStorages.openStorage(root.toString(), Map.of()), 3);
-    assertThatThrownBy(() -> ObjectStorages.openStorage(root + "/unmounted", Map.of()))
+    assertContract(ObjectStorages.openStorage(root.toString()), 3);
+    assertThatThrownBy(() -> ObjectStorages.openStorage(root + "/unmounted"))
         .hasMessageContaining("not an existing directory");
   }
 
@@ -60,39 +61,88 @@ class ObjectStorageTest {
   }
 
   @Test
-  void storesObjectsOnAnS3Server(@TempDir Path root) throws Exception {
-    int port;
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      port = socket.getLocalPort();
-    }
-    Process server = startServer(root, port);
-    try {
-      String url = "http://127.0.0.1:%d/bucket/some/prefix".formatted(port);
-      ObjectStorage storage = ObjectStorages.openStorage(url, CREDENTIALS);
-      waitUntilListening(server, port, root.resolve("log"));
+  void storesObjectsOnAnS3ServerThroughFaultsAndNewCredentials(@TempDir Path root)
+      throws Throwable {
+    assumeTrue(SeaweedServer.isInstalled(), "SeaweedFS's weed is not on the PATH");
+    Path credentialsFile = root.resolve("credentials");
+    writeCredentials(credentialsFile, "expired");
+    System.setProperty("aws.disableEc2Metadata", "true");
+    System.setProperty("aws.configFile", root.resolve("config").toString());
+    System.setProperty("aws.sharedCredentialsFile", credentialsFile.toString());
+    try (SeaweedServer server = SeaweedServer.start(root);
+        FaultyProxy proxy = new FaultyProxy(server.port())) {
+      ObjectStorage storage =
+          ObjectStorages.openStorage(
+              "http://127.0.0.1:%d/bucket/some/prefix".formatted(proxy.getPort()));
+      assertThatThrownBy(() -> storage.putObject("first", new byte[1])).hasMessageContaining("403");
+      // The SDK looks at the file once a second.
+      Thread.sleep(1_100);
+      writeCredentials(credentialsFile, SeaweedServer.SECRET_KEY);
+      storage.putObject("first", new byte[1]);
+
       // One page of a listing has at most 1,000 keys.
       assertContract(storage, 1_003);
-      ObjectStorage unauthorized =
-          ObjectStorages.openStorage(
-              url, Map.of("AWS_ACCESS_KEY_ID", "test-key", "AWS_SECRET_ACCESS_KEY", "wrong"));
-      assertThatThrownBy(() -> unauthorized.listNames("chunks/a"))
-          .isInstanceOf(IOException.class)
-          .hasMessageContaining("403");
-    } finally {
-      server.destroyForcibly().waitFor();
+      assertRetries(storage, proxy.getFaults());
     }
+  }
+
+  private static void assertRetries(ObjectStorage storage, Queue<Fault> faults) throws Throwable {
+    byte[] contents = new byte[100_000];
+    new Random(2).nextBytes(contents);
+    List<ThrowingCallable> requests =
+        List.of(
+            () -> storage.putObject("retried/a", contents),
+            () -> assertThat(storage.getObject("retried/a")).isEqualTo(contents),
+            () ->
+                assertThat(storage.getRange("retried/a", 0, 50))
+                    .isEqualTo(Arrays.copyOf(contents, 50)),
+            () -> assertThat(storage.listNames("retried")).containsExactly("a"),
+            () -> storage.deleteObject("retried/a"));
+    for (ThrowingCallable request : requests) {
+      faults.addAll(
+          List.of(
+              Fault.SLOW_DOWN,
+              Fault.GATEWAY_TIMEOUT,
+              Fault.CLOSED_CONNECTION,
+              Fault.TRUNCATED_RESPONSE));
+      request.call();
+      assertThat(faults).isEmpty();
+    }
+    assertThat(storage.listNames("retried")).isEmpty();
+
+    faults.addAll(Collections.nCopies(100, Fault.SLOW_DOWN));
+    assertThatThrownBy(() -> storage.getRange("first", 0, 1))
+        .isInstanceOf(ObjectStorage.ThrottledException.class);
+    assertThat(faults).as("faults left by the backoff").hasSizeGreaterThan(50);
+  }
+
+  private static void writeCredentials(Path file, String secretKey) throws IOException {
+    Files.writeString(
+        file,
+        "[default]%naws_access_key_id=%s%naws_secret_access_key=%s%n"
+            .formatted(SeaweedServer.ACCESS_KEY, secretKey));
   }
 
   private static void assertContract(ObjectStorage storage, int objectCount) throws IOException {
     assertThat(storage.listNames("chunks/a")).isEmpty();
     List<String> names = IntStream.range(0, objectCount).mapToObj("%04d"::formatted).toList();
-    for (String name : names) {
-      storage.putObject("chunks/a/" + name, new byte[] {1});
+    try (ExecutorService executor = Executors.newFixedThreadPool(48)) {
+      for (String name : names) {
+        var _ =
+            executor.submit(
+                () -> {
+                  storage.putObject("chunks/a/" + name, new byte[] {1});
+                  return name;
+                });
+      }
     }
     byte[] contents = new byte[16 << 20];
     new Random(1).nextBytes(contents);
     storage.putObject("chunks/a/0000", contents);
     storage.putObject("chunks/ab/other", new byte[] {2});
+    ListedObject listed = storage.listObjects("chunks/ab").getFirst();
+    assertThat(storage.listObjects("chunks/ab"))
+        .containsExactly(new ListedObject("other", 1, listed.version()));
     assertThat(Arrays.mismatch(storage.getObject("chunks/a/0000"), contents)).isEqualTo(-1);
     assertThat(storage.getRange("chunks/a/0000", 1 << 20, 100))
         .isEqualTo(Arrays.copyOfRange(contents, 1 << 20, (1 << 20) + 100));
@@ -109,46 +159,7 @@ class ObjectStorageTest {
     assertThatThrownBy(() -> storage.getObject("chunks/a/0000"))
         .isInstanceOf(IOException.class)
         .hasMessageContaining("chunks/a/0000");
-  }
-
-  /** Runs S3Proxy in its own process, because its archive includes its own logging libraries. */
-  private static Process startServer(Path root, int port) throws Exception {
-    Files.createDirectories(root.resolve("data/bucket"));
-    Path properties =
-        Files.writeString(
-            root.resolve("s3proxy.conf"),
-            """
-            s3proxy.endpoint=http://127.0.0.1:%d
-            s3proxy.authorization=aws-v4
-            s3proxy.identity=test-key
-            s3proxy.credential=test-secret
-            jclouds.provider=filesystem
-            jclouds.filesystem.basedir=%s
-            """
-                .formatted(port, root.resolve("data")));
-    Path archive =
-        Path.of(S3Proxy.class.getProtectionDomain().getCodeSource().getLocation().toURI());
-    return new ProcessBuilder(
-            JvmCommands.EXECUTABLE,
-            "-XX:TieredStopAtLevel=1",
-            "-jar",
-            archive.toString(),
-            "--properties",
-            properties.toString())
-        .redirectErrorStream(true)
-        .redirectOutput(root.resolve("log").toFile())
-        .start();
-  }
-
-  private static void waitUntilListening(Process server, int port, Path logFile) throws Exception {
-    for (int attempt = 0; attempt < 600 && server.isAlive(); attempt++) {
-      try {
-        new Socket(InetAddress.getLoopbackAddress(), port).close();
-        return;
-      } catch (IOException e) {
-        Thread.sleep(100);
-      }
-    }
-    throw new IOException("S3Proxy did not start: " + Files.readString(logFile));
+    storage.putObject("chunks/ab/other", new byte[] {3});
+    assertThat(storage.listObjects("chunks/ab")).hasSize(1).doesNotContain(listed);
   }
 }
