@@ -38,7 +38,16 @@ public final class Replica {
     shard = environment.topology().getShardOfNode(environment.nodeName());
     status =
         new ReplicaStatus(
-            shard.id(), false, false, "opening the store", List.of(), List.of(), null, 0, null);
+            shard.id(),
+            false,
+            false,
+            "opening the store",
+            List.of(),
+            List.of(),
+            null,
+            0,
+            ReplicaStatus.Sealing.NONE,
+            null);
   }
 
   /** Opens the store and starts catching up. The result does not wait for the catch-up. */

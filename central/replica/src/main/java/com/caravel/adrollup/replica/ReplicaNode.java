@@ -32,6 +32,7 @@ final class ReplicaNode {
   private final SnapshotServer snapshotServer;
   private final ReleaseReporter releaseReporter;
   private final RetentionEnforcer retentionEnforcer;
+  private final SealCoordinator sealCoordinator;
   private final CoverageDelta.Encoder encoder;
 
   ReplicaNode(
@@ -47,6 +48,7 @@ final class ReplicaNode {
     snapshotServer = new SnapshotServer(context);
     releaseReporter = new ReleaseReporter(context, peersByNode.values());
     retentionEnforcer = new RetentionEnforcer(context);
+    sealCoordinator = new SealCoordinator(context, catchUp::isReady);
     encoder = new CoverageDelta.Encoder(context.environment());
   }
 
@@ -60,6 +62,7 @@ final class ReplicaNode {
                 CompletableFuture.completedFuture(Message.of(describeState(request.body()))));
     environment.rpc().register(MirrorProtocol.GET_RELEASABLE, releaseReporter);
     snapshotServer.start();
+    sealCoordinator.start();
     environment.topologyStore().addListener(this::applyTopology);
     applyTopology(environment.topology());
     runMaintenance();
@@ -155,6 +158,7 @@ final class ReplicaNode {
             peersByNode.values().stream().map(PeerMonitor::createStatus).toList(),
             antiEntropy.createStatus(),
             antiEntropy.getCompletedRepairCount(),
+            sealCoordinator.createStatus(),
             null));
   }
 }

@@ -22,6 +22,7 @@ public record ReplicaStatus(
     List<Peer> peers,
     @Nullable Repair repair,
     long completedRepairCount,
+    Sealing sealing,
     @Nullable StoreStatus store) {
   /**
    * The replica's progress through one site group's log.
@@ -53,6 +54,18 @@ public record ReplicaStatus(
   public record Repair(
       String sourceNode, String unit, long completedCount, long totalCount, @Nullable Long etaMs) {}
 
+  /**
+   * The sealing of closed days. The last three counts are since the node's start.
+   *
+   * @param sealedDayCount the sealed days whose raw rows are on the node's disk
+   * @param dueDayCount the days that wait to be sealed, or are being sealed
+   * @param invalidCount the builds, of this replica or a peer, that failed their verification
+   */
+  public record Sealing(
+      int sealedDayCount, int dueDayCount, long buildCount, long adoptionCount, long invalidCount) {
+    public static final Sealing NONE = new Sealing(0, 0, 0, 0, 0);
+  }
+
   /** Returns the number of stored events that are not void. */
   public long getStoredEventCount() {
     return store == null ? 0 : store.eventCount();
@@ -69,6 +82,7 @@ public record ReplicaStatus(
         peers,
         repair,
         completedRepairCount,
+        sealing,
         newStore);
   }
 }

@@ -93,6 +93,11 @@ public interface ShardStore {
   /** Sets the zones that later cubes align their hours and days with. Thread-safe. */
   void setAdvertiserZones(AdvertiserZones zones);
 
+  /**
+   * Leaves the closed days to the result from now on. Until then, compaction alone maintains them.
+   */
+  DaySealer startSealing();
+
   /** Returns whether a fold of batches may wait for the archive. */
   boolean needsArchive(List<EventBatch> batches);
 

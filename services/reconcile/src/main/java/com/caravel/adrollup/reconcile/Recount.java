@@ -4,6 +4,7 @@ import com.caravel.adrollup.query.result.Timestamp;
 import com.caravel.adrollup.store.FileSnapshot;
 import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.RollupSet;
+import com.caravel.adrollup.store.RollupVerifier;
 import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.store.SnapshotDescriptor;
 import com.caravel.adrollup.store.StoreSnapshot;

@@ -42,7 +42,17 @@ class StopGuardTest {
     ReplicaStatus.Group group =
         new ReplicaStatus.Group("east", "east", name, NOW_MS - lagMs, 0, 0, null, null);
     ReplicaStatus replica =
-        new ReplicaStatus(0, true, true, null, List.of(group), List.of(), null, 0, null);
+        new ReplicaStatus(
+            0,
+            true,
+            true,
+            null,
+            List.of(group),
+            List.of(),
+            null,
+            0,
+            ReplicaStatus.Sealing.NONE,
+            null);
     Map<String, Object> status =
         Map.of("time_ms", NOW_MS, "ready", true, "sections", Map.of("replica", replica));
     return new NodeView(name, Json.MAPPER.convertValue(status, NodeStatus.class), null);

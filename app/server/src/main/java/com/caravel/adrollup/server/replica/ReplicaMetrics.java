@@ -46,9 +46,31 @@ final class ReplicaMetrics {
         .groups()
         .forEach(group -> collectGroupMetrics(sink, group, environment.clock().getWallTimeMs()));
     collectMirrorMetrics(sink, mirror);
+    collectSealMetrics(sink, replica.sealing());
     if (replica.store() != null) {
       collectStoreMetrics(sink, replica.store());
     }
+  }
+
+  private static void collectSealMetrics(MetricSink sink, ReplicaStatus.Sealing sealing) {
+    sink.addGauge(
+        "adrollup_sealed_days",
+        "Sealed days whose raw rows are on the node's disk.",
+        sealing.sealedDayCount());
+    sink.addGauge(
+        "adrollup_seal_due_days", "Closed days that wait to be sealed.", sealing.dueDayCount());
+    sink.addCounter(
+        "adrollup_seal_builds_total",
+        "Sealed days that the replica has built.",
+        sealing.buildCount());
+    sink.addCounter(
+        "adrollup_seal_adoptions_total",
+        "Sealed days that the replica has copied from a peer.",
+        sealing.adoptionCount());
+    sink.addCounter(
+        "adrollup_seal_invalid_total",
+        "Builds of sealed days that failed their verification.",
+        sealing.invalidCount());
   }
 
   private static void collectGroupMetrics(MetricSink sink, ReplicaStatus.Group group, long nowMs) {

@@ -5,6 +5,11 @@ import java.util.List;
 
 /** Replaces partitions of one day and dictionary. */
 public record CompactionJob(List<Partition> inputs, Kind kind) {
+  /** Returns whether the job changes some files of a sealed day, which stays sealed. */
+  public boolean keepsSeal() {
+    return inputs.getFirst().isSealed() && (kind == Kind.PURGE || kind == Kind.BUILD_CUBE);
+  }
+
   /** What replaces the inputs. */
   public enum Kind {
     /** One partition of new segments without cancelled or purged rows, with its cube. */

@@ -52,6 +52,16 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows) {
   private static final int MAX_OVERLAP = 12;
 
   /**
+   * Replicas have the same rows of an idle day, so sealing waits this long for a day to be idle.
+   */
+  private static final int MAX_SEAL_DELAY_PERIOD_COUNT = 12;
+
+  private static final int SEALED_SEGMENT_FACTOR = 8;
+
+  /** The heap that a segment's filter and block index take while it is written. */
+  private static final int WRITER_BYTES_PER_ROW = 5;
+
+  /**
    * Returns a job for some of partitions, which share a dictionary and a day that receives rows.
    *
    * @param isOverdue whether a partition has waited so long for a merge that it gets rollups first
@@ -96,17 +106,34 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows) {
    */
   public Optional<CompactionJob> selectDayBuild(List<Partition> partitions, DayAge age) {
     long largestRowCount = partitions.stream().mapToLong(Partition::getRowCount).max().orElse(0);
-    long otherRowCount = Partition.countRows(partitions) - largestRowCount;
+    return isRebuildDue(largestRowCount, Partition.countRows(partitions) - largestRowCount, age)
+        ? createCubeJob(partitions)
+        : Optional.empty();
+  }
+
+  private static boolean isRebuildDue(long largestRowCount, long otherRowCount, DayAge age) {
     boolean hasGrown =
         age.isClosed()
             ? DayAge.isSignificantGrowth(otherRowCount, largestRowCount)
             : largestRowCount + otherRowCount >= IDLE_GROWTH_FACTOR * largestRowCount;
     return hasGrown
-            && age.hasEnded()
-            && age.isStable()
-            && otherRowCount * age.stablePeriodCount() >= largestRowCount
-        ? createCubeJob(partitions)
-        : Optional.empty();
+        && age.hasEnded()
+        && age.isStable()
+        && otherRowCount * age.stablePeriodCount() >= largestRowCount;
+  }
+
+  /** Returns whether all partitions of a day should be sealed, for the first time or again. */
+  public boolean isSealDue(List<Partition> day, DayAge age, boolean isIdle) {
+    long sealedRowCount = Partition.countRows(filterPartitions(day, Partition::isSealed));
+    return age.isClosed()
+        && (isIdle || age.stablePeriodCount() >= MAX_SEAL_DELAY_PERIOD_COUNT)
+        && isRebuildDue(sealedRowCount, Partition.countRows(day) - sealedRowCount, age);
+  }
+
+  /** Returns the size up to which a sealed day's segments grow, given the heap of one task. */
+  public int getSealedSegmentRows(long taskMemoryBytes) {
+    return Math.clamp(
+        taskMemoryBytes / WRITER_BYTES_PER_ROW, 2, SEALED_SEGMENT_FACTOR * maxSegmentRows);
   }
 
   /** Returns whether job may run for minutes, or be one of very many, without serving new rows. */

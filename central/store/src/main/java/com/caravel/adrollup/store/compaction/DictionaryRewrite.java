@@ -91,7 +91,11 @@ public final class DictionaryRewrite {
       }
     }
     DictionaryFile file =
-        DictionaryFile.createEmpty(directory, target).appendNewTuples(directory.getDisk());
+        DictionaryFile.writeDictionary(
+            partitions.stream().anyMatch(Partition::isSealed)
+                ? directory.withContentHashes()
+                : directory,
+            target);
     target.spillToDisk(directory);
     List<Partition> reopened = new ArrayList<>();
     for (Partition partition : partitions) {
@@ -101,8 +105,8 @@ public final class DictionaryRewrite {
       }
       SummaryFile rollups = partition.rollups();
       reopened.add(
-          new Partition(
-              List.copyOf(segments),
+          partition.withFiles(
+              segments,
               rollups == null ? null : rollups.reopen(directory, target),
               partition.purgedCount()));
     }

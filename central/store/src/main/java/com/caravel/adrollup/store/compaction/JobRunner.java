@@ -47,7 +47,8 @@ public record JobRunner(
   private List<Partition> mergeSegments(CompactionJob job, PartitionWriter writer)
       throws IOException {
     return createOutputs(
-        writeMergedSegments(Partition.listSegments(job.inputs()), writer),
+        job.inputs().getFirst(),
+        writeMergedSegments(Partition.listSegments(job.inputs()), policy.maxSegmentRows(), writer),
         job.kind() == CompactionJob.Kind.MERGE_SEGMENTS,
         writer);
   }
@@ -61,30 +62,33 @@ public record JobRunner(
           segment.createRuns(null).stream()
               .anyMatch(run -> retention.isPurged(run.getAdvertiser()));
       segments.addAll(
-          hasPurgedRows ? writeMergedSegments(List.of(segment), writer) : List.of(segment));
+          hasPurgedRows
+              ? writeMergedSegments(List.of(segment), Integer.MAX_VALUE, writer)
+              : List.of(segment));
     }
     return segments.equals(input.segments())
         ? List.of(
-            new Partition(input.segments(), input.rollups(), retention.purgedAdvertisers().size()))
-        : createOutputs(segments, input.rollups() != null, writer);
+            input.withFiles(
+                input.segments(), input.rollups(), retention.purgedAdvertisers().size()))
+        : createOutputs(input, segments, input.rollups() != null, writer);
   }
 
   /** Returns one partition of segments, which have no purged rows, or none if there are none. */
   private List<Partition> createOutputs(
-      List<Segment> segments, boolean withCube, PartitionWriter writer) throws IOException {
+      Partition input, List<Segment> segments, boolean withCube, PartitionWriter writer)
+      throws IOException {
     if (segments.isEmpty()) {
       return List.of();
     }
-    Partition output =
-        new Partition(List.copyOf(segments), null, retention.purgedAdvertisers().size());
+    Partition output = input.withFiles(segments, null, retention.purgedAdvertisers().size());
     return List.of(
         withCube && output.getRowCount() >= policy.minRollupRows()
             ? buildCube(List.of(output), writer)
             : output);
   }
 
-  private List<Segment> writeMergedSegments(List<Segment> inputs, PartitionWriter writer)
-      throws IOException {
+  private List<Segment> writeMergedSegments(
+      List<Segment> inputs, int maxRowCount, PartitionWriter writer) throws IOException {
     List<RowRun> runs = new ArrayList<>();
     List<RowRun> purgedRuns = new ArrayList<>();
     for (Segment input : inputs) {
@@ -94,8 +98,7 @@ public record JobRunner(
     }
     Dictionary dictionary = inputs.getFirst().getDictionary();
     List<HourDigest> inputDigests = Segment.sumDigests(inputs).getDigests();
-    NavigableSet<Long> boundariesMs =
-        SegmentBoundaries.findQuantiles(runs, policy.maxSegmentRows());
+    NavigableSet<Long> boundariesMs = SegmentBoundaries.findQuantiles(runs, maxRowCount);
     if (boundariesMs.isEmpty() && purgedRuns.isEmpty()) {
       // Digests are additive, so one output that has all the rows inherits their sum.
       Segment merged = writer.writeSegment(dictionary, runs, inputDigests);
@@ -123,10 +126,12 @@ public record JobRunner(
 
   private Partition buildCube(List<Partition> inputs, PartitionWriter writer) throws IOException {
     List<Segment> segments = Partition.listSegments(inputs);
-    return new Partition(
-        segments,
-        writer.addSummary(cubes.buildCube(segments)),
-        inputs.stream().mapToInt(Partition::purgedCount).min().orElseThrow());
+    return inputs
+        .getFirst()
+        .withFiles(
+            segments,
+            writer.addSummary(cubes.buildCube(segments)),
+            inputs.stream().mapToInt(Partition::purgedCount).min().orElseThrow());
   }
 
   private Partition expireSegments(List<Partition> inputs, PartitionWriter writer)

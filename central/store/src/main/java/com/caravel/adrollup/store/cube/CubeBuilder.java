@@ -33,7 +33,10 @@ import org.jspecify.annotations.Nullable;
 final class CubeBuilder implements Closeable {
   static final int MAX_SAMPLE_ROWS = 1 << 20;
 
-  /** With this many segments every section gets a base table, which spares a disk read in each. */
+  /**
+   * With this many segments every section gets a base table, which spares a disk read in each. A
+   * sealed day of as many rows has fewer segments, and gets the same tables.
+   */
   private static final int MIN_SCATTERED_SEGMENT_COUNT = 32;
 
   private static final long MIN_DAY_SPAN_MS = Duration.ofHours(12).toMillis();
@@ -45,6 +48,7 @@ final class CubeBuilder implements Closeable {
   private final List<Segment> segments;
   private final long dayStartMs;
   private final boolean spansMostOfDay;
+  private final boolean isScattered;
   private final List<Task> nextRound = Collections.synchronizedList(new ArrayList<>());
 
   private @Nullable DataFileWriter temporaryFile;
@@ -75,6 +79,12 @@ final class CubeBuilder implements Closeable {
             .summaryStatistics();
     dayStartMs = Grain.DAY.getCellStart(timesMs.getMin());
     spansMostOfDay = timesMs.getMax() - timesMs.getMin() >= MIN_DAY_SPAN_MS;
+    long rowCount =
+        segments.stream().mapToLong(segment -> segment.getMetadata().rows().rowCount()).sum();
+    isScattered =
+        spansMostOfDay
+            && Math.max(segments.size(), rowCount / limits.getMinBaseRows())
+                >= MIN_SCATTERED_SEGMENT_COUNT;
   }
 
   CubeLimits getLimits() {
@@ -109,7 +119,7 @@ final class CubeBuilder implements Closeable {
   }
 
   private boolean isScattered() {
-    return spansMostOfDay && segments.size() >= MIN_SCATTERED_SEGMENT_COUNT;
+    return isScattered;
   }
 
   ByteSource mapWrittenBytes(BuildPlan plan) throws IOException {

@@ -20,18 +20,29 @@ public record CubeFactory(
     AdvertiserZones zones,
     int threadCount,
     Runnable cancellationCheck) {
+  public ParallelTasks createTasks() {
+    return new ParallelTasks(directory.environment().loop(), threadCount, cancellationCheck);
+  }
+
+  /** Returns a factory for the cubes of sealed days, which also runs furtherCheck between tasks. */
+  public CubeFactory forSealedDay(Runnable furtherCheck) {
+    return new CubeFactory(
+        directory.withContentHashes(),
+        limits,
+        zones,
+        threadCount,
+        () -> {
+          cancellationCheck.run();
+          furtherCheck.run();
+        });
+  }
+
   /**
    * Writes, syncs and opens the cube of segments, which share a UTC day and a dictionary. Blocks.
    */
   public CubeFile buildCube(List<Segment> segments) throws IOException {
     try (DataFileWriter file = new DataFileWriter(directory, CubeFile.EXTENSION);
-        CubeBuilder builder =
-            new CubeBuilder(
-                directory,
-                limits,
-                new ParallelTasks(directory.environment().loop(), threadCount, cancellationCheck),
-                file,
-                segments)) {
+        CubeBuilder builder = new CubeBuilder(directory, limits, createTasks(), file, segments)) {
       return CubeFile.open(
           directory,
           file.finishFile(builder.writeBody(zones)),

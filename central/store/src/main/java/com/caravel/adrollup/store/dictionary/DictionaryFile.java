@@ -237,4 +237,19 @@ public record DictionaryFile(Dictionary dictionary, FileEntry entry, List<Intege
     }
     return chunk;
   }
+
+  /** Writes a dictionary to which no tuple is added any more. */
+  public static DictionaryFile writeDictionary(StoreDirectory directory, Dictionary dictionary)
+      throws IOException {
+    DictionaryFile file = createEmpty(directory, dictionary).appendNewTuples(directory.getDisk());
+    return !directory.hashesFiles()
+        ? file
+        : new DictionaryFile(
+            dictionary,
+            new FileEntry(
+                file.entry.name(),
+                file.entry.sizeBytes(),
+                DataFile.computeContentHash(directory.getDisk(), file.entry)),
+            file.tupleCounts);
+  }
 }

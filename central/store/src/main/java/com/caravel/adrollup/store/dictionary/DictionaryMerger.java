@@ -65,9 +65,7 @@ public final class DictionaryMerger {
         item.translation()[item.code()] = target.getPart(partIndex).internTuple(item.tuple());
       }
     }
-    return new Result(
-        DictionaryFile.createEmpty(directory, target).appendNewTuples(directory.getDisk()),
-        translations);
+    return new Result(DictionaryFile.writeDictionary(directory, target), translations);
   }
 
   private static Comparator<byte[]> createComparator(int partIndex) {

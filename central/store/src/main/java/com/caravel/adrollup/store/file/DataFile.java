@@ -17,10 +17,13 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -83,18 +86,36 @@ public final class DataFile {
   /** Reads the whole file by its name, and throws unless its size and checksum are right. */
   public static void verifyFile(Disk disk, FileEntry entry) throws IOException {
     String path = StoreDirectory.getPath(entry.name());
+    long end = entry.sizeBytes() - Integer.BYTES;
+    CRC32C checksum = new CRC32C();
+    readChunks(disk, entry, end, checksum::update);
     try (DiskFile file = disk.open(path)) {
+      ByteBuffer stored = ByteBuffer.allocate(Integer.BYTES);
+      file.read(end, stored);
+      checkChecksum(path, (int) checksum.getValue(), LittleEndian.getInt(stored.array(), 0));
+    }
+  }
+
+  /** Reads the whole file by its name, and returns what its content hash must be. */
+  public static String computeContentHash(Disk disk, FileEntry entry) throws IOException {
+    MessageDigest digest = Checksums.createSha256();
+    readChunks(disk, entry, entry.sizeBytes(), digest::update);
+    return HexFormat.of().formatHex(digest.digest());
+  }
+
+  /** Checks the size of a file, and passes its first byteCount bytes to consumer. */
+  private static void readChunks(
+      Disk disk, FileEntry entry, long byteCount, Consumer<ByteBuffer> consumer)
+      throws IOException {
+    try (DiskFile file = disk.open(StoreDirectory.getPath(entry.name()))) {
       checkSize(entry, file.size());
-      long end = entry.sizeBytes() - Integer.BYTES;
-      ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(READ_BUFFER_BYTES, end));
-      CRC32C checksum = new CRC32C();
-      for (long position = 0; position < end; position += buffer.limit()) {
+      ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(READ_BUFFER_BYTES, byteCount));
+      for (long position = 0; position < byteCount; position += buffer.limit()) {
         file.read(
-            position, buffer.clear().limit((int) Math.min(buffer.capacity(), end - position)));
-        checksum.update(buffer.flip());
+            position,
+            buffer.clear().limit((int) Math.min(buffer.capacity(), byteCount - position)));
+        consumer.accept(buffer.flip());
       }
-      file.read(end, buffer.clear().limit(Integer.BYTES));
-      checkChecksum(path, (int) checksum.getValue(), LittleEndian.getInt(buffer.array(), 0));
     }
   }
 

@@ -78,7 +78,8 @@ public final class ArchivedCopies {
     IdentityFilter filter = segment.getFilter();
     Set<List<Long>> searchedKeys = new HashSet<>();
     for (int row = 0; row < rows.getRowCount(); row++) {
-      if (!segment.overlapsRange(rows.getTimeMs(row), rows.getTimeMs(row) + 1)) {
+      if (!segment.overlapsRange(rows.getTimeMs(row), rows.getTimeMs(row) + 1)
+          || !segment.mayHaveAdvertiser(advertisers[row])) {
         continue;
       }
       long hash = rows.computeIdentityHash(row, advertisers[row]);

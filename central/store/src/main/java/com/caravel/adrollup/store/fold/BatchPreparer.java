@@ -216,6 +216,12 @@ public final class BatchPreparer {
       selectedRows[selectedCount] = dayRows[index];
       selectedCount += dayTimesMs[index] >= minTimeMs ? 1 : 0;
     }
+    int overlappingCount = selectedCount;
+    selectedCount = 0;
+    for (int index = 0; index < overlappingCount; index++) {
+      selectedRows[selectedCount] = selectedRows[index];
+      selectedCount += segment.mayHaveAdvertiser(chunk.advertisers[selectedRows[index]]) ? 1 : 0;
+    }
     IdentityFilter filter = segment.getFilter();
     for (int index = 0; index < selectedCount; index++) {
       scratchWords[index] = filter.readWord(chunk.hashes[selectedRows[index]]);

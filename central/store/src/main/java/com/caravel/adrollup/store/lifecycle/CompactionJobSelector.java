@@ -2,6 +2,7 @@ package com.caravel.adrollup.store.lifecycle;
 
 import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.store.Retention;
+import com.caravel.adrollup.store.archive.ArchiveSettings;
 import com.caravel.adrollup.store.compaction.CompactionJob;
 import com.caravel.adrollup.store.compaction.CompactionPolicy;
 import com.caravel.adrollup.store.compaction.DayAge;
@@ -21,6 +22,9 @@ import java.util.stream.Collectors;
  * Applies the compaction and retention policies to the current version. For the event loop only.
  */
 final class CompactionJobSelector {
+  /** The flush intervals in which the last late events reach the files. */
+  private static final int CLOSING_INTERVAL_COUNT = 3;
+
   private final StoreState state;
 
   CompactionJobSelector(StoreState state) {
@@ -29,12 +33,7 @@ final class CompactionJobSelector {
 
   /** Returns the day's partitions without the archived ones, which are compacted only to expire. */
   List<Partition> listCompactable(long dayStartMs) {
-    List<Partition> day =
-        state
-            .getView()
-            .version()
-            .getDays(dayStartMs, dayStartMs + 1)
-            .getOrDefault(dayStartMs, List.of());
+    List<Partition> day = getDay(dayStartMs);
     List<Partition> local = day.stream().filter(partition -> !partition.hasArchivedRows()).toList();
     if (dayStartMs >= state.getView().getDurableRetention().rawFloorMs()) {
       return local;
@@ -42,6 +41,30 @@ final class CompactionJobSelector {
     return local.size() == day.size() || state.getDirectory().archive().isHealthy()
         ? day
         : List.of();
+  }
+
+  /**
+   * Returns all partitions of the day, or none if it has archived rows or retention will change it.
+   */
+  List<Partition> listSealable(long dayStartMs) {
+    Retention retention = state.getView().progress().retention();
+    List<Partition> day = getDay(dayStartMs);
+    boolean isSealable =
+        dayStartMs >= retention.rawFloorMs()
+            && day.stream()
+                .noneMatch(
+                    partition ->
+                        partition.hasArchivedRows()
+                            || partition.purgedCount() < retention.purgedAdvertisers().size());
+    return isSealable ? day : List.of();
+  }
+
+  /** Returns whether the day's rows are old enough for a configured archive. */
+  boolean isArchiveDue(long dayStartMs) {
+    NodeEnvironment environment = state.getDirectory().environment();
+    return !environment.settings().get(ArchiveSettings.URL).isEmpty()
+        && environment.clock().getWallTimeMs() - Grain.DAY.getCellEnd(dayStartMs)
+            >= environment.settings().getMillis(ArchiveSettings.AFTER);
   }
 
   /** Returns a job that removes what retention no longer keeps. */
@@ -73,20 +96,20 @@ final class CompactionJobSelector {
                 .or(() -> policy.selectDayBuild(partitions, age));
           }
           Optional<CompactionJob> rewrite =
-              partitions.size() == day.size() && !hasArchivedRows(day.getFirst().getDayStartMs())
-                  ? policy.selectRewrite(day, age)
-                  : Optional.empty();
+              isWholeDay(partitions) ? policy.selectRewrite(day, age) : Optional.empty();
           return rewrite.or(() -> policy.selectIdleJob(partitions, age));
         });
   }
 
-  /** The last late events arrive shortly before a day closes. A wrong clock costs only speed. */
+  /** A wrong clock costs only speed. */
   DayAge getDayAge(long dayStartMs, double stablePeriodCount) {
     NodeEnvironment environment = state.getDirectory().environment();
     long ageMs = environment.clock().getWallTimeMs() - Grain.DAY.getCellEnd(dayStartMs);
     return new DayAge(
         ageMs >= 0,
-        ageMs >= environment.settings().getMillis(CommonSettings.MAX_LATENESS) * 63 / 64,
+        ageMs
+            >= environment.settings().getMillis(CommonSettings.MAX_LATENESS)
+                + CLOSING_INTERVAL_COUNT * state.getLimits().flushIntervalMs(),
         stablePeriodCount);
   }
 
@@ -108,8 +131,12 @@ final class CompactionJobSelector {
         .values();
   }
 
-  /** A rewrite cannot cancel the retractions of archived rows, so it would repeat forever. */
-  private boolean hasArchivedRows(long dayStartMs) {
-    return state.getView().version().hasArchivedRows(dayStartMs, dayStartMs + 1);
+  /** A rewrite of part of a day may leave its retractions, so it would repeat forever. */
+  private boolean isWholeDay(List<Partition> partitions) {
+    return partitions.size() == getDay(partitions.getFirst().getDayStartMs()).size();
+  }
+
+  private List<Partition> getDay(long dayStartMs) {
+    return state.getView().version().getDay(dayStartMs);
   }
 }

@@ -5,10 +5,14 @@ import com.caravel.adrollup.store.compaction.CompactionJob;
 import com.caravel.adrollup.store.compaction.CompactionPolicy;
 import com.caravel.adrollup.store.compaction.DayAge;
 import com.caravel.adrollup.store.compaction.JobRunner;
+import com.caravel.adrollup.store.cube.CubeFactory;
 import com.caravel.adrollup.store.file.DataFile;
+import com.caravel.adrollup.store.version.Contents;
 import com.caravel.adrollup.store.version.Partition;
+import com.caravel.adrollup.store.version.Progress;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -74,6 +78,7 @@ final class Compactor {
   private int runningLongJobCount;
   private boolean timerScheduled;
   private boolean awaitingRetry;
+  private boolean reservesDays;
 
   Compactor(StoreState state) {
     this.state = state;
@@ -154,13 +159,18 @@ final class Compactor {
   /** Writes and commits the outputs of job, whose inputs must be current and not in another job. */
   CompletableFuture<?> runJob(CompactionJob job, List<Partition> replacedPartitions) {
     StoreLimits limits = state.getLimits();
+    CubeFactory cubes =
+        state.createCubeFactory(state.getLoop().getParallelism(WorkerPool.BACKGROUND));
+    if (job.keepsSeal()) {
+      cubes = cubes.forSealedDay(() -> {});
+    }
     JobRunner runner =
         new JobRunner(
-            state.getDirectory(),
+            cubes.directory(),
             limits.compactionPolicy(),
             limits.rollupMemoryBytes(),
             state.getView().getDurableRetention(),
-            state.createCubeFactory(state.getLoop().getParallelism(WorkerPool.BACKGROUND)));
+            cubes);
     return state
         .runPinned(_ -> state.getLoop().offload(WorkerPool.BACKGROUND, () -> runner.runJob(job)))
         .thenCompose(
@@ -182,6 +192,27 @@ final class Compactor {
     return !activityByDay.containsKey(dayStartMs);
   }
 
+  /** Reserves from now on each day whose sealing is due. */
+  void startReserving() {
+    reservesDays = true;
+  }
+
+  /** Keeps the day's present partitions out of merges, until it is sealed. */
+  void reserveDay(long dayStartMs) {
+    getActivity(dayStartMs).setReserved(selector.listSealable(dayStartMs));
+    scheduleCheck();
+  }
+
+  /** Returns the day's reserved partitions, or none if one of them has been replaced. */
+  List<Partition> listReserved(long dayStartMs) {
+    DayActivity activity = activityByDay.get(dayStartMs);
+    return activity != null
+            && !activity.getReserved().isEmpty()
+            && selector.listSealable(dayStartMs).containsAll(activity.getReserved())
+        ? activity.getReserved()
+        : List.of();
+  }
+
   /** Looks again for data that retention no longer keeps. */
   void recheckRetention() {
     consideredRetention = Retention.KEEP_ALL;
@@ -193,21 +224,28 @@ final class Compactor {
    * did.
    */
   CompletableFuture<Boolean> replaceIfUnused(Partition input, List<Partition> outputs) {
+    return replaceIfUnused(List.of(input), new Contents(Progress.EMPTY, List.of(), outputs));
+  }
+
+  /** Works like the other overload, for outputs that may have their own dictionaries. */
+  CompletableFuture<Boolean> replaceIfUnused(List<Partition> inputs, Contents outputs) {
+    long dayStartMs = inputs.getFirst().getDayStartMs();
     if (pause != null
         || !state.isUsable()
-        || !state.getView().version().getContents().partitions().contains(input)
-        || !busyPartitions.add(input)) {
+        || !state.getView().version().getDay(dayStartMs).containsAll(inputs)
+        || !Collections.disjoint(busyPartitions, inputs)) {
       return CompletableFuture.completedFuture(false);
     }
+    busyPartitions.addAll(inputs);
     runningJobCount.incrementAndGet();
     return state
-        .commitChange(
-            contents -> contents.replacePartitions(List.of(input), outputs),
-            UnaryOperator.identity())
+        .commitChange(contents -> contents.replaceFiles(inputs, outputs), UnaryOperator.identity())
         .thenApply(
             _ -> {
-              busyPartitions.remove(input);
+              inputs.forEach(busyPartitions::remove);
               runningJobCount.decrementAndGet();
+              Optional.ofNullable(activityByDay.get(dayStartMs))
+                  .ifPresent(DayActivity::cancelDeferral);
               startJobs();
               return true;
             });
@@ -320,21 +358,31 @@ final class Compactor {
     List<Partition> day = selector.listCompactable(dayStartMs);
     List<Partition> available = new ArrayList<>(day);
     available.removeAll(busyPartitions);
+    boolean hasOtherJob = available.size() < day.size();
+    if (!hasOtherJob
+        && fullCompaction == null
+        && listReserved(dayStartMs).isEmpty()
+        && isSealDue(dayStartMs, age, idle)) {
+      reserveDay(dayStartMs);
+    }
     int backlog = 0;
     while (true) {
       // While a job runs, its output may soon be merged with the rest, so marginal jobs wait.
       boolean hasJob = available.size() < day.size();
+      List<Partition> mergeable = new ArrayList<>(available);
+      mergeable.removeIf(Partition::isSealed);
+      mergeable.removeAll(listReserved(dayStartMs));
       Optional<CompactionJob> job =
           selector
               .selectRemoval(available)
               .or(
                   () ->
                       hasJob
-                          ? selector.selectPartialMerge(available, this::isRollupDue)
-                          : selector.selectMerge(day, idle, age, this::isRollupDue));
+                          ? selector.selectPartialMerge(mergeable, this::isRollupDue)
+                          : selector.selectMerge(mergeable, idle, age, this::isRollupDue));
       if (job.isEmpty()) {
         if (idle && !hasJob) {
-          settleDay(dayStartMs, day);
+          settleDay(dayStartMs, mergeable);
         }
         return backlog;
       }
@@ -348,9 +396,21 @@ final class Compactor {
     }
   }
 
+  private boolean isSealDue(long dayStartMs, DayAge age, boolean idle) {
+    // An archived day is not sealed again, so waiting for more stability would gain nothing.
+    boolean isFinal = idle && age.isClosed() && selector.isArchiveDue(dayStartMs);
+    return reservesDays
+        && state
+            .getLimits()
+            .compactionPolicy()
+            .isSealDue(selector.listSealable(dayStartMs), isFinal ? DayAge.FINAL : age, idle);
+  }
+
   /** Stops checking an idle day, or defers it if time alone will give it a job. */
   private void settleDay(long dayStartMs, List<Partition> day) {
-    if (selector.selectMerge(day, true, DayAge.FINAL, this::isRollupDue).isPresent()) {
+    if (selector.selectMerge(day, true, DayAge.FINAL, this::isRollupDue).isPresent()
+        || isSealDue(dayStartMs, DayAge.FINAL, true)
+        || !listReserved(dayStartMs).isEmpty()) {
       getActivity(dayStartMs).deferJobs();
     } else if (busyPartitions.stream()
         .noneMatch(partition -> partition.getDayStartMs() == dayStartMs)) {

@@ -1,6 +1,8 @@
 package com.caravel.adrollup.store.lifecycle;
 
 import com.caravel.adrollup.store.compaction.DayAge;
+import com.caravel.adrollup.store.version.Partition;
+import java.util.List;
 
 /**
  * When a UTC day that may need compaction received rows. Times are monotonic. For the event loop
@@ -21,6 +23,9 @@ final class DayActivity {
   /** The rows added since growthTimeMs. */
   private long addedRowCount;
 
+  /** The partitions that are kept apart until the day is sealed or has grown. */
+  private List<Partition> reserved = List.of();
+
   DayActivity(StoreState state) {
     this.state = state;
     growthTimeMs = state.getMonotonicMs();
@@ -32,9 +37,18 @@ final class DayActivity {
     addedRowCount += rowCount;
     if (DayAge.isSignificantGrowth(addedRowCount, dayRowCount)) {
       addedRowCount = 0;
+      reserved = List.of();
       growthTimeMs = state.getMonotonicMs();
     }
     cancelDeferral();
+  }
+
+  List<Partition> getReserved() {
+    return reserved;
+  }
+
+  void setReserved(List<Partition> partitions) {
+    reserved = partitions;
   }
 
   boolean isIdle(long nowMs) {

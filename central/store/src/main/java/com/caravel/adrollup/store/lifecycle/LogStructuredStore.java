@@ -3,6 +3,7 @@ package com.caravel.adrollup.store.lifecycle;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.store.AdvertiserZones;
+import com.caravel.adrollup.store.DaySealer;
 import com.caravel.adrollup.store.FileSnapshot;
 import com.caravel.adrollup.store.FoldResult;
 import com.caravel.adrollup.store.RepairPlan;
@@ -299,6 +300,12 @@ public final class LogStructuredStore implements ShardStore {
   }
 
   @Override
+  public DaySealer startSealing() {
+    compactor.startReserving();
+    return new StoreSealer(state, compactor);
+  }
+
+  @Override
   public void setAdvertiserZones(AdvertiserZones zones) {
     state.setAdvertiserZones(zones);
   }
@@ -315,7 +322,8 @@ public final class LogStructuredStore implements ShardStore {
                 && Grain.DAY.getCellEnd(partition.getDayStartMs()) > fromMs) {
               CompactionJob job =
                   new CompactionJob(
-                      List.of(new Partition(partition.segments(), null, partition.purgedCount())),
+                      List.of(
+                          partition.withFiles(partition.segments(), null, partition.purgedCount())),
                       CompactionJob.Kind.BUILD_CUBE);
               rebuiltCount =
                   rebuiltCount.thenCompose(

@@ -17,11 +17,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.LongStream;
 
 /** Lists every stored rollup beside its raw rows, for reconciliation. */
-final class RollupSets {
+public final class RollupSets {
   private RollupSets() {}
 
   static List<RollupSet> listRollupSets(StoreView view, long dayStartMs, Set<String> skippedFiles) {
@@ -29,20 +30,11 @@ final class RollupSets {
     ReadBuffers buffers = new ReadBuffers();
     for (Partition partition :
         view.version().getDays(dayStartMs, dayStartMs + 1).getOrDefault(dayStartMs, List.of())) {
-      if (partition.rollups() != null && !partition.hasExpired()) {
-        String fileName = partition.rollups().getFile().getEntry().name();
-        if (skippedFiles.contains(fileName)) {
-          continue;
-        }
-        boolean hasRetractions = partition.getRetractionCount() > 0;
-        for (int advertiserCode : Partition.listAdvertiserCodes(List.of(partition), buffers)) {
-          int liveSection = Sections.getLiveSection(advertiserCode);
-          sets.add(createSet(partition, fileName, liveSection, buffers));
-          if (hasRetractions) {
-            sets.add(
-                createSet(
-                    partition, fileName, Sections.getRetractionSection(liveSection), buffers));
-          }
+      if (partition.rollups() != null
+          && !partition.hasExpired()
+          && !skippedFiles.contains(getFileName(partition))) {
+        for (int sectionId : listSections(partition, buffers)) {
+          sets.add(createSet(partition, sectionId, buffers));
         }
       }
     }
@@ -59,15 +51,27 @@ final class RollupSets {
             && !partition.hasExpired()
             && partition.getMinTimeMs() < toMs
             && partition.getMaxTimeMs() >= fromMs) {
-          fileNames.add(partition.rollups().getFile().getEntry().name());
+          fileNames.add(getFileName(partition));
         }
       }
     }
     return fileNames;
   }
 
-  private static RollupSet createSet(
-      Partition partition, String fileName, int sectionId, ReadBuffers buffers) {
+  /** Returns the ids of the sections that reports count. */
+  public static List<Integer> listSections(Partition partition, ReadBuffers buffers) {
+    List<Integer> sectionIds = new ArrayList<>();
+    boolean hasRetractions = partition.getRetractionCount() > 0;
+    for (int advertiserCode : Partition.listAdvertiserCodes(List.of(partition), buffers)) {
+      sectionIds.add(Sections.getLiveSection(advertiserCode));
+      if (hasRetractions) {
+        sectionIds.add(Sections.getRetractionSection(sectionIds.getLast()));
+      }
+    }
+    return sectionIds;
+  }
+
+  public static RollupSet createSet(Partition partition, int sectionId, ReadBuffers buffers) {
     long advertiser = Sections.getAdvertiser(partition.getDictionary(), sectionId);
     CubeSection section =
         partition.rollups() instanceof CubeFile cube
@@ -84,7 +88,7 @@ final class RollupSets {
           rawScans);
     }
     return new RollupSet(
-        fileName,
+        getFileName(partition),
         advertiser,
         rawScans,
         section != null
@@ -92,6 +96,10 @@ final class RollupSets {
             : partition.findRollups(buffers, sectionId, advertiser, 0).stream()
                 .map(RollupSets::describeRollup)
                 .toList());
+  }
+
+  private static String getFileName(Partition partition) {
+    return Objects.requireNonNull(partition.rollups()).getFile().getEntry().name();
   }
 
   private static RollupSet.Cells describeRollup(Rollup rollup) {

@@ -86,6 +86,11 @@ public final class Sections {
     return (sectionId & (RETIMED_BIT - 1)) >> KIND_BITS;
   }
 
+  /** Returns the id of the same kind of section for another advertiser code. */
+  public static int withAdvertiserCode(int sectionId, int advertiserCode) {
+    return sectionId ^ getLiveSection(getAdvertiserCode(sectionId) ^ advertiserCode);
+  }
+
   public static long getAdvertiser(Dictionary dictionary, int sectionId) {
     return dictionary.getLong(Dimension.ADVERTISER, getAdvertiserCode(sectionId));
   }

@@ -1,7 +1,10 @@
 package com.caravel.adrollup.store.segment;
 
 import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.ReadBuffers;
+import com.caravel.adrollup.store.RowDigest;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.archive.ArchivedRange;
 import com.caravel.adrollup.store.column.Table;
@@ -9,13 +12,16 @@ import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.row.DigestAccumulator;
+import com.caravel.adrollup.store.row.RowBuffer;
 import com.caravel.adrollup.store.row.RowRun;
 import com.caravel.adrollup.store.row.Sections;
 import com.caravel.adrollup.store.row.SortedRows;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +76,18 @@ public final class Segment {
     return digests;
   }
 
+  public static RowDigest computeRowDigest(List<Segment> segments) {
+    long rowCount = 0;
+    long digest = 0;
+    for (Segment segment : segments) {
+      for (HourDigest hour : segment.metadata.digests()) {
+        rowCount += hour.rowCount();
+        digest += hour.digest();
+      }
+    }
+    return new RowDigest(rowCount, digest);
+  }
+
   public DataFile getFile() {
     return file;
   }
@@ -102,6 +120,39 @@ public final class Segment {
     return metadata.minTimeMs() < toMs && metadata.maxTimeMs() >= fromMs;
   }
 
+  /** Returns false if no row belongs to advertiser. Reads no file. */
+  public boolean mayHaveAdvertiser(long advertiser) {
+    AdvertiserRange advertisers = metadata.advertisers();
+    return advertisers == null || advertisers.containsAdvertiser(advertiser);
+  }
+
+  /** Returns, for each part of the dictionary, the tuple codes that the rows use. */
+  public List<BitSet> findUsedCodes() {
+    List<BitSet> usedCodes = Stream.generate(BitSet::new).limit(Dictionary.PART_COUNT).toList();
+    Table table = rows.table();
+    ReadBuffers buffers = new ReadBuffers();
+    int[] codes = new int[Table.BLOCK_ROW_COUNT];
+    long[] headers = new long[Table.BLOCK_ROW_COUNT];
+    for (int start = 0; start < table.getRowCount(); start += codes.length) {
+      int count = Math.min(codes.length, table.getRowCount() - start);
+      for (int groupIndex = 0; groupIndex < DimensionGroup.COUNT; groupIndex++) {
+        table.readInts(buffers, Columns.FIRST_CODE + groupIndex, start, count, codes);
+        BitSet used = usedCodes.get(groupIndex);
+        for (int row = 0; row < count; row++) {
+          used.set(codes[row]);
+        }
+      }
+      table.readLongs(buffers, Columns.HEADER, start, count, headers);
+      for (int row = 0; row < count; row++) {
+        int reasonCode = (int) (headers[row] >>> (Integer.SIZE - RowBuffer.TYPE_BITS));
+        if (reasonCode > 0) {
+          usedCodes.getLast().set(reasonCode - 1);
+        }
+      }
+    }
+    return usedCodes;
+  }
+
   /** Returns the ids of all sections, ascending. */
   public IntStream listSections(ReadBuffers buffers) {
     return IntStream.range(0, sections.getRowCount())
@@ -118,7 +169,10 @@ public final class Segment {
       long fromMs,
       long toMs,
       List<? super TableScan> target) {
-    int entry = overlapsRange(fromMs, toMs) ? findSection(buffers, sectionId) : -1;
+    int entry =
+        overlapsRange(fromMs, toMs) && mayHaveAdvertiser(advertiser)
+            ? findSection(buffers, sectionId)
+            : -1;
     if (entry >= 0) {
       TableScan scan =
           new TableScan(
@@ -141,6 +195,9 @@ public final class Segment {
 
   /** Works like {@link #createRuns(Long)}, with runs that read through buffers. */
   public List<RowRun> createRuns(@Nullable Long advertiser, ReadBuffers buffers) {
+    if (advertiser != null && !mayHaveAdvertiser(advertiser)) {
+      return List.of();
+    }
     SortedRows reader = new SortedSegmentRows(rows, metadata, buffers);
     IntStream sectionIds =
         advertiser == null

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param minSavedAtMs the earliest time of saving of any row; 0 before format version 4
  * @param supersededAdjustments added to digests, they give digests in which a superseded body
  *     counts like a winner; empty before format version 4
+ * @param advertisers contains those of all rows; null before format version 4
  */
 public record SegmentMetadata(
     TableLocation rows,
@@ -37,7 +38,8 @@ public record SegmentMetadata(
     int savedTimeColumn,
     long maxSavedAtMs,
     long minSavedAtMs,
-    List<HourDigest> supersededAdjustments) {
+    List<HourDigest> supersededAdjustments,
+    @Nullable AdvertiserRange advertisers) {
   public SegmentMetadata {
     supersededAdjustments = Objects.requireNonNullElse(supersededAdjustments, List.of());
   }
@@ -59,7 +61,8 @@ public record SegmentMetadata(
         savedTimeColumn,
         maxSavedAtMs,
         minSavedAtMs,
-        supersededAdjustments);
+        supersededAdjustments,
+        advertisers);
   }
 
   boolean hasSavedTimes() {

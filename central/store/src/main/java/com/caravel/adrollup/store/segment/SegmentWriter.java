@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -40,6 +41,7 @@ public final class SegmentWriter {
   private final DigestAccumulator supersededAdjustments = new DigestAccumulator();
   private final List<long[]> sectionEntries = new ArrayList<>();
   private final Set<Integer> groupsWithPairs = new HashSet<>();
+  private final LongSummaryStatistics advertisers = new LongSummaryStatistics();
   private long minTimeMs = Long.MAX_VALUE;
   private long maxTimeMs = Long.MIN_VALUE;
   private long maxSavedAtMs;
@@ -109,7 +111,8 @@ public final class SegmentWriter {
         getSavedTimeColumn(),
         maxSavedAtMs,
         minSavedAtMs,
-        supersededAdjustments.getDigests());
+        supersededAdjustments.getDigests(),
+        new AdvertiserRange(advertisers.getMin(), advertisers.getMax()));
   }
 
   private int getSavedTimeColumn() {
@@ -170,6 +173,7 @@ public final class SegmentWriter {
     }
     long rowCount = table.getRowCount() - (long) firstRow;
     if (rowCount > 0) {
+      advertisers.accept(advertiser);
       sectionEntries.add(new long[] {sectionId, firstRow, rowCount});
       eventCount += Sections.getEventWeight(sectionId) * rowCount;
       retractionCount += Sections.isRetraction(sectionId) ? rowCount : 0;

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,15 @@ public record Contents(
                         || file.equals(dictionaries.getLast()))
             .toList(),
         result);
+  }
+
+  /** Works like {@link #replacePartitions}, for outputs that bring their own dictionaries. */
+  public Contents replaceFiles(List<Partition> inputs, Contents outputs) {
+    return new Contents(
+            progress,
+            Stream.concat(outputs.dictionaries.stream(), dictionaries.stream()).toList(),
+            partitions)
+        .replacePartitions(inputs, outputs.partitions);
   }
 
   public Optional<DictionaryFile> findDictionaryFile(Dictionary dictionary) {

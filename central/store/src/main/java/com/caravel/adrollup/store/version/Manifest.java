@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.version;
 
+import com.caravel.adrollup.store.SealedDay;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.cube.CubeFile;
 import com.caravel.adrollup.store.dictionary.Dictionary;
@@ -65,6 +66,16 @@ public record Manifest(
         contents.progress(),
         contents.dictionaries().stream().map(DictionaryFile::entry).toList(),
         entries);
+  }
+
+  /** Returns a manifest of day alone, without progress. */
+  public static Manifest describeSealedDay(SealedDay day, int purgedCount) {
+    return new Manifest(
+        Progress.EMPTY,
+        List.of(day.dictionary()),
+        List.of(
+            new PartitionEntry(
+                day.dayStartMs(), 0, day.segments(), day.cube(), purgedCount, /* sealed= */ true)));
   }
 
   /** Reads one of {@link #listFiles} completely, and throws unless its checksums are right. */

@@ -69,6 +69,10 @@ public final class Version {
         partitionsByDay.subMap(startMs, true, fromMs < toMs ? toMs : startMs, false));
   }
 
+  public List<Partition> getDay(long dayStartMs) {
+    return Collections.unmodifiableList(partitionsByDay.getOrDefault(dayStartMs, List.of()));
+  }
+
   /** Returns the segments that may have rows in [fromMs, toMs). */
   public List<Segment> findSegments(long fromMs, long toMs) {
     List<Segment> segments = new ArrayList<>();

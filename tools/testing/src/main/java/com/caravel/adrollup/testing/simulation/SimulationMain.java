@@ -52,6 +52,11 @@ public final class SimulationMain implements Callable<Integer> {
       description = "Erases a site's disks, or restarts a removed site. Overrides the other modes.")
   boolean losesSite;
 
+  @Option(
+      names = "--sealing",
+      description = "Writes in bursts, between which closed days are sealed. Overrides --tiers.")
+  boolean sealsDays;
+
   private final AtomicLong startedCount = new AtomicLong();
   private final AtomicLong failureCount = new AtomicLong();
   private long passedCount;
@@ -100,6 +105,8 @@ public final class SimulationMain implements Callable<Integer> {
   private Result runSeed(long seed) {
     if (losesSite) {
       return SiteLossRun.runSeed(seed);
+    } else if (sealsDays) {
+      return SealRun.runSeed(seed);
     } else if (usesTiers) {
       return TierRun.runSeed(seed);
     }

@@ -45,6 +45,13 @@ enum Mutation {
       "addStoredCopies",
       "getRowCount",
       (code, _) -> code.pop().iconst_0()),
+  ADOPTION_FSYNC("store.seal.SealReceiver", "writeFile", "sync", (code, _) -> code.pop()),
+  /** A replica adopts a sealed day of any rows. */
+  ADOPTION_DIGEST(
+      "store.segment.Segment",
+      "computeRowDigest",
+      "digests",
+      (code, _) -> pushEmptyList(code.pop())),
   /** A mirror counts the inventory of any disk. */
   DISK_TRUST(
       "mirror.InventoryPoller", "isTrusted", "isTrusted", (code, _) -> code.pop2().iconst_1()),
@@ -91,6 +98,10 @@ enum Mutation {
   boolean needsSiteLoss() {
     return Set.of(DISK_TRUST, DISK_HISTORY_FILE, DISK_HISTORY_MERGE, RETIREMENT_RECORD, HEARTBEAT)
         .contains(this);
+  }
+
+  boolean needsSealing() {
+    return this == ADOPTION_FSYNC || this == ADOPTION_DIGEST;
   }
 
   /** Returns whether the rule matters only after all clocks have been ahead. */

@@ -1,10 +1,6 @@
-package com.caravel.adrollup.reconcile;
+package com.caravel.adrollup.store;
 
 import com.caravel.adrollup.model.event.Dimension;
-import com.caravel.adrollup.store.Measure;
-import com.caravel.adrollup.store.ReadBuffers;
-import com.caravel.adrollup.store.RollupSet;
-import com.caravel.adrollup.store.Scan;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -24,7 +20,7 @@ import java.util.random.RandomGenerator;
  * the measures. It is linear, so raw rows and a correct rollup agree. The coefficients are new in
  * each instance, so a wrong, missing or misplaced cell almost certainly changes it.
  */
-final class RollupVerifier {
+public final class RollupVerifier {
   private static final int BATCH_ROW_COUNT = Scan.MAX_BATCH_ROW_COUNT;
 
   private final ReadBuffers buffers = new ReadBuffers();
@@ -34,7 +30,7 @@ final class RollupVerifier {
   private final long[] values = new long[BATCH_ROW_COUNT];
   private final long[] weights = new long[BATCH_ROW_COUNT];
 
-  RollupVerifier(RandomGenerator random) {
+  public RollupVerifier(RandomGenerator random) {
     Arrays.stream(Measure.values())
         .forEach(measure -> measureFactors.put(measure, random.nextLong() | 1));
     Arrays.stream(Dimension.values())
@@ -44,7 +40,7 @@ final class RollupVerifier {
   /**
    * Returns at least one rollup if any is wrong. Those that a wrong one covers may be listed too.
    */
-  List<RollupSet.Cells> findWrongRollups(RollupSet set) {
+  public List<RollupSet.Cells> findWrongRollups(RollupSet set) {
     List<RollupSet.Cells> rollups =
         set.rollups().stream()
             .sorted(Comparator.comparingLong(RollupSet.Cells::countRows))

@@ -1,4 +1,4 @@
-package com.caravel.adrollup.reconcile;
+package com.caravel.adrollup.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,9 +10,6 @@ import com.caravel.adrollup.model.event.EventBuilder;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.simulation.Simulation;
-import com.caravel.adrollup.store.RollupSet;
-import com.caravel.adrollup.store.ShardStore;
-import com.caravel.adrollup.store.StoreSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

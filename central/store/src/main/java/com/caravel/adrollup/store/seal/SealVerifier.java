@@ -1,0 +1,137 @@
+package com.caravel.adrollup.store.seal;
+
+import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.store.InvalidSealException;
+import com.caravel.adrollup.store.ReadBuffers;
+import com.caravel.adrollup.store.RollupSet;
+import com.caravel.adrollup.store.RollupVerifier;
+import com.caravel.adrollup.store.RowDigest;
+import com.caravel.adrollup.store.SealedDay;
+import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
+import com.caravel.adrollup.store.cube.CubeFile;
+import com.caravel.adrollup.store.cube.CubeVerifier;
+import com.caravel.adrollup.store.file.DataFile;
+import com.caravel.adrollup.store.file.ParallelTasks;
+import com.caravel.adrollup.store.file.StoreDirectory;
+import com.caravel.adrollup.store.read.RollupSets;
+import com.caravel.adrollup.store.row.RowRun;
+import com.caravel.adrollup.store.segment.Segment;
+import com.caravel.adrollup.store.version.Manifest;
+import com.caravel.adrollup.store.version.Partition;
+import com.caravel.adrollup.transport.CorruptFileException;
+import com.caravel.adrollup.transport.Disk;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+
+/**
+ * Reads a sealed day back before it replaces other files, so that one builder's fault reaches no
+ * replica. It recomputes the digest from the raw rows, and checks every derived structure against
+ * them.
+ */
+public final class SealVerifier {
+  private SealVerifier() {}
+
+  /**
+   * Verifies the files of day, which no manifest names yet. Blocks.
+   *
+   * @throws IOException if a file is not the one that its content hash names
+   * @throws InvalidSealException if it is, but has wrong contents
+   */
+  public static void verifyDay(
+      NodeEnvironment environment, SealedDay day, RowDigest expectedRows, ParallelTasks tasks)
+      throws IOException {
+    tasks.processAll(day.listFiles(), file -> verifyContentHash(environment.disk(), file));
+    // A mismatch in these files says nothing about the store.
+    List<Partition> partitions =
+        Manifest.describeSealedDay(day, 0)
+            .openFiles(new StoreDirectory(environment, _ -> {}))
+            .partitions();
+    try {
+      tasks.processAll(
+          listChecks(partitions.getFirst(), day, expectedRows, environment.random().nextLong()),
+          check -> {
+            try {
+              check.run();
+            } catch (RuntimeException e) {
+              throw new InvalidSealException(
+                  "The sealed day=%s is invalid: %s"
+                      .formatted(Instant.ofEpochMilli(day.dayStartMs()), e.getMessage()),
+                  e);
+            }
+          });
+    } finally {
+      Partition.listFiles(partitions).forEach(DataFile::release);
+    }
+  }
+
+  /** Returns the longest checks first. */
+  private static List<Runnable> listChecks(
+      Partition partition, SealedDay day, RowDigest expectedRows, long seed) {
+    List<Runnable> checks = new ArrayList<>();
+    checks.add(() -> verifyDigest(partition, expectedRows));
+
+    if (partition.rollups() instanceof CubeFile cube) {
+      CubeVerifier verifier = new CubeVerifier(cube);
+      Map<Integer, Long> rowCountsBySection =
+          partition.segments().stream()
+              .flatMap(segment -> segment.createRuns(null).stream())
+              .collect(
+                  Collectors.groupingBy(
+                      RowRun::sectionId, Collectors.summingLong(RowRun::getRowCount)));
+      RollupSets.listSections(partition, new ReadBuffers()).stream()
+          .sorted(
+              Comparator.comparingLong(
+                  sectionId -> -rowCountsBySection.getOrDefault(sectionId, 0L)))
+          .forEach(
+              sectionId -> {
+                checks.add(
+                    () ->
+                        verifySums(
+                            RollupSets.createSet(partition, sectionId, new ReadBuffers()), seed));
+                checks.add(
+                    () -> {
+                      RollupSet set = RollupSets.createSet(partition, sectionId, new ReadBuffers());
+                      verifier.verifySection(sectionId, set.advertiser(), set.rawScans());
+                    });
+              });
+      DimensionGroup.ALL.forEach(group -> checks.add(() -> verifier.verifyLevels(group)));
+    }
+    partition
+        .segments()
+        .forEach(
+            segment ->
+                checks.add(() -> new SegmentVerifier(segment).verifySegment(day.dayStartMs())));
+    return checks;
+  }
+
+  private static void verifyDigest(Partition partition, RowDigest expected) {
+    RowDigest actual = Segment.computeRowDigest(partition.segments());
+    if (!actual.equals(expected)) {
+      throw new IllegalStateException(
+          "The segments have %s, expected %s".formatted(actual, expected));
+    }
+  }
+
+  private static void verifySums(RollupSet set, long seed) {
+    if (!new RollupVerifier(new SplittableRandom(seed)).findWrongRollups(set).isEmpty()) {
+      throw new IllegalStateException(
+          "Cube %s has wrong sums for advertiser=%d".formatted(set.fileName(), set.advertiser()));
+    }
+  }
+
+  private static void verifyContentHash(Disk disk, FileEntry entry) throws IOException {
+    String path = StoreDirectory.getPath(entry.name());
+    String hash = DataFile.computeContentHash(disk, entry);
+    if (!hash.equals(entry.contentHash())) {
+      throw new CorruptFileException(
+          path, "contentHash=%s, expected %s".formatted(hash, entry.contentHash()));
+    }
+  }
+}
