@@ -186,6 +186,19 @@ groups:
         annotations:
           summary: "Requests of {{ $labels.instance }} to the archive fail"
 
+      - alert: SealingStalled
+        expr: adrollup_seal_due_days > 0 and increase(adrollup_seal_builds_total[1h]) + increase(adrollup_seal_adoptions_total[1h]) == 0
+        for: 3h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not seal its closed days"
+
+      - alert: SealInvalid
+        expr: increase(adrollup_seal_invalid_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has rejected the files of a sealed day"
+
       - alert: ArchiveCorrupt
         expr: adrollup_archive_corrupt_segments > 0
         labels: {severity: critical}

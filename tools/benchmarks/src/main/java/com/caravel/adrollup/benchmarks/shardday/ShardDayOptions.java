@@ -55,4 +55,9 @@ final class ShardDayOptions {
       names = "--rebuild",
       description = "Builds the cubes of stored days again, and times that.")
   boolean rebuildsCubes;
+
+  @Option(
+      names = "--seal",
+      description = "Seals the stored days, even if they are sealed, and times that.")
+  boolean sealsDays;
 }

@@ -100,6 +100,13 @@ final class ShardDayStores implements AutoCloseable {
     meter.printCpuTime(
         sample.name() + (compacted == null ? " UNFINISHED compaction" : " compaction"),
         status.eventCount());
+    if (options.sealsDays) {
+      for (int day = 0; day < options.storedDayCount; day++) {
+        shard.sealDay(ShardDayOptions.START_MS + day * ShardDayOptions.DAY_MS);
+      }
+      status = shard.store().getStatus();
+      meter.printCpuTime(sample.name() + " sealing", status.eventCount());
+    }
     double eventCount = (double) status.eventCount();
     System.out.printf(
         "%s: %d events; bytes per event: raw %.2f, filters %.2f, rollups %.2f%n",

@@ -39,6 +39,10 @@ public record StandaloneStore(ThreadEventLoop loop, ShardStore store) {
     return Futures.composeOn(loop, () -> operation.apply(store)).join();
   }
 
+  public void sealDay(long dayStartMs) {
+    runOperation(_ -> store.startSealing().sealDay(dayStartMs));
+  }
+
   /** Folds the events in [startIndex, endIndex). Half of the cores call eventFactory. */
   public void foldEvents(long startIndex, long endIndex, LongFunction<Event> eventFactory) {
     Semaphore permits = new Semaphore(MAX_OUTSTANDING_BATCHES);
