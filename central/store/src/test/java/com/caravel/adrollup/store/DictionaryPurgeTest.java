@@ -41,7 +41,7 @@ class DictionaryPurgeTest {
     fixture.foldEvents(0, purgedEvents);
     fixture.foldEvents(1, events);
     fixture.await(fixture.getStore().compact());
-    assertThat(findFilesWithSecret(fixture)).anyMatch(path -> path.endsWith(".dictionary"));
+    assertThat(findFilesWithSecret(fixture)).isNotEmpty();
 
     fixture.await(
         fixture

@@ -46,7 +46,7 @@ class FullDiskTest {
       small.foldEvents(offset, events.subList(100 * offset, 100 * (offset + 1)));
       small.await(small.getStore().compact());
     }
-    assertThat(small.listPaths(".dictionary")).hasSize(2);
+    assertThat(small.listPaths(".values")).hasSize(2);
     small.getMachine().getDisk().setTotalBytes(0);
 
     small.restartAfterPowerCut();

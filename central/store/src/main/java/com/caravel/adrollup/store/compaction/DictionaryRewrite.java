@@ -9,6 +9,7 @@ import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.column.Table;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.dictionary.DictionaryFile;
+import com.caravel.adrollup.store.file.ParallelTasks;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.file.SummaryFile;
 import com.caravel.adrollup.store.rollup.DimensionMask;
@@ -90,13 +91,12 @@ public final class DictionaryRewrite {
         throw new IllegalStateException("reasonCode=%d is not unique".formatted(code));
       }
     }
-    DictionaryFile file =
-        DictionaryFile.writeDictionary(
-            partitions.stream().anyMatch(Partition::isSealed)
-                ? directory.withContentHashes()
-                : directory,
-            target);
-    target.spillToDisk(directory);
+    target.makeImmutable(
+        partitions.stream().anyMatch(Partition::isSealed)
+            ? directory.withContentHashes()
+            : directory,
+        ParallelTasks.withAllThreads(directory.environment().loop(), () -> {}));
+    DictionaryFile file = DictionaryFile.ofImmutable(target);
     List<Partition> reopened = new ArrayList<>();
     for (Partition partition : partitions) {
       List<Segment> segments = new ArrayList<>();

@@ -4,69 +4,86 @@ import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.Tuples;
 import com.caravel.adrollup.store.StoreDictionary;
-import com.caravel.adrollup.store.column.LittleEndian;
+import com.caravel.adrollup.store.file.ParallelTasks;
 import com.caravel.adrollup.store.file.StoreDirectory;
-import com.caravel.adrollup.transport.Disk;
-import com.caravel.adrollup.transport.DiskFile;
-import com.caravel.adrollup.transport.MappedFile;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Cleaner;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** The off-heap implementation of {@link StoreDictionary}. Thread-safe. */
+/**
+ * The implementation of {@link StoreDictionary} that files refer to. A dictionary is either
+ * <i>appendable</i>, and in direct memory, or <i>immutable</i>, and a mapped file. Thread-safe.
+ */
 public final class Dictionary implements StoreDictionary {
-  private static final Logger LOG = LoggerFactory.getLogger(Dictionary.class);
-  private static final Cleaner CLEANER = Cleaner.create();
-  private static final int WRITE_BYTES = 1 << 20;
-
   /** The number of parts: one for each dimension group, and then one for reasons. */
   public static final int PART_COUNT = DimensionGroup.COUNT + 1;
 
-  private final GroupDictionary reasons = new GroupDictionary(0, false);
-  private final GroupDictionary[] groups =
-      Stream.concat(
-              DimensionGroup.ALL.stream()
-                  .map(group -> new GroupDictionary(group.getDimensionCount(), group.isNumeric())),
-              Stream.of(reasons))
-          .toArray(GroupDictionary[]::new);
-  private final List<NativeBuffer> buffers =
-      Arrays.stream(groups).flatMap(GroupDictionary::listBuffers).toList();
+  private static final Cleaner CLEANER = Cleaner.create();
 
-  private volatile boolean spilled;
+  private final AtomicInteger referenceCount = new AtomicInteger();
+  private final AtomicBoolean isClosed = new AtomicBoolean();
+  private volatile List<? extends GroupDictionary> parts;
+  private volatile List<NativeBuffer> buffers = List.of();
+  private volatile @Nullable MappedDictionary mapped;
+
+  /** Creates an empty, appendable dictionary. */
+  public Dictionary() {
+    this(IntStream.range(0, PART_COUNT).mapToObj(AppendableGroup::new).toList());
+  }
+
+  Dictionary(List<AppendableGroup> parts) {
+    this.parts = parts;
+    buffers = parts.stream().flatMap(AppendableGroup::listBuffers).toList();
+  }
+
+  /** Creates an immutable dictionary, which takes over the reference to the file of mapped. */
+  Dictionary(MappedDictionary mapped) {
+    this.mapped = mapped;
+    parts = mapped.parts();
+  }
 
   GroupDictionary getPart(int partIndex) {
-    return groups[partIndex];
+    return parts.get(partIndex);
+  }
+
+  /** Only for an immutable dictionary. */
+  MappedDictionary getMapped() {
+    return Objects.requireNonNull(mapped, "The dictionary is appendable");
   }
 
   /**
    * Returns the part whose tuples are reasons in UTF-8. A reason's code is its tuple code plus 1.
    */
   public GroupDictionary getReasons() {
-    return reasons;
+    return getPart(DimensionGroup.COUNT);
   }
 
   /** Returns the code of reason, which is 0 for the empty string. */
   public int internReason(String reason) {
-    return reason.isEmpty() ? 0 : reasons.internTuple(reason.getBytes(StandardCharsets.UTF_8)) + 1;
+    return reason.isEmpty()
+        ? 0
+        : getReasons().internTuple(reason.getBytes(StandardCharsets.UTF_8)) + 1;
   }
 
   public String getReason(int reasonCode) {
     return reasonCode == 0
         ? ""
-        : new String(reasons.getTuple(reasonCode - 1), StandardCharsets.UTF_8);
+        : new String(getReasons().getTuple(reasonCode - 1), StandardCharsets.UTF_8);
   }
 
   public GroupDictionary getGroup(DimensionGroup group) {
-    return groups[group.getIndex()];
+    return getPart(group.getIndex());
   }
 
+  /** Returns the direct memory in use, which is 0 for an immutable dictionary. */
   public long getMemoryBytes() {
     long byteCount = 0;
     for (NativeBuffer buffer : buffers) {
@@ -75,60 +92,71 @@ public final class Dictionary implements StoreDictionary {
     return byteCount;
   }
 
+  public boolean isImmutable() {
+    return mapped != null;
+  }
+
+  /** Returns whether tuple codes and value codes follow the order of values. */
+  public boolean isOrdered() {
+    return isImmutable() && getMapped().isOrdered();
+  }
+
   /**
-   * Moves the memory to a mapped temporary file, so that old generations take only page cache.
-   * Readers may go on meanwhile, but no tuple may be added any more. Blocks.
+   * Returns the function from a value code to its position in the order of values. Only for an
+   * immutable dictionary.
    */
-  public void spillToDisk(StoreDirectory directory) throws IOException {
-    if (spilled) {
-      return;
+  public CodeMapping getValueRanks(Dimension dimension) {
+    return getMapped()
+        .parts()
+        .get(dimension.getGroup().getIndex())
+        .getColumn(dimension.getIndexInGroup())
+        .ranksByCode;
+  }
+
+  /**
+   * Moves the dictionary to a new, durable file, unless it is immutable already. All codes keep
+   * their meaning, and readers may go on meanwhile, but no tuple may be added any more. Blocks.
+   */
+  public synchronized void makeImmutable(StoreDirectory directory, ParallelTasks tasks)
+      throws IOException {
+    if (mapped == null) {
+      MappedDictionary copy = MappedDictionary.writeCopy(directory, this, tasks);
+      parts = copy.parts();
+      buffers = List.of();
+      mapped = copy;
     }
-    Disk disk = directory.getDisk();
-    String path = StoreDirectory.getPath(directory.createFileName(".tmp"));
-    try (DiskFile file = disk.create(path)) {
-      for (NativeBuffer buffer : buffers) {
-        MemorySegment memory = buffer.getMemory();
-        for (long offset = 0; offset < memory.byteSize(); offset += WRITE_BYTES) {
-          file.append(
-              memory
-                  .asSlice(offset, Math.min(WRITE_BYTES, memory.byteSize() - offset))
-                  .asByteBuffer());
-        }
-      }
-      file.sync();
-      MappedFile mapping = disk.map(path);
-      CLEANER.register(this, mapping::close);
-      long offset = 0;
-      for (NativeBuffer buffer : buffers) {
-        buffer.setMemory(mapping.segment().asSlice(offset, buffer.getMemory().byteSize()));
-        offset += buffer.getMemory().byteSize();
-      }
-      spilled = true;
-    } finally {
-      disk.delete(path);
+  }
+
+  /** Moves a dictionary that no longer grows out of the JVM's limit on direct memory. */
+  void leaveDirectMemory() {
+    Arena arena = Arena.ofShared();
+    CLEANER.register(this, arena::close);
+    for (NativeBuffer buffer : buffers) {
+      MemorySegment memory = buffer.getMemory();
+      buffer.setMemory(
+          arena.allocate(memory.byteSize(), NativeBuffer.CACHE_LINE_BYTES).copyFrom(memory));
     }
   }
 
   /**
-   * Works like {@link #spillToDisk}, but stays in memory if the file cannot be written, as on a
-   * full disk.
+   * Reads all of an immutable dictionary, and throws unless its values and any ordered tuples
+   * ascend, and its hashes and indexes agree with them. Blocks.
    */
-  public void spillIfPossible(StoreDirectory directory) {
-    try {
-      spillToDisk(directory);
-    } catch (IOException e) {
-      LOG.warn(
-          "A dictionary of {} bytes stays in memory until the next start: {}",
-          getMemoryBytes(),
-          e.toString());
-      // Unlike an automatic arena, a shared one does not count toward the direct memory limit.
-      Arena arena = Arena.ofShared();
-      CLEANER.register(this, arena::close);
-      for (NativeBuffer buffer : buffers) {
-        MemorySegment memory = buffer.getMemory();
-        buffer.setMemory(
-            arena.allocate(memory.byteSize(), NativeBuffer.CACHE_LINE_BYTES).copyFrom(memory));
-      }
+  public void verifyIndexes(ParallelTasks tasks) throws IOException {
+    getMapped().verifyIndexes(tasks);
+  }
+
+  /**
+   * Keeps the dictionary readable, also after it has become immutable. A new one has no reference.
+   */
+  public void retain() {
+    referenceCount.incrementAndGet();
+  }
+
+  /** Drops a reference. The last one unmaps an immutable dictionary. */
+  public void release() {
+    if (referenceCount.decrementAndGet() == 0 && isImmutable() && !isClosed.getAndSet(true)) {
+      getMapped().file().release();
     }
   }
 
@@ -139,52 +167,42 @@ public final class Dictionary implements StoreDictionary {
 
   @Override
   public int getValueCount(Dimension dimension) {
-    return getValues(dimension).getEntryCount();
+    return getColumn(dimension).getValueCount();
   }
 
   @Override
   public int getValueCode(Dimension dimension, int tupleCode) {
-    return getGroup(dimension.getGroup())
-        .getProjection(dimension)
-        .getAtIndex(LittleEndian.INT_LAYOUT, tupleCode);
+    return getColumn(dimension).getValueCode(tupleCode);
   }
 
   @Override
   public void projectCodes(Dimension dimension, int[] tupleCodes, int count, int[] valueCodes) {
-    MemorySegment projection = getGroup(dimension.getGroup()).getProjection(dimension);
-    for (int index = 0; index < count; index++) {
-      valueCodes[index] = projection.getAtIndex(LittleEndian.INT_LAYOUT, tupleCodes[index]);
-    }
+    getColumn(dimension).projectCodes(tupleCodes, count, valueCodes);
   }
 
   @Override
   public int findValueCode(Dimension dimension, long value) {
     byte[] bytes = new byte[Long.BYTES];
     Tuples.writeLong(value, bytes, 0);
-    return findEncodedValue(dimension, bytes);
+    return getColumn(dimension).findValueCode(bytes);
   }
 
   @Override
   public int findValueCode(Dimension dimension, String value) {
-    return findEncodedValue(dimension, value.getBytes(StandardCharsets.UTF_8));
+    return getColumn(dimension).findValueCode(value.getBytes(StandardCharsets.UTF_8));
   }
 
   @Override
   public long getLong(Dimension dimension, int valueCode) {
-    return Tuples.readLong(getValues(dimension).getBytes(valueCode), 0, 0);
+    return Tuples.readLong(getColumn(dimension).getValue(valueCode), 0, 0);
   }
 
   @Override
   public byte[] getUtf8(Dimension dimension, int valueCode) {
-    return getValues(dimension).getBytes(valueCode);
+    return getColumn(dimension).getValue(valueCode);
   }
 
-  private int findEncodedValue(Dimension dimension, byte[] bytes) {
-    return getValues(dimension)
-        .findCode(ByteDictionary.computeHash(bytes, 0, bytes.length), bytes, 0, bytes.length);
-  }
-
-  private ByteDictionary getValues(Dimension dimension) {
-    return getGroup(dimension.getGroup()).getValues(dimension);
+  private Column getColumn(Dimension dimension) {
+    return getGroup(dimension.getGroup()).getColumn(dimension.getIndexInGroup());
   }
 }

@@ -1,255 +1,206 @@
 package com.caravel.adrollup.store.dictionary;
 
-import com.caravel.adrollup.model.Checksums;
-import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
-import com.caravel.adrollup.store.column.ByteOutput;
-import com.caravel.adrollup.store.column.LittleEndian;
-import com.caravel.adrollup.store.file.DataFile;
+import com.caravel.adrollup.store.column.ByteSource;
+import com.caravel.adrollup.store.file.ParallelTasks;
 import com.caravel.adrollup.store.file.StoreDirectory;
-import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.transport.Disk;
-import com.caravel.adrollup.transport.DiskFile;
+import com.caravel.adrollup.transport.MappedFile;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * The durable prefix of a dictionary's append-only file. The manifest records its length, so a torn
- * append is ignored. Adding the file's tuples in order reproduces all tuple and value codes.
+ * A dictionary and the file that a manifest names for it: a {@link MappedDictionary}, or the
+ * durable prefix of a {@link DictionaryLog}. Thread-safe.
  *
- * <p>Format, little-endian: a sequence of chunks. A chunk is int32 length of the chunk, int32 magic
- * {@code ADDC}, int32 format version, int32 part index, for each tuple an int32 length and its
- * bytes, and int32 CRC-32C of the chunk's preceding bytes. Version 2 adds the part for reasons.
- *
- * @param tupleCounts the number of tuples in the prefix, by part index
+ * <p>A new instance has no reference. It stays mapped until its last one is released, so call
+ * {@link #closeIfUnused} on one that may never get any.
  */
-public record DictionaryFile(Dictionary dictionary, FileEntry entry, List<Integer> tupleCounts) {
+public final class DictionaryFile {
+  /** The extension of a log, which grows under one name. */
   public static final String EXTENSION = ".dictionary";
 
-  private static final int MAGIC = 0x43444441;
-  private static final int FORMAT_VERSION = 2;
-  private static final int HEADER_BYTES = 4 * Integer.BYTES;
-  private static final int TARGET_CHUNK_BYTES = 1 << 18;
+  public static final String IMMUTABLE_EXTENSION = ".values";
 
-  private static final List<Integer> PART_INDEXES =
-      IntStream.range(0, Dictionary.PART_COUNT).boxed().toList();
+  private static final Logger LOG = LoggerFactory.getLogger(DictionaryFile.class);
 
-  private interface TupleVisitor {
-    void visitTuple(int partIndex, int index, byte[] chunk, int start, int end);
+  /** The current generation and one that awaits its conversion fit in direct memory. */
+  private static final int MAX_LOADED_LOG_COUNT = 2;
+
+  private final Dictionary dictionary;
+  private final FileEntry entry;
+
+  /** The number of tuples in a log's prefix, by part index. */
+  private final List<Integer> tupleCounts;
+
+  private final @Nullable LogMapping logMapping;
+  private final AtomicInteger referenceCount = new AtomicInteger();
+  private final AtomicBoolean isClosed = new AtomicBoolean();
+
+  private record LogMapping(StoreDirectory directory, MappedFile file) {}
+
+  private DictionaryFile(
+      Dictionary dictionary,
+      FileEntry entry,
+      List<Integer> tupleCounts,
+      @Nullable LogMapping logMapping) {
+    this.dictionary = dictionary;
+    this.entry = entry;
+    this.tupleCounts = tupleCounts;
+    this.logMapping = logMapping;
   }
 
-  /** Returns the empty prefix of a new dictionary. The first append creates the file. */
+  /** Returns the empty log of a new dictionary. The first append creates the file. */
   public static DictionaryFile createEmpty(StoreDirectory directory, Dictionary dictionary) {
     return new DictionaryFile(
         dictionary,
         new FileEntry(directory.createFileName(EXTENSION), 0),
-        Collections.nCopies(Dictionary.PART_COUNT, 0));
+        Collections.nCopies(Dictionary.PART_COUNT, 0),
+        null);
   }
 
-  public static DictionaryFile load(Disk disk, FileEntry entry) throws IOException {
-    return loadTuples(disk, entry, 0, new Dictionary());
+  /** Returns the file of a dictionary that is immutable. */
+  public static DictionaryFile ofImmutable(Dictionary dictionary) {
+    return new DictionaryFile(
+        dictionary, dictionary.getMapped().file().getEntry(), List.of(), null);
+  }
+
+  /** Maps an immutable file, or loads a log into memory. Blocks. */
+  public static DictionaryFile open(StoreDirectory directory, FileEntry entry) throws IOException {
+    if (!isLog(entry)) {
+      return ofImmutable(new Dictionary(MappedDictionary.open(directory, entry)));
+    }
+    Dictionary dictionary =
+        DictionaryLog.loadTuples(directory.getDisk(), entry, createTasks(directory));
+    return ofLog(directory, dictionary, entry, countTuples(dictionary));
   }
 
   /**
-   * Divides {@link #load} into tasks that may run in parallel. The last one to succeed passes the
-   * result to listener.
+   * Opens the files of a manifest. Of its logs, all but the newest few are converted at once, as
+   * they might not fit in memory together. Only earlier releases wrote that many.
    */
-  public static List<Callable<Boolean>> createLoadTasks(
-      Disk disk, FileEntry entry, Consumer<DictionaryFile> listener) {
-    Dictionary dictionary = new Dictionary();
-    List<Callable<Boolean>> tasks = new ArrayList<>();
-    AtomicInteger completedCount = new AtomicInteger();
-    for (int partIndex : PART_INDEXES) {
-      for (TupleVisitor loader : listColumnLoaders(dictionary.getPart(partIndex))) {
-        tasks.add(
-            () -> {
-              readTuples(disk, entry, 0, List.of(partIndex), loader);
-              if (completedCount.incrementAndGet() == tasks.size()) {
-                listener.accept(new DictionaryFile(dictionary, entry, getTupleCounts(dictionary)));
-              }
-              return true;
-            });
+  public static List<DictionaryFile> openAll(StoreDirectory directory, List<FileEntry> entries)
+      throws IOException {
+    List<DictionaryFile> files = new ArrayList<>();
+    long logCount = entries.stream().filter(DictionaryFile::isLog).count();
+    try {
+      for (FileEntry entry : entries) {
+        files.add(open(directory, entry));
+        if (isLog(entry) && logCount-- > MAX_LOADED_LOG_COUNT) {
+          files.getLast().freeDirectMemory(directory);
+        }
       }
+    } catch (IOException | RuntimeException e) {
+      files.forEach(DictionaryFile::closeIfUnused);
+      throw e;
     }
-    return tasks;
+    return files;
   }
 
-  /** Adds the tuples of longerEntry, a longer prefix of the same file, to the dictionary. */
-  public DictionaryFile loadRemainder(Disk disk, FileEntry longerEntry) throws IOException {
-    return loadTuples(disk, longerEntry, entry.sizeBytes(), dictionary);
-  }
-
-  /** Reads the prefix and throws unless every checksum is right. */
+  /** Reads the prefix of a log and throws unless every checksum is right. */
   public static void verifyFile(Disk disk, FileEntry entry) throws IOException {
-    readTuples(disk, entry, 0, PART_INDEXES, (_, _, _, _, _) -> {});
+    DictionaryLog.verifyChunks(disk, entry);
   }
 
-  /** Appends and syncs the tuples that were added since this prefix, and returns the new prefix. */
-  public DictionaryFile appendNewTuples(Disk disk) throws IOException {
-    List<Integer> newCounts = getTupleCounts(dictionary);
-    if (newCounts.equals(tupleCounts)) {
-      return this;
-    }
-    String path = StoreDirectory.getPath(entry.name());
-    try (DiskFile file = entry.sizeBytes() == 0 ? disk.create(path) : disk.open(path)) {
-      checkSize(file, entry);
-      file.truncate(entry.sizeBytes());
-      for (int partIndex : PART_INDEXES) {
-        int endCode = newCounts.get(partIndex);
-        for (int code = tupleCounts.get(partIndex); code < endCode; ) {
-          code = appendChunk(file, partIndex, code, endCode);
-        }
-      }
-      file.sync();
-      if (entry.sizeBytes() == 0) {
-        disk.syncDirectory(StoreDirectory.PATH);
-      }
-      return new DictionaryFile(dictionary, new FileEntry(entry.name(), file.size()), newCounts);
-    }
+  public Dictionary dictionary() {
+    return dictionary;
   }
 
-  private static DictionaryFile loadTuples(
-      Disk disk, FileEntry entry, long startOffset, Dictionary dictionary) throws IOException {
-    readTuples(
-        disk,
-        entry,
-        startOffset,
-        PART_INDEXES,
-        (partIndex, _, chunk, start, end) ->
-            dictionary.getPart(partIndex).internTuple(Arrays.copyOfRange(chunk, start, end)));
-    return new DictionaryFile(dictionary, entry, getTupleCounts(dictionary));
+  public FileEntry entry() {
+    return entry;
   }
 
-  private static List<TupleVisitor> listColumnLoaders(GroupDictionary target) {
-    List<TupleVisitor> loaders = new ArrayList<>();
-    loaders.add(
-        (_, _, chunk, start, end) ->
-            target.addEntry(ByteDictionary.computeHash(chunk, start, end), chunk, start, end));
-    for (int valueIndex : IntStream.range(0, target.getDimensionCount()).toArray()) {
-      loaders.add((_, code, chunk, start, _) -> target.addValue(valueIndex, code, chunk, start));
-    }
-    return loaders;
-  }
-
-  private static List<Integer> getTupleCounts(Dictionary dictionary) {
-    return PART_INDEXES.stream()
-        .map(partIndex -> dictionary.getPart(partIndex).getTupleCount())
-        .toList();
+  /** Returns whether the file is a log. Its dictionary may have become immutable since. */
+  public boolean isLog() {
+    return isLog(entry);
   }
 
   /**
-   * Appends one chunk of the tuples in [startCode, endCode), and returns the first code left out.
+   * Returns a durable file with all tuples of the dictionary: its immutable file if it has one, and
+   * else this log after an append. Blocks.
    */
-  private int appendChunk(DiskFile file, int partIndex, int startCode, int endCode)
-      throws IOException {
-    ByteOutput chunk = new ByteOutput();
-    chunk.writeInt(0);
-    chunk.writeInt(MAGIC);
-    chunk.writeInt(FORMAT_VERSION);
-    chunk.writeInt(partIndex);
-    int code = startCode;
-    while (code < endCode && chunk.getLength() < TARGET_CHUNK_BYTES) {
-      byte[] tuple = dictionary.getPart(partIndex).getTuple(code++);
-      chunk.writeInt(tuple.length);
-      chunk.writeBytes(tuple, tuple.length);
+  public DictionaryFile saveNewTuples(StoreDirectory directory) throws IOException {
+    if (dictionary.isImmutable()) {
+      return ofImmutable(dictionary);
     }
-    LittleEndian.setInt(chunk.getBytes(), 0, chunk.getLength() + Integer.BYTES);
-    chunk.writeInt(Checksums.computeChecksum(chunk.getBytes(), 0, chunk.getLength()));
-    file.append(ByteBuffer.wrap(chunk.getBytes(), 0, chunk.getLength()));
-    return code;
-  }
-
-  private static void checkSize(DiskFile file, FileEntry entry) throws IOException {
-    if (file.size() < entry.sizeBytes()) {
-      throw new CorruptFileException(
-          StoreDirectory.getPath(entry.name()),
-          "size=%d, expected at least %d".formatted(file.size(), entry.sizeBytes()));
-    }
-  }
-
-  /** Verifies the chunks of partIndexes, and visits their tuples, which it numbers from 0. */
-  private static void readTuples(
-      Disk disk, FileEntry entry, long startOffset, List<Integer> partIndexes, TupleVisitor visitor)
-      throws IOException {
-    String path = StoreDirectory.getPath(entry.name());
-    try (DiskFile file = disk.open(path)) {
-      checkSize(file, entry);
-      byte[] header = new byte[HEADER_BYTES];
-      int tupleCount = 0;
-      for (long position = startOffset; position < entry.sizeBytes(); ) {
-        file.read(position, ByteBuffer.wrap(header));
-        int length = LittleEndian.getInt(header, 0);
-        int partIndex = LittleEndian.getInt(header, 3 * Integer.BYTES);
-        if (length <= HEADER_BYTES
-            || length > Math.min(entry.sizeBytes() - position, 2 * TARGET_CHUNK_BYTES)) {
-          throw new CorruptFileException(
-              path, "chunkLength=%d at offset=%d is out of range".formatted(length, position));
-        }
-        if (!PART_INDEXES.contains(partIndex)) {
-          // An intact chunk of a later version fails with its own error.
-          readChunk(path, file, position, length);
-          throw new CorruptFileException(
-              path, "partIndex=%d at offset=%d is out of range".formatted(partIndex, position));
-        }
-        if (partIndexes.contains(partIndex)) {
-          tupleCount =
-              visitChunk(readChunk(path, file, position, length), partIndex, tupleCount, visitor);
-        }
-        position += length;
-      }
-    }
-  }
-
-  /** Returns the index that follows those of the chunk's tuples. */
-  private static int visitChunk(byte[] chunk, int partIndex, int firstIndex, TupleVisitor visitor) {
-    int index = firstIndex;
-    for (int position = HEADER_BYTES; position < chunk.length - Integer.BYTES; ) {
-      int start = position + Integer.BYTES;
-      position = start + LittleEndian.getInt(chunk, position);
-      visitor.visitTuple(partIndex, index++, chunk, start, position);
-    }
-    return index;
-  }
-
-  private static byte[] readChunk(String path, DiskFile file, long position, int length)
-      throws IOException {
-    byte[] chunk = new byte[length];
-    file.read(position, ByteBuffer.wrap(chunk));
-    int checksumOffset = length - Integer.BYTES;
-    DataFile.checkChecksum(
-        path,
-        Checksums.computeChecksum(chunk, 0, checksumOffset),
-        LittleEndian.getInt(chunk, checksumOffset));
-    int formatVersion = LittleEndian.getInt(chunk, 2 * Integer.BYTES);
-    if (LittleEndian.getInt(chunk, Integer.BYTES) != MAGIC) {
-      throw new IOException("File %s is not a dictionary".formatted(path));
-    }
-    if (formatVersion > FORMAT_VERSION) {
-      throw new UnsupportedFormatException("File " + path, formatVersion, FORMAT_VERSION);
-    }
-    return chunk;
-  }
-
-  /** Writes a dictionary to which no tuple is added any more. */
-  public static DictionaryFile writeDictionary(StoreDirectory directory, Dictionary dictionary)
-      throws IOException {
-    DictionaryFile file = createEmpty(directory, dictionary).appendNewTuples(directory.getDisk());
-    return !directory.hashesFiles()
-        ? file
-        : new DictionaryFile(
+    List<Integer> newCounts = countTuples(dictionary);
+    return newCounts.equals(tupleCounts)
+        ? this
+        : ofLog(
+            directory,
             dictionary,
-            new FileEntry(
-                file.entry.name(),
-                file.entry.sizeBytes(),
-                DataFile.computeContentHash(directory.getDisk(), file.entry)),
-            file.tupleCounts);
+            DictionaryLog.appendTuples(
+                directory.getDisk(), entry, dictionary, tupleCounts, newCounts),
+            newCounts);
+  }
+
+  /** Returns the file's bytes, which a reference keeps readable after its deletion. */
+  public ByteSource getSource() {
+    return logMapping == null
+        ? dictionary.getMapped().file().getSource()
+        : new ByteSource(
+            StoreDirectory.getPath(entry.name()), logMapping.file().segment(), _ -> {});
+  }
+
+  public void retain() {
+    referenceCount.incrementAndGet();
+    dictionary.retain();
+  }
+
+  public void release() {
+    if (referenceCount.decrementAndGet() == 0 && logMapping != null && !isClosed.getAndSet(true)) {
+      logMapping.directory().runLater(logMapping.file()::close);
+    }
+    dictionary.release();
+  }
+
+  /** Unmaps the file unless it has a reference. */
+  public void closeIfUnused() {
+    retain();
+    release();
+  }
+
+  private void freeDirectMemory(StoreDirectory directory) {
+    try {
+      dictionary.makeImmutable(directory, createTasks(directory));
+    } catch (IOException e) {
+      LOG.warn(
+          "A dictionary of {} bytes stays in memory until it can be converted: {}",
+          dictionary.getMemoryBytes(),
+          e.toString());
+      dictionary.leaveDirectMemory();
+    }
+  }
+
+  private static boolean isLog(FileEntry entry) {
+    return entry.name().endsWith(EXTENSION);
+  }
+
+  private static DictionaryFile ofLog(
+      StoreDirectory directory, Dictionary dictionary, FileEntry entry, List<Integer> tupleCounts)
+      throws IOException {
+    return new DictionaryFile(
+        dictionary,
+        entry,
+        tupleCounts,
+        new LogMapping(directory, directory.getDisk().map(StoreDirectory.getPath(entry.name()))));
+  }
+
+  private static ParallelTasks createTasks(StoreDirectory directory) {
+    return ParallelTasks.withAllThreads(directory.environment().loop(), () -> {});
+  }
+
+  private static List<Integer> countTuples(Dictionary dictionary) {
+    return IntStream.range(0, Dictionary.PART_COUNT)
+        .mapToObj(partIndex -> dictionary.getPart(partIndex).getTupleCount())
+        .toList();
   }
 }

@@ -1,13 +1,12 @@
 package com.caravel.adrollup.store.dictionary;
 
-import com.caravel.adrollup.model.event.DimensionGroup;
-import com.caravel.adrollup.model.event.Tuples;
+import com.caravel.adrollup.store.column.ByteSink;
+import com.caravel.adrollup.store.file.DataFileWriter;
+import com.caravel.adrollup.store.file.ParallelTasks;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -15,6 +14,9 @@ import java.util.List;
  * order of their values, and its bytes depend only on the set of tuples.
  */
 public final class DictionaryMerger {
+  /** The peak for each tuple of the sources. Each tuple of the result adds about twice as much. */
+  private static final int HEAP_BYTES_PER_TUPLE = 12;
+
   /**
    * The tuples to take from one dictionary.
    *
@@ -31,57 +33,56 @@ public final class DictionaryMerger {
     }
   }
 
-  @SuppressWarnings("ArrayRecordComponent")
-  private record Item(byte[] tuple, int[] translation, int code) {}
-
   private DictionaryMerger() {}
 
   /**
-   * Writes and syncs the file. Blocks.
+   * Writes, syncs and verifies the file. Blocks.
    *
    * @param threadCount the most background threads to use
    * @param cancellationCheck runs between steps, and throws to end the merge
+   * @throws IOException also if the merge would take over half of the heap
    */
   public static Result mergeDictionaries(
       StoreDirectory directory, List<Source> sources, int threadCount, Runnable cancellationCheck)
       throws IOException {
-    Dictionary target = new Dictionary();
-    List<int[][]> translations =
-        sources.stream().map(_ -> new int[Dictionary.PART_COUNT][]).toList();
-    for (int partIndex = 0; partIndex < Dictionary.PART_COUNT; partIndex++) {
-      cancellationCheck.run();
-      List<Item> items = new ArrayList<>();
-      for (int sourceIndex = 0; sourceIndex < sources.size(); sourceIndex++) {
-        GroupDictionary part = sources.get(sourceIndex).dictionary().getPart(partIndex);
-        BitSet usedCodes = sources.get(sourceIndex).usedCodes().get(partIndex);
-        int[] translation = new int[usedCodes.length()];
-        Arrays.fill(translation, -1);
-        translations.get(sourceIndex)[partIndex] = translation;
-        usedCodes.stream()
-            .forEach(code -> items.add(new Item(part.getTuple(code), translation, code)));
-      }
-      items.sort(Comparator.comparing(Item::tuple, createComparator(partIndex)));
-      for (Item item : items) {
-        item.translation()[item.code()] = target.getPart(partIndex).internTuple(item.tuple());
-      }
+    ParallelTasks tasks =
+        new ParallelTasks(directory.environment().loop(), threadCount, cancellationCheck);
+    try (DataFileWriter writer =
+        new DataFileWriter(directory, DictionaryFile.IMMUTABLE_EXTENSION)) {
+      List<int[][]> translations = new ArrayList<>();
+      MappedDictionary.Metadata metadata = writeBody(writer, sources, tasks, translations);
+      return new Result(
+          DictionaryFile.ofImmutable(
+              new Dictionary(MappedDictionary.finishFile(directory, writer, metadata, tasks))),
+          translations);
     }
-    return new Result(DictionaryFile.writeDictionary(directory, target), translations);
   }
 
-  private static Comparator<byte[]> createComparator(int partIndex) {
-    if (partIndex == DimensionGroup.COUNT || DimensionGroup.ALL.get(partIndex).isNumeric()) {
-      return Arrays::compareUnsigned;
-    }
-    return (left, right) -> {
-      int comparison = 0;
-      for (int start = Short.BYTES; comparison == 0 && start <= left.length; ) {
-        int leftEnd = start + Tuples.getStringLength(left, start);
-        comparison =
-            Arrays.compareUnsigned(
-                left, start, leftEnd, right, start, start + Tuples.getStringLength(right, start));
-        start = leftEnd + Short.BYTES;
+  /** Appends the merged parts to file, and the {@link Result#translations} to translations. */
+  static MappedDictionary.Metadata writeBody(
+      ByteSink file, List<Source> sources, ParallelTasks tasks, List<int[][]> translations)
+      throws IOException {
+    long tupleCount =
+        sources.stream()
+            .flatMap(source -> source.usedCodes().stream())
+            .mapToLong(BitSet::length)
+            .sum();
+    long maxTupleCount =
+        Math.min(
+            Runtime.getRuntime().maxMemory() / 2 / HEAP_BYTES_PER_TUPLE, Integer.MAX_VALUE / 2);
+    GroupMerger.checkCount(tupleCount, maxTupleCount);
+    sources.forEach(_ -> translations.add(new int[Dictionary.PART_COUNT][]));
+    List<MappedGroup.Location> parts = new ArrayList<>();
+    for (int partIndex = 0; partIndex < Dictionary.PART_COUNT; partIndex++) {
+      GroupMerger merger = new GroupMerger(tasks, (maxTupleCount - tupleCount) / 2);
+      for (int index = 0; index < sources.size(); index++) {
+        Source source = sources.get(index);
+        translations.get(index)[partIndex] =
+            merger.addTuples(
+                source.dictionary().getPart(partIndex), source.usedCodes().get(partIndex));
       }
-      return comparison;
-    };
+      parts.add(merger.writeGroup(file, TupleLayout.ofPart(partIndex).columnCount()));
+    }
+    return new MappedDictionary.Metadata(/* ordered= */ true, parts);
   }
 }

@@ -24,6 +24,11 @@ public record ParallelTasks(EventLoop loop, int threadCount, Runnable cancellati
     void processItem(T item) throws IOException;
   }
 
+  /** Returns an instance that may use every background thread. */
+  public static ParallelTasks withAllThreads(EventLoop loop, Runnable cancellationCheck) {
+    return new ParallelTasks(loop, loop.getParallelism(WorkerPool.BACKGROUND), cancellationCheck);
+  }
+
   /** Applies action to each item. Returns or throws only once no task is running. */
   public <T> void processAll(List<T> items, Action<T> action) throws IOException {
     Batch<T> batch = new Batch<>(this, items, action);

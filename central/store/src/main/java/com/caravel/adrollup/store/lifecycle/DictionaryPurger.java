@@ -10,8 +10,6 @@ import com.caravel.adrollup.store.version.Contents;
 import com.caravel.adrollup.store.version.Partition;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.WorkerPool;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -41,7 +39,7 @@ final class DictionaryPurger {
     for (DictionaryFile file : getContents().dictionaries()) {
       if (retention.hasPurgedAdvertiser(file.dictionary()) && isReady(file, retention)) {
         DictionaryRewrite rewrite = new DictionaryRewrite(file.dictionary(), retention);
-        return markFiles(rewrite, listPartitions(file))
+        return markFiles(rewrite, file)
             .thenCompose(_ -> exclusiveRunner.runTask(() -> replaceFile(file, rewrite)));
       }
     }
@@ -50,8 +48,7 @@ final class DictionaryPurger {
 
   private boolean isReady(DictionaryFile file, Retention retention) {
     List<Partition> partitions = listPartitions(file);
-    return state.getView().listMemtables().stream()
-            .noneMatch(memtable -> memtable.getDictionary() == file.dictionary())
+    return !state.getView().hasMemtable(file.dictionary())
         && partitions.stream()
             .allMatch(partition -> partition.purgedCount() == retention.purgedAdvertisers().size())
         && (state.getDirectory().archive().isHealthy()
@@ -59,7 +56,9 @@ final class DictionaryPurger {
   }
 
   /** Reads a file per task while compaction goes on, so that the exclusive part has few left. */
-  private CompletableFuture<?> markFiles(DictionaryRewrite rewrite, List<Partition> partitions) {
+  private CompletableFuture<?> markFiles(DictionaryRewrite rewrite, DictionaryFile file) {
+    List<Partition> partitions = listPartitions(file);
+    file.retain();
     List<DataFile> files = Partition.listFiles(partitions);
     files.forEach(DataFile::retain);
     EventLoop loop = state.getLoop();
@@ -75,7 +74,11 @@ final class DictionaryPurger {
                 _ -> loop.offload(WorkerPool.BACKGROUND, () -> rewrite.markRollups(rollups)));
       }
     }
-    return marked.whenComplete((_, _) -> files.forEach(DataFile::release));
+    return marked.whenComplete(
+        (_, _) -> {
+          files.forEach(DataFile::release);
+          file.release();
+        });
   }
 
   private CompletableFuture<Boolean> replaceFile(DictionaryFile file, DictionaryRewrite rewrite) {
@@ -97,16 +100,14 @@ final class DictionaryPurger {
                     .commitChange(
                         contents -> substituteFiles(contents, file, inputs, output),
                         UnaryOperator.identity())
-                    .thenRun(
-                        () -> Partition.listFiles(output.partitions()).forEach(DataFile::release)))
+                    .thenRun(output::releaseFiles))
         .thenApply(_ -> true);
   }
 
   private static Contents substituteFiles(
       Contents contents, DictionaryFile file, List<Partition> inputs, Contents output) {
-    List<DictionaryFile> dictionaries = new ArrayList<>(contents.dictionaries());
-    Collections.replaceAll(dictionaries, file, output.dictionaries().getFirst());
-    return new Contents(contents.progress(), dictionaries, contents.partitions())
+    return contents
+        .replaceDictionary(file.dictionary(), output.dictionaries())
         .replacePartitions(inputs, output.partitions());
   }
 

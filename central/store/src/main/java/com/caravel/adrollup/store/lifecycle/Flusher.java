@@ -7,6 +7,7 @@ import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.memtable.Memtable;
 import com.caravel.adrollup.store.memtable.MemtableView;
 import com.caravel.adrollup.store.row.DigestAccumulator;
+import com.caravel.adrollup.store.row.Grain;
 import com.caravel.adrollup.store.row.RowRun;
 import com.caravel.adrollup.store.segment.SegmentBoundaries;
 import com.caravel.adrollup.store.version.Partition;
@@ -43,9 +44,37 @@ final class Flusher {
   private Progress frozenProgress = Progress.EMPTY;
   private volatile @Nullable String writeError;
 
+  /** The start of the UTC day on which the active dictionary generation was last flushed. */
+  private long generationDayMs;
+
   Flusher(StoreState state, Consumer<List<Partition>> flushListener) {
     this.state = state;
     this.flushListener = flushListener;
+    StoreView view = state.getView();
+    // The start of a recovered generation is not stored, but it lasted at most one day.
+    generationDayMs =
+        view.version().getContents().partitions().stream()
+            .filter(partition -> view.hasMemtable(partition.getDictionary()))
+            .mapToLong(partition -> Math.min(partition.getDayStartMs(), getCurrentDayMs()))
+            .max()
+            .orElse(getCurrentDayMs());
+  }
+
+  /**
+   * Returns whether the dictionary generation is from another UTC day. Ending it at midnight keeps
+   * nearly all rows of a day in one generation.
+   */
+  boolean isGenerationDue() {
+    StoreView view = state.getView();
+    return generationDayMs != getCurrentDayMs()
+        && view.version()
+            .getContents()
+            .findDictionaryFile(view.active().getDictionary())
+            .isPresent();
+  }
+
+  private long getCurrentDayMs() {
+    return Grain.DAY.getCellStart(state.getDirectory().environment().clock().getWallTimeMs());
   }
 
   /** Thread-safe. */
@@ -63,9 +92,11 @@ final class Flusher {
     StoreView view = state.getView();
     Dictionary dictionary = view.active().getDictionary();
     if (dictionary.getMemoryBytes() > state.getLimits().dictionaryBytes()
+        || isGenerationDue()
         || view.progress().retention().hasPurgedAdvertiser(dictionary)) {
       dictionary = new Dictionary();
     }
+    generationDayMs = getCurrentDayMs();
     frozenProgress = view.progress();
     writeError = null;
     state.setView(
@@ -111,7 +142,7 @@ final class Flusher {
       MemtableView memtable, int taskCount, int purgedCount) throws IOException {
     Dictionary dictionary = memtable.getDictionary();
     if (dictionary != state.getView().active().getDictionary()) {
-      dictionary.spillToDisk(state.getDirectory());
+      convertDictionary(dictionary);
     }
     List<RowRun> runs = memtable.createRuns(null, Long.MIN_VALUE, Long.MAX_VALUE);
     NavigableSet<Long> boundariesMs = SegmentBoundaries.findDenseRanges(runs);
@@ -138,6 +169,15 @@ final class Flusher {
           });
     }
     return tasks;
+  }
+
+  /** Converting within the flush keeps a further generation from filling the memory meanwhile. */
+  private void convertDictionary(Dictionary dictionary) {
+    try {
+      dictionary.makeImmutable(state.getDirectory(), state.createParallelTasks());
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("The conversion of a dictionary failed and will be retried: {}", e.toString());
+    }
   }
 
   /** Logs an I/O failure and returns false. Any other failure is rethrown. */
@@ -180,7 +220,7 @@ final class Flusher {
 
   private DictionaryFile appendDictionary(DictionaryFile file) throws IOException {
     try {
-      return file.appendNewTuples(state.getDirectory().getDisk());
+      return file.saveNewTuples(state.getDirectory());
     } catch (IOException e) {
       if (file.entry().sizeBytes() == 0) {
         state.getDirectory().deleteLater(List.of(file.entry().name()));

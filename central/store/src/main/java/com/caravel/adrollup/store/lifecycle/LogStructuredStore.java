@@ -16,7 +16,6 @@ import com.caravel.adrollup.store.StoreStatus;
 import com.caravel.adrollup.store.archive.ArchiveId;
 import com.caravel.adrollup.store.archive.ArchiveStatus;
 import com.caravel.adrollup.store.compaction.CompactionJob;
-import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.memtable.MemtableView;
 import com.caravel.adrollup.store.read.PinnedSnapshot;
@@ -64,6 +63,11 @@ public final class LogStructuredStore implements ShardStore {
     flusher = new Flusher(state, compactor::addPartitions);
     scheduler = new WriteScheduler(state, foldExecutor, flusher, compactor);
     compactor.start();
+    new PeriodicTask(
+            state,
+            "conversion of a dictionary",
+            new DictionaryConverter(state, flusher, scheduler)::runStep)
+        .runStep();
     Archiver archiver = new Archiver(state, compactor);
     new PeriodicTask(state, "archiving of a segment", archiver::runStep).scheduleStep();
     new PeriodicTask(state, "scrub of the archive", archiver::runScrubStep).scheduleStep();
@@ -89,7 +93,7 @@ public final class LogStructuredStore implements ShardStore {
                   Contents contents = recovery.contents();
                   state.setView(
                       StoreView.createFlushed(new Version(contents), contents.progress()));
-                  Partition.listFiles(contents.partitions()).forEach(DataFile::release);
+                  contents.releaseFiles();
                   Optional.ofNullable(recovery.corruption()).ifPresent(state::reportCorruption);
                   hasConflictFiles.set(
                       !environment.disk().list(ConflictFileMigration.DIRECTORY).isEmpty());
@@ -290,8 +294,7 @@ public final class LogStructuredStore implements ShardStore {
                             .thenApply(
                                 installed -> {
                                   scheduler.resume();
-                                  Partition.listFiles(contents.partitions())
-                                      .forEach(DataFile::release);
+                                  contents.releaseFiles();
                                   if (!installed) {
                                     staged.deleteFiles();
                                   }

@@ -209,9 +209,7 @@ final class StoreSealer implements DaySealer {
         .thenCompose(
             outputs ->
                 Futures.repeatWhile(state.getLoop(), () -> attemptCommit(inputs, outputs, cubes))
-                    .whenComplete(
-                        (_, _) ->
-                            Partition.listFiles(outputs.partitions()).forEach(DataFile::release)));
+                    .whenComplete((_, _) -> outputs.releaseFiles()));
   }
 
   /** Completes with whether to try again, because a job or an import uses the inputs. */

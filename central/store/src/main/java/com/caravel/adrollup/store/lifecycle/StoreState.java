@@ -7,6 +7,7 @@ import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.archive.Archive;
 import com.caravel.adrollup.store.cube.CubeFactory;
 import com.caravel.adrollup.store.cube.CubeLimits;
+import com.caravel.adrollup.store.file.ParallelTasks;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.version.Contents;
 import com.caravel.adrollup.store.version.CorruptionMarker;
@@ -110,6 +111,11 @@ final class StoreState {
         this::checkUsable);
   }
 
+  /** Returns tasks that may use every background thread while the store is usable. Thread-safe. */
+  ParallelTasks createParallelTasks() {
+    return ParallelTasks.withAllThreads(loop, this::checkUsable);
+  }
+
   /** Returns the limits of the current topology. For the event loop only. */
   StoreLimits getLimits() {
     if (!settings.equals(environment.settings())) {
@@ -144,6 +150,11 @@ final class StoreState {
   synchronized void setView(StoreView newView) {
     Version oldVersion = view.version();
     view = newView;
+    if (!closed) {
+      newView
+          .listMemtables()
+          .forEach(memtable -> newView.version().retainDictionary(memtable.getDictionary()));
+    }
     if (newView.version() != oldVersion) {
       (closed ? newView.version() : oldVersion).release();
     }

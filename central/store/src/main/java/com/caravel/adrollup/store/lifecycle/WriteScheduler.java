@@ -229,7 +229,7 @@ final class WriteScheduler {
       flushTimer.cancel();
       flushTimer = null;
     }
-    if (hasUnflushedChanges() || isMemtableFull()) {
+    if (hasUnflushedChanges() || isMemtableFull() || flusher.isGenerationDue()) {
       flusher.freezeMemtable();
       frozenWaiters.addAll(activeWaiters);
       activeWaiters.clear();

@@ -3,11 +3,10 @@ package com.caravel.adrollup.store.row;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.Event;
-import com.caravel.adrollup.store.column.LittleEndian;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.dictionary.GroupDictionary;
-import java.lang.foreign.MemorySegment;
 import java.nio.charset.StandardCharsets;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -38,12 +37,11 @@ public final class BodyHasher {
 
   /** The last step of {@link #hashRows}, which changes only the hashes of rows with a reason. */
   public static void addReasons(RowBuffer rows, Dictionary dictionary, long[] hashes) {
-    MemorySegment reasonHashes = dictionary.getReasons().getTupleHashes();
+    IntToLongFunction reasonHashes = dictionary.getReasons().getTupleHashes();
     for (int row = 0; row < rows.getRowCount(); row++) {
       int code = rows.getReasonCode(row);
       if (code != 0) {
-        hashes[row] =
-            addField(hashes[row], reasonHashes.getAtIndex(LittleEndian.LONG_LAYOUT, code - 1L));
+        hashes[row] = addField(hashes[row], reasonHashes.applyAsLong(code - 1));
       }
     }
   }
@@ -101,13 +99,12 @@ public final class BodyHasher {
   }
 
   private static void addStoredTupleHashes(
-      RowBuffer rows, MemorySegment tupleHashes, int groupIndex, long[] hashes) {
+      RowBuffer rows, IntToLongFunction tupleHashes, int groupIndex, long[] hashes) {
     int rowCount = rows.getRowCount();
     for (int row = 0; row < rowCount; row++) {
       hashes[row] =
           RowBuffer.mixHash(
-              hashes[row],
-              tupleHashes.getAtIndex(LittleEndian.LONG_LAYOUT, rows.getTupleCode(row, groupIndex)));
+              hashes[row], tupleHashes.applyAsLong(rows.getTupleCode(row, groupIndex)));
     }
   }
 

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.store.seal;
 
 import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.store.CorruptStoreException;
 import com.caravel.adrollup.store.InvalidSealException;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.RollupSet;
@@ -10,12 +11,14 @@ import com.caravel.adrollup.store.SealedDay;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.cube.CubeFile;
 import com.caravel.adrollup.store.cube.CubeVerifier;
+import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.file.ParallelTasks;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.read.RollupSets;
 import com.caravel.adrollup.store.row.RowRun;
 import com.caravel.adrollup.store.segment.Segment;
+import com.caravel.adrollup.store.version.Contents;
 import com.caravel.adrollup.store.version.Manifest;
 import com.caravel.adrollup.store.version.Partition;
 import com.caravel.adrollup.transport.CorruptFileException;
@@ -49,26 +52,38 @@ public final class SealVerifier {
       throws IOException {
     tasks.processAll(day.listFiles(), file -> verifyContentHash(environment.disk(), file));
     // A mismatch in these files says nothing about the store.
-    List<Partition> partitions =
-        Manifest.describeSealedDay(day, 0)
-            .openFiles(new StoreDirectory(environment, _ -> {}))
-            .partitions();
+    Contents contents =
+        Manifest.describeSealedDay(day, 0).openFiles(new StoreDirectory(environment, _ -> {}));
     try {
+      verifyDictionary(contents.dictionaries().getFirst().dictionary(), day, tasks);
       tasks.processAll(
-          listChecks(partitions.getFirst(), day, expectedRows, environment.random().nextLong()),
+          listChecks(
+              contents.partitions().getFirst(), day, expectedRows, environment.random().nextLong()),
           check -> {
             try {
               check.run();
             } catch (RuntimeException e) {
-              throw new InvalidSealException(
-                  "The sealed day=%s is invalid: %s"
-                      .formatted(Instant.ofEpochMilli(day.dayStartMs()), e.getMessage()),
-                  e);
+              throw describeFailure(day, e);
             }
           });
     } finally {
-      Partition.listFiles(partitions).forEach(DataFile::release);
+      contents.releaseFiles();
     }
+  }
+
+  private static void verifyDictionary(Dictionary dictionary, SealedDay day, ParallelTasks tasks) {
+    try {
+      dictionary.verifyIndexes(tasks);
+    } catch (IOException | CorruptStoreException | IndexOutOfBoundsException e) {
+      throw describeFailure(day, e);
+    }
+  }
+
+  private static InvalidSealException describeFailure(SealedDay day, Exception cause) {
+    return new InvalidSealException(
+        "The sealed day=%s is invalid: %s"
+            .formatted(Instant.ofEpochMilli(day.dayStartMs()), cause.getMessage()),
+        cause);
   }
 
   /** Returns the longest checks first. */

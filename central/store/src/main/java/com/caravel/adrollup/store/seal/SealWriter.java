@@ -92,6 +92,8 @@ public final class SealWriter {
       openFiles.forEach(DataFile::discard);
       directory.deleteLater(List.of(merged.file().entry().name()));
       throw e;
+    } finally {
+      merged.file().closeIfUnused();
     }
   }
 

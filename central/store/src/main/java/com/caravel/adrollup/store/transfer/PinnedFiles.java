@@ -8,8 +8,8 @@ import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.SnapshotDescriptor;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.archive.ArchivedRange;
+import com.caravel.adrollup.store.column.ByteSource;
 import com.caravel.adrollup.store.dictionary.Dictionary;
-import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.version.Contents;
 import com.caravel.adrollup.store.version.Manifest;
@@ -39,7 +39,7 @@ public final class PinnedFiles implements FileSnapshot {
   private final Version version;
   private final SnapshotDescriptor descriptor;
   private final Map<String, FileEntry> entriesByName = new HashMap<>();
-  private final Map<String, DataFile> mappedFilesByName = new HashMap<>();
+  private final Map<String, ByteSource> mappedFilesByName = new HashMap<>();
   private final AtomicBoolean closed = new AtomicBoolean();
 
   public PinnedFiles(StoreDirectory directory, Version version) {
@@ -48,7 +48,11 @@ public final class PinnedFiles implements FileSnapshot {
     descriptor = describeContents(version.getContents());
     descriptor.files().forEach(entry -> entriesByName.put(entry.name(), entry));
     Partition.listFiles(version.getContents().partitions())
-        .forEach(file -> mappedFilesByName.put(file.getEntry().name(), file));
+        .forEach(file -> mappedFilesByName.put(file.getEntry().name(), file.getSource()));
+    version
+        .getContents()
+        .dictionaries()
+        .forEach(file -> mappedFilesByName.put(file.entry().name(), file.getSource()));
   }
 
   static Manifest decodeManifest(SnapshotDescriptor descriptor) throws IOException {
@@ -103,18 +107,13 @@ public final class PinnedFiles implements FileSnapshot {
       throw e;
     } catch (NoSuchFileException e) {
       // Compaction has deleted the file, but the version keeps its mapping.
-      DataFile mappedFile = mappedFilesByName.get(name);
+      ByteSource mappedFile = mappedFilesByName.get(name);
       if (mappedFile == null) {
         throw e;
       }
-      mappedFile.getSource().prefetchBytes(offset, offset + contents.length);
+      mappedFile.prefetchBytes(offset, offset + contents.length);
       MemorySegment.copy(
-          mappedFile.getSource().getBytes(),
-          ValueLayout.JAVA_BYTE,
-          offset,
-          contents,
-          0,
-          contents.length);
+          mappedFile.getBytes(), ValueLayout.JAVA_BYTE, offset, contents, 0, contents.length);
     }
     return ByteBuffer.wrap(contents);
   }

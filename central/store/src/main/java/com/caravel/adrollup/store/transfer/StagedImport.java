@@ -33,7 +33,11 @@ import org.jspecify.annotations.Nullable;
 public final class StagedImport implements SnapshotImport {
   private static final List<String> EXTENSIONS =
       List.of(
-          DictionaryFile.EXTENSION, Segment.EXTENSION, RollupFile.EXTENSION, CubeFile.EXTENSION);
+          DictionaryFile.EXTENSION,
+          DictionaryFile.IMMUTABLE_EXTENSION,
+          Segment.EXTENSION,
+          RollupFile.EXTENSION,
+          CubeFile.EXTENSION);
 
   private final StoreDirectory directory;
 
@@ -43,13 +47,8 @@ public final class StagedImport implements SnapshotImport {
   /** The local files, or prefixes of dictionaries, that are synced and verified. */
   private final Map<String, FileEntry> verifiedEntriesByName = new ConcurrentHashMap<>();
 
-  private final AtomicBoolean preloadStarted = new AtomicBoolean();
   private final AtomicBoolean closed = new AtomicBoolean();
 
-  /** The first snapshot's newest dictionary. Preloading older ones too could exhaust the memory. */
-  private final String preloadedName;
-
-  private volatile @Nullable DictionaryFile preloaded;
   private volatile SnapshotDescriptor descriptor;
 
   /** Receives all files of descriptor. */
@@ -62,11 +61,6 @@ public final class StagedImport implements SnapshotImport {
     this.directory = directory;
     this.descriptor = descriptor;
     this.corruptDays = corruptDays;
-    preloadedName =
-        descriptor.files().stream()
-            .filter(StagedImport::isDictionary)
-            .map(FileEntry::name)
-            .reduce("", (_, newer) -> newer);
     advanceSnapshot(descriptor);
   }
 
@@ -116,10 +110,7 @@ public final class StagedImport implements SnapshotImport {
 
   @Override
   public List<Callable<Boolean>> createPreloadTasks(String name) {
-    return name.equals(preloadedName) && isVerified(name) && !preloadStarted.getAndSet(true)
-        ? DictionaryFile.createLoadTasks(
-            directory.getDisk(), getLocalEntry(name), loaded -> preloaded = loaded)
-        : List.of();
+    return List.of();
   }
 
   /** Returns the coverage of the other store, which can exceed that of {@link #openFiles}. */
@@ -189,7 +180,7 @@ public final class StagedImport implements SnapshotImport {
     directory.getDisk().syncDirectory(StoreDirectory.PATH);
     Manifest received = manifest.renameFiles(entry -> getLocalEntry(entry.name()));
     return (corruptDays == null ? received : corruptDays.applyReplacement(received))
-        .openFiles(directory, preloaded);
+        .openFiles(directory);
   }
 
   public void deleteFiles() {

@@ -2,6 +2,7 @@ package com.caravel.adrollup.store.version;
 
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.dictionary.DictionaryFile;
+import com.caravel.adrollup.store.file.DataFile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -34,7 +35,7 @@ public record Contents(
             .filter(
                 file ->
                     usedDictionaries.contains(file.dictionary())
-                        || file.equals(dictionaries.getLast()))
+                        || (file.isLog() && file.equals(dictionaries.getLast())))
             .toList(),
         result);
   }
@@ -46,6 +47,23 @@ public record Contents(
             Stream.concat(outputs.dictionaries.stream(), dictionaries.stream()).toList(),
             partitions)
         .replacePartitions(inputs, outputs.partitions);
+  }
+
+  /** Returns these contents with replacements instead of any file of dictionary. */
+  public Contents replaceDictionary(Dictionary dictionary, List<DictionaryFile> replacements) {
+    return new Contents(
+        progress,
+        dictionaries.stream()
+            .flatMap(
+                file -> file.dictionary() == dictionary ? replacements.stream() : Stream.of(file))
+            .toList(),
+        partitions);
+  }
+
+  /** Drops the references of whoever opened the files. Those that no version has are unmapped. */
+  public void releaseFiles() {
+    Partition.listFiles(partitions).forEach(DataFile::release);
+    dictionaries.forEach(DictionaryFile::closeIfUnused);
   }
 
   public Optional<DictionaryFile> findDictionaryFile(Dictionary dictionary) {

@@ -146,24 +146,9 @@ public record Manifest(
         Stream.concat(other.partitions.stream(), renumbered).toList());
   }
 
-  /** Loads the dictionaries and maps the other files, each with one reference for the caller. */
+  /** Opens the files. The caller has one reference to each but the dictionaries. */
   public Contents openFiles(StoreDirectory directory) throws IOException {
-    return openFiles(directory, null);
-  }
-
-  /** Like {@link #openFiles(StoreDirectory)}, given a prefix of a dictionary that is loaded. */
-  public Contents openFiles(StoreDirectory directory, @Nullable DictionaryFile loaded)
-      throws IOException {
-    List<DictionaryFile> generations = new ArrayList<>();
-    for (FileEntry entry : dictionaries) {
-      generations.add(
-          loaded != null && loaded.entry().name().equals(entry.name())
-              ? loaded.loadRemainder(directory.getDisk(), entry)
-              : DictionaryFile.load(directory.getDisk(), entry));
-      if (generations.size() < dictionaries.size()) {
-        generations.getLast().dictionary().spillIfPossible(directory);
-      }
-    }
+    List<DictionaryFile> generations = DictionaryFile.openAll(directory, dictionaries);
     List<Partition> opened = new ArrayList<>();
     List<Segment> segments = new ArrayList<>();
     try {
@@ -187,6 +172,7 @@ public record Manifest(
     } catch (IOException e) {
       opened.add(new Partition(segments, null, 0));
       Partition.listFiles(opened).forEach(DataFile::release);
+      generations.forEach(DictionaryFile::closeIfUnused);
       throw e;
     }
     return new Contents(progress, generations, opened);

@@ -22,6 +22,7 @@ public record StoreView(
     List<DictionaryFile> dictionaries = version.getContents().dictionaries();
     Dictionary dictionary =
         dictionaries.isEmpty()
+                || dictionaries.getLast().dictionary().isImmutable()
                 || progress.retention().hasPurgedAdvertiser(dictionaries.getLast().dictionary())
             ? new Dictionary()
             : dictionaries.getLast().dictionary();
@@ -30,6 +31,11 @@ public record StoreView(
 
   public List<MemtableView> listMemtables() {
     return flushing == null ? List.of(active) : List.of(flushing, active);
+  }
+
+  /** Returns whether a memtable has the codes of dictionary, which may then still grow. */
+  public boolean hasMemtable(Dictionary dictionary) {
+    return listMemtables().stream().anyMatch(memtable -> memtable.getDictionary() == dictionary);
   }
 
   public Retention getDurableRetention() {

@@ -1,6 +1,8 @@
 package com.caravel.adrollup.store.version;
 
 import com.caravel.adrollup.store.archive.ArchivedRange;
+import com.caravel.adrollup.store.dictionary.Dictionary;
+import com.caravel.adrollup.store.dictionary.DictionaryFile;
 import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.row.Grain;
 import com.caravel.adrollup.store.segment.Segment;
@@ -9,8 +11,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Immutable {@link Contents}, indexed by day, whose files stay mapped while it has references. */
@@ -30,6 +34,7 @@ public final class Version {
   private final List<ArchivedRange> archivedRanges = new ArrayList<>();
   private final NavigableSet<Long> archivedDayEndsMs = new TreeSet<>();
   private final NavigableMap<Long, List<Partition>> partitionsByDay = new TreeMap<>();
+  private final Set<Dictionary> memtableDictionaries = new CopyOnWriteArraySet<>();
   private final AtomicInteger referenceCount = new AtomicInteger(1);
 
   /** Creates a version with one reference, which takes its own reference to each file. */
@@ -37,6 +42,7 @@ public final class Version {
     this.contents = contents;
     files = Partition.listFiles(contents.partitions());
     files.forEach(DataFile::retain);
+    contents.dictionaries().forEach(DictionaryFile::retain);
     sizes = computeSizes(contents, files);
     for (Partition partition : contents.partitions()) {
       partitionsByDay
@@ -98,6 +104,13 @@ public final class Version {
     return dayEndMs != null && dayEndMs - Grain.DAY.getWidthMs() < toMs;
   }
 
+  /** Keeps the dictionary of a memtable readable for as long as this version's files. */
+  public void retainDictionary(Dictionary dictionary) {
+    if (memtableDictionaries.add(dictionary)) {
+      dictionary.retain();
+    }
+  }
+
   /** Adds a reference. The caller must hold one already. */
   public void retain() {
     referenceCount.incrementAndGet();
@@ -106,6 +119,8 @@ public final class Version {
   public void release() {
     if (referenceCount.decrementAndGet() == 0) {
       files.forEach(DataFile::release);
+      contents.dictionaries().forEach(DictionaryFile::release);
+      memtableDictionaries.forEach(Dictionary::release);
     }
   }
 

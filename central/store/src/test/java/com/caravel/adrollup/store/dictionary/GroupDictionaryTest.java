@@ -23,7 +23,7 @@ class GroupDictionaryTest {
   private static final int NEW_TUPLES_PER_TABLE = 250;
 
   private final GroupDictionary dictionary =
-      new GroupDictionary(DimensionGroup.INVENTORY.getDimensionCount(), false);
+      new AppendableGroup(DimensionGroup.INVENTORY.getIndex());
 
   /** The tuples share cache lines, are shorter and longer than a line, and make the cache grow. */
   @Test

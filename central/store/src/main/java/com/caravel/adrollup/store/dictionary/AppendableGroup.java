@@ -1,0 +1,135 @@
+package com.caravel.adrollup.store.dictionary;
+
+import com.caravel.adrollup.model.batch.TupleTable;
+import com.caravel.adrollup.store.column.LittleEndian;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.function.Function;
+import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
+
+/** An off-heap {@link GroupDictionary} that grows. */
+final class AppendableGroup extends GroupDictionary {
+  private static final int PREFETCH_COUNT = 128;
+
+  private final TupleLayout layout;
+  private final ByteDictionary tuples = new ByteDictionary();
+  private final EntryCache tupleCache = new EntryCache();
+  private final NativeBuffer tupleHashes = new NativeBuffer();
+  private final AppendableColumn[] columns;
+
+  AppendableGroup(int partIndex) {
+    layout = TupleLayout.ofPart(partIndex);
+    columns = new AppendableColumn[layout.columnCount()];
+    Arrays.setAll(columns, _ -> new AppendableColumn());
+  }
+
+  @Override
+  public int getTupleCount() {
+    return tuples.getEntryCount();
+  }
+
+  @Override
+  public byte[] getTuple(int tupleCode) {
+    return tuples.getBytes(tupleCode);
+  }
+
+  @Override
+  public IntToLongFunction getTupleHashes() {
+    MemorySegment memory = tupleHashes.getMemory();
+    return code -> memory.getAtIndex(LittleEndian.LONG_LAYOUT, code);
+  }
+
+  @Override
+  public int internTuple(byte[] tuple) {
+    return internHashedTuple(hashTuple(tuple), tuple, 0, tuple.length);
+  }
+
+  @Override
+  public int[] internTuples(TupleTable table, long[] hashes) {
+    int[] codes = new int[table.getTupleCount()];
+
+    long[] scratch = new long[Math.min(codes.length, PREFETCH_COUNT)];
+    int[] uncached = new int[2 * scratch.length];
+    int uncachedCount = 0;
+    for (int start = 0; start < codes.length; start += PREFETCH_COUNT) {
+      int end = Math.min(codes.length, start + PREFETCH_COUNT);
+      tupleCache.findCodes(table, start, end, hashes, codes, scratch);
+      for (int index = start; index < end; index++) {
+        uncached[uncachedCount] = index;
+        uncachedCount += codes[index] >>> (Integer.SIZE - 1);
+      }
+      if (uncachedCount >= PREFETCH_COUNT || end == codes.length) {
+        internUncachedTuples(table, hashes, Arrays.copyOf(uncached, uncachedCount), codes);
+        uncachedCount = 0;
+      }
+    }
+    return codes;
+  }
+
+  private void internUncachedTuples(TupleTable table, long[] hashes, int[] indexes, int[] codes) {
+    tuples.findCodes(table, hashes, indexes, codes);
+    for (int index : indexes) {
+      if (codes[index] < 0) {
+        codes[index] =
+            internHashedTuple(
+                hashes[index], table.getBytes(), table.getStart(index), table.getEnd(index));
+      }
+    }
+  }
+
+  @Override
+  AppendableColumn getColumn(int columnIndex) {
+    return columns[columnIndex];
+  }
+
+  Stream<NativeBuffer> listBuffers() {
+    return Stream.of(
+            tuples.listBuffers(),
+            Stream.of(tupleHashes, tupleCache.getBuffer()),
+            Arrays.stream(columns).flatMap(AppendableColumn::listBuffers))
+        .flatMap(Function.identity());
+  }
+
+  private int internHashedTuple(long hash, byte[] bytes, int start, int end) {
+    int code = tuples.findCode(hash, bytes, start, end);
+    return code >= 0 ? code : addTuple(hash, bytes, start, end);
+  }
+
+  private synchronized int addTuple(long hash, byte[] bytes, int start, int end) {
+    int existingCode = tuples.findCode(hash, bytes, start, end);
+    if (existingCode >= 0) {
+      return existingCode;
+    }
+    for (int index = 0; index < columns.length; index++) {
+      addValue(index, tuples.getEntryCount(), bytes, start, end);
+    }
+    // The entry comes last because it publishes the code to lock-free readers.
+    return addEntry(hash, bytes, start, end);
+  }
+
+  /**
+   * Records one value of the tuple bytes[start, end). Calls for different indexes and of {@link
+   * #addEntry} share no memory, so they may run in parallel while the dictionary has no reader.
+   */
+  void addValue(int index, int tupleCode, byte[] bytes, int start, int end) {
+    int valueStart = layout.findValueStart(bytes, start, index);
+    columns[index].addTuple(
+        tupleCode, bytes, valueStart, layout.findValueEnd(bytes, valueStart, end));
+  }
+
+  /** Assigns the next code to an absent tuple. */
+  int addEntry(long hash, byte[] bytes, int start, int end) {
+    int code = tuples.getEntryCount();
+    tupleHashes
+        .ensureCapacity((code + 1L) * Long.BYTES)
+        .setAtIndex(LittleEndian.LONG_LAYOUT, code, hash);
+    tuples.addEntry(hash, bytes, start, end);
+    for (int offered = tupleCache.growCache(code + 1) ? 0 : code; offered <= code; offered++) {
+      tupleCache.offerEntry(
+          tupleHashes.getMemory().getAtIndex(LittleEndian.LONG_LAYOUT, offered),
+          tuples.sliceEntry(offered));
+    }
+    return code;
+  }
+}

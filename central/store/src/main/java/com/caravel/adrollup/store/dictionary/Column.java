@@ -1,0 +1,25 @@
+package com.caravel.adrollup.store.dictionary;
+
+import java.util.stream.IntStream;
+
+/** The values at one position of a {@link GroupDictionary}'s tuples. Thread-safe. */
+sealed interface Column permits AppendableColumn, MappedColumn {
+  int getValueCount();
+
+  /** Returns a copy of a value: UTF-8, or a big-endian 64-bit number. */
+  byte[] getValue(int valueCode);
+
+  /** Returns the code of value, or -1. */
+  int findValueCode(byte[] value);
+
+  int getValueCode(int tupleCode);
+
+  /** Applies {@link #getValueCode} to tupleCodes[0, count). The arrays may be the same. */
+  void projectCodes(int[] tupleCodes, int count, int[] valueCodes);
+
+  /** Applies {@link #getValueCode} to the count tuples from startTuple. */
+  void projectRange(int startTuple, int count, int[] valueCodes);
+
+  /** Returns the tuples that have a value, perhaps with one that is still being added. */
+  IntStream findTuples(int valueCode);
+}

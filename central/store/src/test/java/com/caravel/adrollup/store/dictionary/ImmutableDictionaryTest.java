@@ -1,0 +1,265 @@
+package com.caravel.adrollup.store.dictionary;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.simulation.Simulation;
+import com.caravel.adrollup.store.CorruptStoreException;
+import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
+import com.caravel.adrollup.store.column.ByteOutput;
+import com.caravel.adrollup.store.column.ByteSource;
+import com.caravel.adrollup.store.file.DataFileWriter;
+import com.caravel.adrollup.store.file.ParallelTasks;
+import com.caravel.adrollup.store.file.StoreDirectory;
+import com.caravel.adrollup.transport.CorruptFileException;
+import com.caravel.adrollup.transport.DiskFile;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ImmutableDictionaryTest {
+  private static final int INVENTORY_INDEX = DimensionGroup.INVENTORY.getIndex();
+
+  private final NodeEnvironment environment =
+      new Simulation(1, Simulation.createTopology(List.of("us-east"), 1, Settings.DEFAULTS))
+          .getMachine("central-1")
+          .start();
+  private final StoreDirectory directory = new StoreDirectory(environment, _ -> {});
+  private final ParallelTasks tasks = new ParallelTasks(environment.loop(), 1, () -> {});
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @Test
+  void packsIntsOfEveryWidth() throws IOException {
+    for (int width = 1; width <= Integer.SIZE; width++) {
+      int shift = Integer.SIZE - width;
+      int[] values = random.ints(1 + random.nextInt(2_000)).map(value -> value >> shift).toArray();
+      ByteOutput file = new ByteOutput();
+      file.writeBytes(new byte[width], width);
+      PackedInts.Location location = PackedInts.writeArray(file, values);
+      PackedInts packed =
+          new PackedInts(
+              new ByteSource("", MemorySegment.ofArray(file.getBytes()), _ -> {}), location);
+
+      assertThat(location.width()).isLessThanOrEqualTo(width);
+      assertThat(packed.toArray()).isEqualTo(values);
+      // The first reads are from the file, and the later ones from its copy.
+      int[] indexes = random.ints(values.length, 0, values.length).toArray();
+      assertThat(Arrays.stream(indexes).map(packed::mapCode).toArray())
+          .isEqualTo(Arrays.stream(indexes).map(index -> values[index]).toArray());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 17, 5_000})
+  void conversionKeepsAllCodes(int tupleCount) throws IOException {
+    Dictionary expected = createDictionary(7, tupleCount);
+    Dictionary converted = createDictionary(7, tupleCount);
+
+    converted.makeImmutable(directory, tasks);
+    Dictionary reopened =
+        DictionaryFile.open(directory, DictionaryFile.ofImmutable(converted).entry()).dictionary();
+
+    assertThat(converted.getMemoryBytes()).isZero();
+    for (int part = 0; part < Dictionary.PART_COUNT; part++) {
+      assertThat(describePart(reopened, part)).isEqualTo(describePart(expected, part));
+    }
+  }
+
+  /** The largest size has several sorted runs for each source, and several ranges of values. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 40, 110_000})
+  void mergeNumbersExactlyTheUsedTuples(int tupleCount) throws IOException {
+    List<DictionaryMerger.Source> sources = new ArrayList<>();
+    for (int seed = 0; seed < 2; seed++) {
+      sources.add(selectTuples(createDictionary(seed, tupleCount), _ -> random.nextInt(10) > 0));
+    }
+    sources.add(selectTuples(createDictionary(0, tupleCount / 8), _ -> random.nextBoolean()));
+    sources.getLast().dictionary().makeImmutable(directory, tasks);
+
+    DictionaryMerger.Result result =
+        DictionaryMerger.mergeDictionaries(directory, sources, 1, () -> {});
+
+    for (int part = 0; part < Dictionary.PART_COUNT; part++) {
+      GroupDictionary merged = result.file().dictionary().getPart(part);
+      BitSet targetCodes = new BitSet();
+      for (int index = 0; index < sources.size(); index++) {
+        GroupDictionary source = sources.get(index).dictionary().getPart(part);
+        int[] translation = result.getTranslation(index, part);
+        BitSet usedCodes = sources.get(index).usedCodes().get(part);
+        usedCodes.stream().forEach(code -> targetCodes.set(translation[code]));
+        assertThat(
+                usedCodes.stream()
+                    .filter(
+                        code ->
+                            !Arrays.equals(
+                                source.getTuple(code), merged.getTuple(translation[code]))))
+            .isEmpty();
+      }
+      assertThat(targetCodes.cardinality()).isEqualTo(merged.getTupleCount());
+    }
+  }
+
+  @Test
+  void mergedBytesDependOnlyOnTheSetOfTuples() throws IOException {
+    Dictionary source = createDictionary(1, 4_000);
+    DictionaryFile whole = mergeSources(selectTuples(source, _ -> true));
+    Dictionary even = mergeSources(selectTuples(source, code -> code % 2 == 0)).dictionary();
+
+    DictionaryFile joined =
+        mergeSources(selectTuples(source, code -> code % 4 != 0), selectTuples(even, _ -> true));
+
+    assertThat(readBytes(joined)).isEqualTo(readBytes(whole));
+    Dictionary merged = whole.dictionary();
+    assertThat(
+            IntStream.range(0, merged.getValueCount(Dimension.PLACEMENT))
+                .mapToObj(code -> merged.getUtf8(Dimension.PLACEMENT, code)))
+        .isSortedAccordingTo(Arrays::compareUnsigned);
+    assertThat(merged.findValueCode(Dimension.PLACEMENT, "https://absent")).isEqualTo(-1);
+  }
+
+  @Test
+  void corruptByteNeverChangesAResult() throws IOException {
+    DictionaryFile file = mergeSources(selectTuples(createDictionary(1, 40), _ -> true));
+    List<Object> expected = describeParts(file.dictionary());
+    byte[] bytes = readBytes(file);
+    int detectedCount = 0;
+    for (int attempt = 0; attempt < 200; attempt++) {
+      byte[] corrupt = bytes.clone();
+      corrupt[random.nextInt(bytes.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+      FileEntry entry = new FileEntry(attempt + DictionaryFile.IMMUTABLE_EXTENSION, bytes.length);
+      try (DiskFile copy = environment.disk().create(StoreDirectory.getPath(entry.name()))) {
+        copy.append(ByteBuffer.wrap(corrupt));
+      }
+      try {
+        assertThat(describeParts(DictionaryFile.open(directory, entry).dictionary()))
+            .isEqualTo(expected);
+      } catch (CorruptFileException | CorruptStoreException e) {
+        detectedCount++;
+      }
+    }
+    assertThat(detectedCount).isGreaterThan(150);
+  }
+
+  @Test
+  void verificationFindsHashesOfOtherTuples() throws IOException {
+    try (DataFileWriter writer =
+        new DataFileWriter(directory, DictionaryFile.IMMUTABLE_EXTENSION)) {
+      List<MappedGroup.Location> parts =
+          DictionaryMerger.writeBody(
+                  writer,
+                  List.of(selectTuples(createDictionary(1, 40), _ -> true)),
+                  tasks,
+                  new ArrayList<>())
+              .parts();
+      MappedGroup.Location first = parts.getFirst();
+      parts.set(
+          0,
+          new MappedGroup.Location(
+              PackedInts.writeArray(writer, random.ints(first.hashes().length()).toArray()),
+              first.columns()));
+
+      assertThatThrownBy(
+              () ->
+                  MappedDictionary.finishFile(
+                      directory, writer, new MappedDictionary.Metadata(true, parts), tasks))
+          .hasMessageContaining("tuple hash");
+    }
+  }
+
+  @BeforeEach
+  void createDirectory() throws IOException {
+    environment.disk().createDirectory(StoreDirectory.PATH);
+  }
+
+  private DictionaryFile mergeSources(DictionaryMerger.Source... sources) throws IOException {
+    return DictionaryMerger.mergeDictionaries(directory, List.of(sources), 1, () -> {}).file();
+  }
+
+  private static byte[] readBytes(DictionaryFile file) {
+    return file.getSource().getBytes().toArray(ValueLayout.JAVA_BYTE);
+  }
+
+  private static DictionaryMerger.Source selectTuples(Dictionary dictionary, IntPredicate isUsed) {
+    List<BitSet> usedCodes = new ArrayList<>();
+    for (int part = 0; part < Dictionary.PART_COUNT; part++) {
+      usedCodes.add(new BitSet());
+      IntStream.range(0, dictionary.getPart(part).getTupleCount())
+          .filter(isUsed)
+          .forEach(usedCodes.getLast()::set);
+    }
+    return new DictionaryMerger.Source(dictionary, usedCodes);
+  }
+
+  private static List<Object> describeParts(Dictionary dictionary) {
+    return IntStream.range(0, Dictionary.PART_COUNT)
+        .<Object>mapToObj(part -> describePart(dictionary, part))
+        .toList();
+  }
+
+  /** Returns the results of all reads. */
+  private static List<Object> describePart(Dictionary dictionary, int part) {
+    GroupDictionary group = dictionary.getPart(part);
+    List<Object> results = new ArrayList<>();
+    for (int tuple = 0; tuple < group.getTupleCount(); tuple++) {
+      for (int index = 0; index < TupleLayout.ofPart(part).columnCount(); index++) {
+        Column column = group.getColumn(index);
+        results.add(column.findValueCode(column.getValue(column.getValueCode(tuple))));
+        if (tuple < column.getValueCount()) {
+          results.add(column.findTuples(tuple).sorted().boxed().toList());
+        }
+      }
+      results.add(ByteBuffer.wrap(group.getTuple(tuple)));
+      results.add(group.getTupleHashes().applyAsLong(tuple));
+    }
+    return results;
+  }
+
+  /** Only the inventory gets more than 500 tuples. Dictionaries of all seeds share some. */
+  private static Dictionary createDictionary(long seed, int tupleCount) {
+    SplittableRandom numbers = new SplittableRandom(seed);
+    Dictionary dictionary = new Dictionary();
+    for (int part = 0; part < Dictionary.PART_COUNT; part++) {
+      TupleLayout layout = TupleLayout.ofPart(part);
+      int count = part == INVENTORY_INDEX ? tupleCount : Math.min(500, tupleCount);
+      for (int tuple = 0; tuple < count; tuple++) {
+        byte[][] values = new byte[layout.columnCount()][];
+        Arrays.setAll(
+            values,
+            index ->
+                createValue(layout, numbers.nextInt(index == values.length - 1 ? 2 * count : 3)));
+        dictionary.getPart(part).internTuple(layout.encodeTuple(values));
+      }
+    }
+    return dictionary;
+  }
+
+  /** Texts are empty, prefixes of each other, of any bytes, and up to the maximum length. */
+  private static byte[] createValue(TupleLayout layout, int number) {
+    SplittableRandom bytes = new SplittableRandom(number);
+    if (layout.valueBytes() == 0 && number % 100 > 1) {
+      return ("https://example.com/" + number + "/article".repeat(number % 3))
+          .getBytes(StandardCharsets.UTF_8);
+    }
+    int textLength = number % 100 == 0 ? number % 7 : Dimension.MAX_VALUE_BYTES - number % 9 / 2;
+    byte[] value = new byte[layout.valueBytes() > 0 ? layout.valueBytes() : textLength];
+    bytes.nextBytes(value);
+    return value;
+  }
+}
