@@ -17,7 +17,10 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.stream.Stream;
@@ -61,6 +64,17 @@ public final class ShardDayCommand implements Callable<Integer> {
       names = "--timeout-ms",
       description = "Time after which a query is cancelled. Default: ${DEFAULT-VALUE}.")
   private long timeoutMs = 10_000;
+
+  @Option(
+      names = "--warm-up",
+      description = "Unmeasured queries before each class. By default as many as are measured.")
+  private @Nullable Integer warmUpCount;
+
+  @Option(
+      names = "--only",
+      split = ",",
+      description = "Measures only the queries with these indexes.")
+  private Set<Long> selectedIndexes = new HashSet<>();
 
   @Option(names = "--output", description = "File for one line of JSON per query.")
   private @Nullable Path outputFile;
@@ -108,12 +122,16 @@ public final class ShardDayCommand implements Callable<Integer> {
   private List<Measurement> measureClass(
       QueryRunner runner, QueryGenerator generator, QueryClass queryClass, int queryCount)
       throws InterruptedException {
-    for (long index = -queryCount; index < 0; index++) {
+    for (long index = -Math.min(queryCount, Objects.requireNonNullElse(warmUpCount, queryCount));
+        index < 0;
+        index++) {
       runner.measureQuery(index, generator.getQuery(index, queryClass), WARM_UP_TIMEOUT_MS);
     }
     List<Measurement> runs = new ArrayList<>();
     for (long index = firstIndex; index < firstIndex + queryCount; index++) {
-      runs.add(runner.measureQuery(index, generator.getQuery(index, queryClass), timeoutMs));
+      if (selectedIndexes.isEmpty() || selectedIndexes.contains(index)) {
+        runs.add(runner.measureQuery(index, generator.getQuery(index, queryClass), timeoutMs));
+      }
     }
     return runs;
   }
