@@ -52,7 +52,7 @@ public interface Scan {
   /**
    * Returns whether these are rows of a cube, which all have one event type. Such a scan also has
    * rows outside the request's time range and condition, and the caller must leave out those that
-   * {@link #skipRows} and {@link #matchRows} reject.
+   * {@link #skipRows} and {@link #selectRows} reject.
    */
   default boolean isClustered() {
     return false;
@@ -69,11 +69,11 @@ public interface Scan {
   }
 
   /**
-   * Returns false if all the rows match. Otherwise sets flags[i] to 1 if row startRow + i matches,
-   * and else to 0.
+   * Returns how many of the rows match. If that is less than rowCount, it writes their distances
+   * from startRow to positions, in ascending order.
    */
-  default boolean matchRows(ReadBuffers buffers, int startRow, int rowCount, int[] flags) {
-    return false;
+  default int selectRows(ReadBuffers buffers, int startRow, int rowCount, int[] positions) {
+    return rowCount;
   }
 
   /** Returns the {@link EventType#getCode} of a clustered scan's rows. */

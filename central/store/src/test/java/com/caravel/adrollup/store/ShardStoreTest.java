@@ -200,9 +200,9 @@ class ShardStoreTest {
 
   private static int countMatchingRows(Scan scan) {
     ReadBuffers buffers = new ReadBuffers();
-    int[] flags = new int[Scan.MAX_BATCH_ROW_COUNT];
+    int[] positions = new int[Scan.MAX_BATCH_ROW_COUNT];
     return IntStream.range(0, scan.getRowCount())
-        .map(row -> scan.matchRows(buffers, row, 1, flags) ? flags[0] : 1)
+        .map(row -> scan.selectRows(buffers, row, 1, positions))
         .sum();
   }
 }

@@ -99,10 +99,8 @@ final class StoreModel {
       int rowCount,
       ScanRequest request,
       Map<List<Object>, BigInteger> sums) {
-    int[] flags = new int[Scan.MAX_BATCH_ROW_COUNT];
-    boolean isPartial = scan.matchRows(buffers, startRow, rowCount, flags);
-    int[] rows =
-        IntStream.range(0, rowCount).filter(row -> !isPartial || flags[row] == 1).toArray();
+    int[] positions = IntStream.range(0, rowCount).toArray();
+    int[] rows = Arrays.copyOf(positions, scan.selectRows(buffers, startRow, rowCount, positions));
     List<List<Object>> keys = readKeys(scan, buffers, startRow, rowCount, rows, request);
     long[] values = new long[rowCount];
     for (Measure measure : Measure.values()) {

@@ -34,10 +34,9 @@ final class ScanPass {
   private final ScanSet scans;
   private int taskCount;
 
-  /** The predicates for rows that the store has accepted, has tested, and has not tested. */
+  /** The predicates for rows that the store has accepted, and for those that it has not tested. */
   private final List<RowPredicate> acceptedPredicates;
 
-  private final List<RowPredicate> testedPredicates;
   private final List<RowPredicate> untestedPredicates;
   private final @Nullable Worker[] workers;
 
@@ -61,9 +60,6 @@ final class ScanPass {
   ScanPass(QueryContext context, List<RowPredicate> predicates, ScanSet scans, int workerCount) {
     this.context = context;
     acceptedPredicates = predicates;
-    testedPredicates =
-        Stream.concat(Stream.<RowPredicate>of(RowBatch::readStoreMatches), predicates.stream())
-            .toList();
     untestedPredicates =
         Stream.concat(context.conditionPredicates.stream(), predicates.stream()).toList();
     this.scans = scans;
@@ -216,17 +212,14 @@ final class ScanPass {
     }
 
     void processBatch() {
-      predicates =
-          !batch.isClustered()
-              ? untestedPredicates
-              : batch.hasStoreMatches() ? testedPredicates : acceptedPredicates;
+      predicates = batch.isClustered() ? acceptedPredicates : untestedPredicates;
 
       if (aggregator instanceof DenseAggregator dense
           && cellCount == 0
           && !context.encoder.isWide()) {
         aggregateDensely(dense);
       } else {
-        readCount += batch.getSelectedCount();
+        readCount += batch.getRowCount();
         boolean hasMatches = applyPredicates(predicates.size());
         matchCount += batch.getSelectedCount();
         if (hasMatches && (aggregator != null || bounds != null)) {

@@ -45,14 +45,11 @@ public final class RowBatch {
   private final int[] selection;
   private final List<int[]> idleScratchArrays = new ArrayList<>();
 
-  private final int[] storeMatches;
-
   /** For each group, the tuples that its decoded codes are indexes of, if they are not tuples. */
   private final int[] @Nullable [] tuplesByIndex = new int[DimensionGroup.COUNT][];
 
   private @Nullable Scan scan;
   private boolean isClustered;
-  private boolean hasStoreMatches;
 
   /** The time code of each cell of a clustered scan, once needed. */
   private int @Nullable [] timeCodesByCell;
@@ -76,7 +73,6 @@ public final class RowBatch {
     capacity = (int) Math.min(MAX_CAPACITY, scans.getMaxRowCount());
     derivedCodes = new int[capacity];
     selection = new int[capacity];
-    storeMatches = new int[capacity];
   }
 
   /** Announces batches of {@code newScan} that ascend up to {@code newEndRow}. */
@@ -91,9 +87,9 @@ public final class RowBatch {
   void moveTo(int newStartRow, int newRowCount) {
     startRow = newStartRow;
     rowCount = newRowCount;
-    selectedCount = newRowCount;
+    selectedCount =
+        isClustered ? getScan().selectRows(buffers, startRow, rowCount, selection) : rowCount;
     decodedColumnMask = 0;
-    hasStoreMatches = isClustered && getScan().matchRows(buffers, startRow, rowCount, storeMatches);
   }
 
   /**
@@ -103,14 +99,9 @@ public final class RowBatch {
     return isClustered;
   }
 
-  /** Returns whether {@link #readStoreMatches} must be applied, before any other predicate. */
-  public boolean hasStoreMatches() {
-    return hasStoreMatches;
-  }
-
-  /** Implements {@link RowPredicate} for the rows that the store accepts. */
-  public void readStoreMatches(int[] matches) {
-    System.arraycopy(storeMatches, 0, matches, 0, rowCount);
+  /** Returns the number of rows, including those that the store has rejected. */
+  public int getRowCount() {
+    return rowCount;
   }
 
   void matchValues(RowCondition.Values condition, int[] matches) {

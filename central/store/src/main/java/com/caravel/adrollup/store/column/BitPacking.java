@@ -12,7 +12,7 @@ final class BitPacking {
   static final int PADDING_BYTES = 64;
 
   /** Without the optimizing compiler, the Vector API is far slower than scalar code. */
-  private static final boolean USES_VECTORS =
+  static final boolean USES_VECTORS =
       ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent()
           && hasOptimizingCompiler()
           && VectorUnpacker.isSupported();

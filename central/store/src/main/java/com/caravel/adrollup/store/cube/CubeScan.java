@@ -6,6 +6,7 @@ import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.StoreDictionary;
 import com.caravel.adrollup.store.column.ByteSource;
+import com.caravel.adrollup.store.column.RowMasks;
 import com.caravel.adrollup.store.row.Measures;
 import com.caravel.adrollup.store.row.Sections;
 import java.util.ArrayList;
@@ -199,14 +200,19 @@ final class CubeScan implements Scan {
   }
 
   @Override
-  public boolean matchRows(ReadBuffers buffers, int startRow, int rowCount, int[] flags) {
+  public int selectRows(ReadBuffers buffers, int startRow, int rowCount, int[] positions) {
     LeafReader leaf = buffers.getLeafReader();
     int start = leaf.seekRow(this, startRow);
     if (leaf.getRegion() == Region.Constant.ALL) {
-      return false;
+      return rowCount;
     }
-    leaf.getRegion().matchRows(leaf, start, rowCount, flags);
-    return true;
+    long[] mask = leaf.acquireMask();
+    RowMasks.setRows(mask, rowCount);
+    leaf.getRegion().retainRows(leaf, start, rowCount, mask);
+    int count =
+        RowMasks.countRows(mask) == rowCount ? rowCount : RowMasks.listRows(mask, positions);
+    leaf.releaseMask(mask);
+    return count;
   }
 
   /** Takes the whole stripes that start in [startRow, endRow), so adjacent ranges lose no row. */

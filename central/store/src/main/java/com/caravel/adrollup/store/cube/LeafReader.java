@@ -1,6 +1,7 @@
 package com.caravel.adrollup.store.cube;
 
 import com.caravel.adrollup.store.column.PackedColumn;
+import com.caravel.adrollup.store.column.RowMasks;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -14,6 +15,7 @@ public final class LeafReader {
   private final IndexPage page = new IndexPage();
   private final PackedColumn[] columns = new PackedColumn[COLUMN_COUNT];
   private final List<int[]> idleScratchArrays = new ArrayList<>();
+  private final List<long[]> idleMasks = new ArrayList<>();
   private @Nullable CubeScan scan;
 
   /** The scan's row at which each leaf of the page starts, and then the end of the last. */
@@ -55,6 +57,11 @@ public final class LeafReader {
     return leafRegions[leaf];
   }
 
+  /** Returns the page in which this leaf's entry is selected. */
+  IndexPage getEntry() {
+    return page;
+  }
+
   void readCodes(int axis, int start, int count, int[] target) {
     loadColumn(axis).readInts(start, count, target);
   }
@@ -84,6 +91,14 @@ public final class LeafReader {
 
   void releaseScratch(int[] scratch) {
     idleScratchArrays.add(scratch);
+  }
+
+  long[] acquireMask() {
+    return idleMasks.isEmpty() ? new long[RowMasks.WORD_COUNT] : idleMasks.removeLast();
+  }
+
+  void releaseMask(long[] mask) {
+    idleMasks.add(mask);
   }
 
   private PackedColumn loadColumn(int column) {

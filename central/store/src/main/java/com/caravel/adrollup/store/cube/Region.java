@@ -1,6 +1,7 @@
 package com.caravel.adrollup.store.cube;
 
 import com.caravel.adrollup.store.TupleSet;
+import com.caravel.adrollup.store.column.RowMasks;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -21,8 +22,10 @@ sealed interface Region {
     }
 
     @Override
-    public void matchRows(LeafReader leaf, int start, int count, int[] flags) {
-      Arrays.fill(flags, 0, count, this == ALL ? 1 : 0);
+    public void retainRows(LeafReader leaf, int start, int count, long[] mask) {
+      if (this == NONE) {
+        Arrays.fill(mask, 0);
+      }
     }
   }
 
@@ -48,8 +51,8 @@ sealed interface Region {
   /** Returns what is left to test for rows within the bounds of the selected entry. */
   Region restrictTo(IndexPage entry);
 
-  /** Sets flags[i] to 1 if row start + i of leaf is in this region, and else to 0. */
-  void matchRows(LeafReader leaf, int start, int count, int[] flags);
+  /** Clears bit i of mask if row start + i of leaf is outside this region. See {@link RowMasks}. */
+  void retainRows(LeafReader leaf, int start, int count, long[] mask);
 
   /** See {@link #join}. */
   record Junction(boolean requiresAll, List<Region> operands) implements Region {
@@ -70,27 +73,30 @@ sealed interface Region {
     }
 
     @Override
-    public void matchRows(LeafReader leaf, int start, int count, int[] flags) {
-      operands.getFirst().matchRows(leaf, start, count, flags);
-      int[] operandFlags = leaf.acquireScratch();
-      for (int index = 1;
-          index < operands.size() && (!requiresAll || hasMatch(flags, count));
-          index++) {
-        operands.get(index).matchRows(leaf, start, count, operandFlags);
-        int unionMask = requiresAll ? 0 : 1;
-        for (int row = 0; row < count; row++) {
-          flags[row] = (flags[row] + operandFlags[row] + unionMask) >> 1;
+    public void retainRows(LeafReader leaf, int start, int count, long[] mask) {
+      if (requiresAll) {
+        for (int index = 0; index < operands.size() && RowMasks.countRows(mask) > 0; index++) {
+          operands.get(index).retainRows(leaf, start, count, mask);
         }
+        return;
       }
-      leaf.releaseScratch(operandFlags);
+      long[] unmatched = leaf.acquireMask();
+      long[] matched = leaf.acquireMask();
+      System.arraycopy(mask, 0, unmatched, 0, mask.length);
+      for (int index = 0; index < operands.size() && RowMasks.countRows(unmatched) > 0; index++) {
+        System.arraycopy(unmatched, 0, matched, 0, mask.length);
+        operands.get(index).retainRows(leaf, start, count, matched);
+        removeRows(matched, unmatched);
+      }
+      removeRows(unmatched, mask);
+      leaf.releaseMask(matched);
+      leaf.releaseMask(unmatched);
     }
 
-    private static boolean hasMatch(int[] flags, int count) {
-      int union = 0;
-      for (int row = 0; row < count; row++) {
-        union |= flags[row] & 1;
+    private static void removeRows(long[] removed, long[] mask) {
+      for (int word = 0; word < RowMasks.WORD_COUNT; word++) {
+        mask[word] &= ~removed[word];
       }
-      return union != 0;
     }
   }
 
@@ -130,17 +136,30 @@ sealed interface Region {
     }
 
     @Override
-    public void matchRows(LeafReader leaf, int startRow, int count, int[] flags) {
+    public void retainRows(LeafReader leaf, int startRow, int count, long[] mask) {
       int[] codes = leaf.acquireScratch();
       leaf.readCodes(axis, startRow, count, codes);
-      Arrays.fill(flags, 0, count, end % 2);
-      for (int index = start; index < end; index++) {
-        int bound = bounds[index];
-        for (int row = 0; row < count; row++) {
-          flags[row] ^= (codes[row] - bound) >>> (Integer.SIZE - 1);
-        }
+      // A bound with an even index ends a gap between two ranges.
+      for (int index = start + start % 2; index <= end; index += 2) {
+        RowMasks.removeRange(codes, getBound(index - 1), getBound(index), mask);
       }
       leaf.releaseScratch(codes);
+    }
+
+    /** Returns a bit for each code below codeCount, for {@link RowMasks#retainMembers}. */
+    int[] toMembers(int codeCount) {
+      int[] members = new int[codeCount / Integer.SIZE + 1 + RowMasks.MEMBER_PADDING_WORDS];
+      for (int index = start | 1; index <= end; index += 2) {
+        int endCode = Math.min(codeCount, getBound(index));
+        for (int code = getBound(index - 1); code < endCode; code = (code | 31) + 1) {
+          members[code >>> 5] |= (-1 << code) & (-1 >>> Math.max(0, (code | 31) + 1 - endCode));
+        }
+      }
+      return members;
+    }
+
+    private int getBound(int index) {
+      return index < start ? 0 : index < end ? Math.max(0, bounds[index]) : Integer.MAX_VALUE;
     }
 
     private int countBoundsUpTo(int code, int fromIndex) {
@@ -149,13 +168,28 @@ sealed interface Region {
     }
   }
 
-  /**
-   * The codes of level whose tuples are in tuples, or with negated are not.
-   *
-   * @param ranges the same codes, if they are known and form few ranges
-   */
-  record Members(Level level, TupleSet tuples, boolean negated, @Nullable Ranges ranges)
-      implements Region {
+  /** The codes of a level whose tuples are in a set, or are not. */
+  final class Members implements Region {
+    /** Limits {@link #members} to 256 KB. */
+    private static final int MAX_MEMBER_CODE_COUNT = 1 << 21;
+
+    private final Level level;
+    private final TupleSet tuples;
+    private final boolean negated;
+
+    /** The same codes, if they are known and form few ranges. */
+    private final @Nullable Ranges ranges;
+
+    /** The bits of ranges, once needed. Racing threads compute equal arrays. */
+    private volatile int @Nullable [] members;
+
+    Members(Level level, TupleSet tuples, boolean negated, @Nullable Ranges ranges) {
+      this.level = level;
+      this.tuples = tuples;
+      this.negated = negated;
+      this.ranges = ranges;
+    }
+
     @Override
     public Region restrictTo(IndexPage entry) {
       if (ranges != null) {
@@ -172,17 +206,40 @@ sealed interface Region {
     }
 
     @Override
-    public void matchRows(LeafReader leaf, int start, int count, int[] flags) {
+    public void retainRows(LeafReader leaf, int start, int count, long[] mask) {
+      int axis = level.getAxis();
       int[] codes = leaf.acquireScratch();
-      leaf.readCodes(level.getAxis(), start, count, codes);
-      CodeBatch.translateCodes(codes, count, level.getTuples());
-      tuples.matchTuples(codes, count, flags);
-      leaf.releaseScratch(codes);
-      if (negated) {
-        for (int row = 0; row < count; row++) {
-          flags[row] ^= 1;
+      leaf.readCodes(axis, start, count, codes);
+      if (ranges != null && level.getCodeCount() <= MAX_MEMBER_CODE_COUNT) {
+        int[] bits = members;
+        if (bits == null) {
+          bits = ranges.toMembers(level.getCodeCount());
+          members = bits;
         }
+        RowMasks.retainMembers(
+            codes, leaf.getEntry().getLow(axis), leaf.getEntry().getHigh(axis), bits, mask);
+      } else {
+        testTuples(leaf, codes, mask);
       }
+      leaf.releaseScratch(codes);
+    }
+
+    private void testTuples(LeafReader leaf, int[] codes, long[] mask) {
+      int[] flags = leaf.acquireScratch();
+      int[] tuplesByCode = level.getTuples();
+      int count = RowMasks.listRows(mask, flags);
+      for (int index = 0; index < count; index++) {
+        codes[index] = tuplesByCode[codes[flags[index]]];
+      }
+      tuples.matchTuples(codes, count, flags);
+      for (int word = 0, index = 0; index < count; word++) {
+        long kept = negated ? mask[word] : 0;
+        for (long bits = mask[word]; bits != 0; bits &= bits - 1) {
+          kept ^= Long.lowestOneBit(bits) & -flags[index++];
+        }
+        mask[word] = kept;
+      }
+      leaf.releaseScratch(flags);
     }
   }
 }

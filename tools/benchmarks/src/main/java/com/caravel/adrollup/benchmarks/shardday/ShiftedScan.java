@@ -78,8 +78,8 @@ record ShiftedScan(Scan source, long shiftMs) implements Scan {
   }
 
   @Override
-  public boolean matchRows(ReadBuffers buffers, int startRow, int rowCount, int[] flags) {
-    return source.matchRows(buffers, startRow, rowCount, flags);
+  public int selectRows(ReadBuffers buffers, int startRow, int rowCount, int[] positions) {
+    return source.selectRows(buffers, startRow, rowCount, positions);
   }
 
   @Override
