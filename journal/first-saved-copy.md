@@ -44,28 +44,4 @@ Batch format 2 has tagged optional columns. Segment format 3 locates columns aft
 has its default value. So a new dimension is a tag, a column and a dictionary part, hashed only when it is not empty, as the reason
 is. Old files and digests then stay valid. The type is a column of any width on disk, and the row header reserves three more bits for it.
 
-## Design of `GET /v1/changes` (not built)
-
-It must list the (advertiser, hour) pairs that may have changed since a cursor, on any replica, across splits and rebuilds.
-
-Every change of a figure by a fold leaves a row with its time of saving, since displaced bodies are kept. These times are equal on
-all replicas and travel with the rows. So the main part of a cursor is a time T: the minimum watermark of the answering snapshots,
-less a margin for clock skew and for the longest delay between stamping and acknowledgement. The answer is the pairs that have a row,
-in any section, saved at T or later. A lowered time hides nothing: if the earlier copy precedes T, the last answer included it.
-
-Each segment's footer has `max_saved_at_ms`, so old segments, archived ones included, are skipped unread. For the others, the
-latest time per pair is one scan of two columns, and can be cached for the life of the file. A stored table would only save that scan.
-
-Three cases need more, and none of it is in segments:
-
-- **A slow site clock or a stalled append** can stamp a batch before T although it is acknowledged later. The cursor therefore also
-  holds its coverage. A replica that folds a batch stamped before its watermark for that site, less the margin, or a batch without a
-  time, records the log position and the time in its manifest, and passes that list on with its coverage. T falls to the earliest
-  entry outside the cursor's coverage.
-- **Purges and expiry** follow from comparing the cursor's retention with the present one. Purged rows are gone, so all retained
-  hours of that advertiser are listed.
-- **Repairs by reconciliation** add rows with old times, so they record their hours in a replicated document. A restore changes the
-  lineage in the cursor, which gives `cursor_expired`.
-
-A site that is cut off holds T back, so pairs repeat until it returns. A journal of pairs per flush would avoid that, but it is
-local to a replica, and a split or rebuild would lose it.
+The [change feed](change-feed.md) also uses these times.

@@ -13,6 +13,7 @@ import com.caravel.adrollup.cli.billing.ReconcileCommand;
 import com.caravel.adrollup.cli.billing.StatementCommand;
 import com.caravel.adrollup.cli.correct.CorrectCommand;
 import com.caravel.adrollup.cli.demo.DemoCommand;
+import com.caravel.adrollup.cli.export.ChangesCommand;
 import com.caravel.adrollup.cli.export.RawCommand;
 import com.caravel.adrollup.cli.export.ReportCommand;
 import com.caravel.adrollup.cli.load.KafkaSourceCommand;
@@ -56,6 +57,7 @@ public final class Main {
           QueryCommand.class,
           ReportCommand.class,
           RawCommand.class,
+          ChangesCommand.class,
           ReconcileCommand.class,
           StatementCommand.class,
           CorrectCommand.class,

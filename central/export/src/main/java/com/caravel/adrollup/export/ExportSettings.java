@@ -4,7 +4,7 @@ import com.caravel.adrollup.model.settings.Setting;
 import java.time.Duration;
 import java.util.List;
 
-/** The cluster settings of asynchronous reports. */
+/** The cluster settings of asynchronous reports and the change feed. */
 public final class ExportSettings {
   public static final Setting<Duration> REPORT_RETENTION =
       Setting.ofDuration(
@@ -22,8 +22,12 @@ public final class ExportSettings {
           "64GiB",
           "Disk space of one node for the results and temporary files of asynchronous reports.");
 
+  public static final Setting<Duration> CHANGE_CURSOR_LIFETIME =
+      Setting.ofDuration(
+          "change_cursor_lifetime", "30d", "Age at which a cursor of /v1/changes expires.");
+
   public static final List<Setting<?>> ALL =
-      List.of(REPORT_RETENTION, MAX_REPORT_ROWS, MAX_REPORT_STORAGE);
+      List.of(REPORT_RETENTION, MAX_REPORT_ROWS, MAX_REPORT_STORAGE, CHANGE_CURSOR_LIFETIME);
 
   private ExportSettings() {}
 }

@@ -61,7 +61,9 @@ public final class Reconciler implements AutoCloseable {
     this.replica = replica;
     this.documents = documents;
     detector = new FailureDetector(environment);
-    replicaReconciler = new ReplicaReconciler(environment, replica, detector);
+    replicaReconciler =
+        new ReplicaReconciler(
+            environment, replica, detector, new RepairRecords(environment, documents));
   }
 
   /** Starts the schedules. The node that starts a scheduled run also searches for repeats. */

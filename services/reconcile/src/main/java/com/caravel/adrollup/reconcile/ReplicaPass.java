@@ -8,6 +8,7 @@ import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -18,7 +19,7 @@ import java.util.concurrent.CompletionException;
 /** One replica's check of its raw rows, its rollups and its peers. It uses one thread. */
 final class ReplicaPass {
 
-  private static final long DAY_MS = Duration.ofDays(1).toMillis();
+  static final long DAY_MS = Duration.ofDays(1).toMillis();
 
   private final NodeEnvironment environment;
   private final ReplicaClient client;
@@ -27,13 +28,16 @@ final class ReplicaPass {
   private final VerifiedContents previous;
   private final TaskState state;
   private final Recount recount;
+  private final RepairRecords repairs;
 
   ReplicaPass(
       ReplicaClient client,
       Replica replica,
       ReconcileProtocol.PassRequest request,
       VerifiedContents previous,
-      TaskState state) {
+      TaskState state,
+      RepairRecords repairs) {
+    this.repairs = repairs;
     this.client = client;
     environment = client.environment();
     this.replica = replica;
@@ -44,13 +48,18 @@ final class ReplicaPass {
   }
 
   /** Checks and repairs the range, and returns everything that is verified afterwards. */
-  VerifiedContents verifyRange(RecountSchedule schedule) throws InterruptedException {
+  VerifiedContents verifyRange(RecountSchedule schedule) throws IOException, InterruptedException {
     List<HourDigest> storedHours;
     try (StoreSnapshot snapshot = replica.pinSnapshot()) {
       storedHours = Hours.listHours(snapshot, request.range());
     }
     Set<HourDigest> verifiedHours = previous.retainHours(storedHours, request.range());
     Map<Long, List<HourDigest>> hoursByDay = Hours.groupByDay(storedHours);
+    repairs.closeRepairs(
+        day ->
+            day >= request.range().fromMs()
+                && day + DAY_MS <= request.range().toMs()
+                && !hoursByDay.containsKey(day));
     List<Long> days = schedule.selectDays(environment, request, hoursByDay);
     days.forEach(day -> hoursByDay.getOrDefault(day, List.of()).forEach(verifiedHours::remove));
     Set<HourDigest> recountedHours = new HashSet<>();
@@ -75,7 +84,7 @@ final class ReplicaPass {
   }
 
   /** Returns the day's hours whose raw rows pass their checks. */
-  private List<HourDigest> recountDay(long dayStartMs) throws InterruptedException {
+  private List<HourDigest> recountDay(long dayStartMs) throws IOException, InterruptedException {
     try (StoreSnapshot snapshot = replica.pinSnapshot()) {
       List<HourDigest> hours =
           Hours.listHours(
@@ -85,6 +94,7 @@ final class ReplicaPass {
                   Math.min(dayStartMs + DAY_MS, request.range().toMs())));
       String discrepancy = recount.findRawDiscrepancy(snapshot, hours);
       if (discrepancy != null) {
+        repairs.openRepair(dayStartMs);
         // A union cannot remove a doubled row, so the replica is rebuilt from a peer's files.
         if (request.peersAreVerified()) {
           replica.getStore().reportCorruption(discrepancy);
@@ -92,11 +102,13 @@ final class ReplicaPass {
         return List.of();
       }
       if (!recount.verifyRollups(snapshot, dayStartMs)) {
+        repairs.openRepair(dayStartMs);
         Futures.await(
             Futures.composeOn(
                 environment.loop(),
                 () -> replica.getStore().rebuildRollups(dayStartMs, dayStartMs + 1)));
       }
+      repairs.closeRepairs(day -> day == dayStartMs);
       return hours;
     }
   }

@@ -2,6 +2,7 @@ package com.caravel.adrollup.reconcile;
 
 import com.caravel.adrollup.model.batch.BatchCodec;
 import com.caravel.adrollup.model.batch.BatchSplitter;
+import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.replica.Replica;
@@ -11,6 +12,7 @@ import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.Rpc;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -25,6 +27,7 @@ final class ReplicaReconciler implements AutoCloseable {
   private final NodeEnvironment environment;
   private final Replica replica;
   private final FailureDetector detector;
+  private final RepairRecords repairs;
   private final RecountSchedule schedule = new RecountSchedule();
   private final TaskQueue passes;
   private final TaskQueue audits;
@@ -35,11 +38,13 @@ final class ReplicaReconciler implements AutoCloseable {
 
   private volatile VerifiedContents verified;
 
-  ReplicaReconciler(NodeEnvironment environment, Replica replica, FailureDetector detector)
+  ReplicaReconciler(
+      NodeEnvironment environment, Replica replica, FailureDetector detector, RepairRecords repairs)
       throws IOException {
     this.environment = environment;
     this.replica = replica;
     this.detector = detector;
+    this.repairs = repairs;
     passes = new TaskQueue(environment.loop());
     audits = new TaskQueue(environment.loop());
     verified = VerifiedContents.read(environment.disk());
@@ -119,23 +124,45 @@ final class ReplicaReconciler implements AutoCloseable {
                   BatchCodec.decode(request.payload()),
                   environment.topology().getShardOfNode(environment.nodeName()).range());
             })
-        .thenComposeAsync(
-            batch -> replica.getStore().fold(List.of(batch.body()), Coverage.EMPTY, Map.of()),
-            environment.loop())
+        .thenComposeAsync(batch -> foldMissingRows(batch.body()), environment.loop());
+  }
+
+  private CompletableFuture<Message<Long>> foldMissingRows(EventBatch batch) {
+    return replica
+        .getStore()
+        .fold(List.of(batch), Coverage.EMPTY, Map.of())
         .thenCompose(
             result -> {
               Message<Long> missingCount = Message.of(result.addedCount() + result.replacedCount());
               // No coverage names repaired rows, so no replay would restore them after a crash.
               return missingCount.body() + result.historyCount() == 0
                   ? CompletableFuture.completedFuture(missingCount)
-                  : replica.getStore().flush().thenApply(_ -> missingCount);
+                  : recordRepair(batch)
+                      .thenComposeAsync(_ -> replica.getStore().flush(), environment.loop())
+                      .thenApply(_ -> missingCount);
             });
+  }
+
+  private CompletableFuture<Boolean> recordRepair(EventBatch batch) {
+    return SnapshotOperation.runTask(
+        environment.loop(),
+        lookupExecutor,
+        () -> {
+          repairs.addClosedRepairs(
+              Arrays.stream(batch.getEventTimesMs())
+                  .map(timeMs -> timeMs - Math.floorMod(timeMs, ReplicaPass.DAY_MS))
+                  .distinct()
+                  .boxed()
+                  .toList());
+          return true;
+        });
   }
 
   private void runPass(ReconcileProtocol.PassRequest request, TaskState state)
       throws IOException, InterruptedException {
     var client = new ReplicaClient(environment, detector, request.kind().getSilenceTimeoutMs());
-    verified = new ReplicaPass(client, replica, request, verified, state).verifyRange(schedule);
+    verified =
+        new ReplicaPass(client, replica, request, verified, state, repairs).verifyRange(schedule);
     VerifiedContents.FILE.write(environment.disk(), verified);
   }
 

@@ -5,13 +5,19 @@ import com.caravel.adrollup.cli.query.PartialOption;
 import com.caravel.adrollup.cli.query.ReportPrinter;
 import com.caravel.adrollup.cli.query.SelectionOptions;
 import com.caravel.adrollup.client.ApiClient;
+import com.caravel.adrollup.client.report.ReportClient;
+import com.caravel.adrollup.client.report.ReportCompleteness;
 import com.caravel.adrollup.model.Json;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -27,7 +33,7 @@ import picocli.CommandLine.Spec;
     name = "raw",
     sortOptions = false,
     description =
-        "Prints raw events, conflicts, revisions or repeated ids as NDJSON, and their completeness to standard error.")
+        "Prints raw events, conflicts, revisions or repeated ids as NDJSON, and their completeness to standard error. With --output, it saves events in bulk as Parquet.")
 public final class RawCommand implements Callable<Integer> {
   private static final List<String> KINDS =
       List.of("events", "conflicts", "revisions", "repeated-ids");
@@ -49,6 +55,16 @@ public final class RawCommand implements Callable<Integer> {
   @Option(names = "--limit", paramLabel = "N", description = "Maximum number of items.")
   private @Nullable Integer limit;
 
+  @Option(
+      names = "--output",
+      paramLabel = "FILE",
+      description =
+          "Save all matching events of one snapshot in a file whose name ends in .parquet.")
+  private @Nullable Path outputFile;
+
+  @Option(names = "--overwrite", description = "Replace the --output file if it exists.")
+  private boolean overwrite;
+
   @Mixin private SelectionOptions selection;
   @Mixin private PartialOption partial;
   @Mixin private ConnectionOptions connection;
@@ -58,6 +74,13 @@ public final class RawCommand implements Callable<Integer> {
     if (!KINDS.contains(kind)) {
       throw new CommandLine.ParameterException(
           command.commandLine(), "Unknown kind '%s': expected one of %s".formatted(kind, KINDS));
+    }
+    if (outputFile != null) {
+      if (!kind.equals("events") || limit != null) {
+        throw new CommandLine.ParameterException(
+            command.commandLine(), "--output needs the kind 'events', and no --limit");
+      }
+      OutputFiles.checkOutput(command, outputFile, overwrite, List.of("parquet"));
     }
     ObjectNode request = selection.createRequest();
     if (eventId != null) {
@@ -73,7 +96,22 @@ public final class RawCommand implements Callable<Integer> {
       request.put("include_void", true);
     }
     try (ApiClient client = connection.createCentralClient()) {
-      printPages(client, kind.replace('-', '_'), request);
+      if (outputFile == null) {
+        printPages(client, kind.replace('-', '_'), request);
+      } else {
+        ReportCompleteness completeness =
+            new ReportClient(client).exportEvents(request, outputFile);
+        command
+            .commandLine()
+            .getOut()
+            .printf(
+                "%s: %d bytes%nstatus: %s, watermark: %s%s%n",
+                outputFile,
+                Files.size(outputFile),
+                completeness.status().name().toLowerCase(Locale.ROOT),
+                Objects.toString(completeness.watermark(), "none"),
+                completeness.hasDataLoss() ? ", with declared data loss" : "");
+      }
     }
     return CommandLine.ExitCode.OK;
   }

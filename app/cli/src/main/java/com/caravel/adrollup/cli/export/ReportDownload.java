@@ -5,21 +5,16 @@ import com.caravel.adrollup.cli.query.ProgressPrinter;
 import com.caravel.adrollup.cli.query.ReportPrinter;
 import com.caravel.adrollup.client.ApiClient;
 import com.caravel.adrollup.client.ApiRequest;
+import com.caravel.adrollup.client.FileDownload;
 import com.caravel.adrollup.client.report.AsyncReport;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
-import java.util.Locale;
-import java.util.UUID;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /**
@@ -48,15 +43,7 @@ final class ReportDownload {
   @Mixin private PartialOption partial = new PartialOption();
 
   void checkOptions() {
-    if (!FORMATS.contains(getFormat())) {
-      throw createOutputError("does not end in .csv, .ndjson, .parquet or .xlsx");
-    }
-    if (!Files.isDirectory(outputFile.resolveSibling("."))) {
-      throw createOutputError("is not in an existing directory");
-    }
-    if (!overwrite && Files.exists(outputFile)) {
-      throw createOutputError("exists; add --overwrite to replace it");
-    }
+    OutputFiles.checkOutput(command, outputFile, overwrite, FORMATS);
   }
 
   /** Waits for the report and saves it. After a failed transfer it does both again. */
@@ -69,14 +56,18 @@ final class ReportDownload {
         partial.checkStatus(status.at("/completeness/status").asText());
       }
       try {
-        saveFile(
+        FileDownload.saveBody(
             client,
-            "%s/download?format=%s&run_id=%s&allow_partial=%b"
-                .formatted(
-                    report.getPath(),
-                    getFormat(),
-                    status.path("run_id").asText(),
-                    partial.allowsPartial()));
+            ApiRequest.of(
+                "GET",
+                "%s/download?format=%s&run_id=%s&allow_partial=%b"
+                    .formatted(
+                        report.getPath(),
+                        getFormat(),
+                        status.path("run_id").asText(),
+                        partial.allowsPartial())),
+            outputFile,
+            overwrite);
         printSummary(status);
         return;
       } catch (IOException e) {
@@ -92,20 +83,6 @@ final class ReportDownload {
     }
   }
 
-  private void saveFile(ApiClient client, String path) throws IOException, InterruptedException {
-    Path temporaryFile = outputFile.resolveSibling("." + UUID.randomUUID() + ".part");
-    try (InputStream body = client.openStream(ApiRequest.of("GET", path)).body()) {
-      Files.copy(body, temporaryFile);
-      if (overwrite) {
-        Files.move(temporaryFile, outputFile, StandardCopyOption.ATOMIC_MOVE);
-      } else {
-        Files.move(temporaryFile, outputFile);
-      }
-    } finally {
-      Files.deleteIfExists(temporaryFile);
-    }
-  }
-
   private void printSummary(JsonNode status) {
     PrintWriter output = command.commandLine().getOut();
     output.printf(
@@ -118,12 +95,6 @@ final class ReportDownload {
   }
 
   private String getFormat() {
-    String name = outputFile.toString();
-    return name.substring(name.lastIndexOf('.') + 1).toLowerCase(Locale.ROOT);
-  }
-
-  private ParameterException createOutputError(String reason) {
-    return new ParameterException(
-        command.commandLine(), "--output %s %s".formatted(outputFile, reason));
+    return OutputFiles.getExtension(outputFile);
   }
 }

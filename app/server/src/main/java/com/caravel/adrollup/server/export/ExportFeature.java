@@ -1,11 +1,15 @@
 package com.caravel.adrollup.server.export;
 
 import com.caravel.adrollup.export.ExportSettings;
+import com.caravel.adrollup.export.changes.ChangeFeed;
 import com.caravel.adrollup.export.raw.RawEventService;
 import com.caravel.adrollup.export.report.AsyncReportService;
+import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.settings.Setting;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.query.QueryService;
+import com.caravel.adrollup.reconcile.RepairRecords;
+import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.node.Feature;
 import com.caravel.adrollup.server.node.NodeContext;
 import com.caravel.adrollup.server.query.ReportRequests;
@@ -31,8 +35,24 @@ public final class ExportFeature implements Feature {
     node.addComponent(RawEventService.class, rawEvents);
     ReportRequests requests = node.getComponent(ReportRequests.class);
     RawRoutes.addRoutes(node.getRouter(), requests, rawEvents);
-    new ReportRoutes(reports, requests, node.getComponent(ResponseMemory.class))
-        .addRoutes(node.getRouter());
+    ResponseMemory responseMemory = node.getComponent(ResponseMemory.class);
+    new ReportRoutes(reports, requests, responseMemory).addRoutes(node.getRouter());
+    RawExportRoute rawExport = new RawExportRoute(rawEvents, requests, responseMemory);
+    node.addResource(rawExport);
+    node.getRouter().addRoute("POST", "/v1/raw/export", Scope.REPORT, rawExport::sendFile);
+    ChangeRoute changes =
+        new ChangeRoute(
+            new ChangeFeed(node.getEnvironment(), queries),
+            new RepairRecords(node.getEnvironment(), node.getComponent(DocumentStore.class)),
+            responseMemory);
+    node.getRouter().addRoute("GET", "/v1/changes", Scope.REPORT, changes::sendPage);
+    node.getMetrics()
+        .addSource(
+            sink ->
+                sink.addCounter(
+                    "adrollup_exported_events_total",
+                    "Events in finished raw exports.",
+                    rawExport.getExportedEventCount()));
     node.getMetrics()
         .addSource(
             sink ->

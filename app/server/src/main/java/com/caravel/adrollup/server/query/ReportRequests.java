@@ -58,7 +58,12 @@ public final class ReportRequests {
   }
 
   public static boolean allowsPartial(Exchange exchange) {
-    RequestValue parameter = QueryRoutes.readParameter(exchange, ALLOW_PARTIAL);
+    return readFlag(exchange, ALLOW_PARTIAL);
+  }
+
+  /** Returns whether the query parameter {@code name} is {@code true}. */
+  public static boolean readFlag(Exchange exchange, String name) {
+    RequestValue parameter = QueryRoutes.readParameter(exchange, name);
     return parameter.isPresent() && parameter.asChoice(BOOLEANS);
   }
 

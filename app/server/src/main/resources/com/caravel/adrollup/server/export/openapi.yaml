@@ -18,6 +18,55 @@ paths:
                 properties:
                   events: {type: array, items: {$ref: "#/components/schemas/RawEvent"}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/raw/export:
+    post:
+      operationId: exportRawEvents
+      summary: Streams all matching events of one snapshot as a Parquet file.
+      security: [{token: [report]}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RawSelection"}}}
+      responses:
+        "200":
+          description: The file. Its metadata and the Adrollup-* headers carry its completeness.
+          content: {application/vnd.apache.parquet: {}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/changes:
+    get:
+      operationId: listChanges
+      summary: Lists the advertisers and UTC hours whose figures may have changed since a cursor.
+      security: [{token: [report]}]
+      parameters:
+        - {name: cursor, in: query, schema: {type: string}, description: Omit it to get the current cursor.}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100000, default: 100000}}
+        - {name: min_watermark, in: query, schema: {type: string}}
+        - {name: integers_as_strings, in: query, schema: {type: boolean}}
+      responses:
+        "200":
+          description: One page, which ends with the hour in which it reaches the limit.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [changes, purged_advertisers, raw_expired_before, expired_before, cursor,
+                           has_more, min_watermark, completeness]
+                properties:
+                  changes:
+                    type: array
+                    items:
+                      type: object
+                      required: [advertiser, hour]
+                      properties:
+                        advertiser: {type: [integer, string]}
+                        hour: {type: string, format: date-time}
+                  purged_advertisers: {type: array, items: {type: [integer, string]}}
+                  raw_expired_before: {type: [string, "null"], format: date-time}
+                  expired_before: {type: [string, "null"], format: date-time}
+                  cursor: {type: string}
+                  has_more: {type: boolean}
+                  min_watermark: {type: string, description: Pass it in the queries for these changes.}
+                  completeness: {$ref: "#/components/schemas/Completeness"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/raw/conflicts:
     post:
       operationId: listConflicts
@@ -167,7 +216,7 @@ components:
               stats: {$ref: "#/components/schemas/ReportStats"}
               error: {type: object, required: [code, detail]}
   schemas:
-    RawRequest:
+    RawSelection:
       allOf: [{$ref: "#/components/schemas/EventSelection"}]
       properties:
         type: {enum: [impression, click, conversion]}
@@ -180,6 +229,9 @@ components:
         hour_of_day: {type: integer, minimum: 0, maximum: 23}
         day_of_week: {type: integer, minimum: 1, maximum: 7}
         include_void: {type: boolean}
+    RawRequest:
+      allOf: [{$ref: "#/components/schemas/RawSelection"}]
+      properties:
         limit: {type: integer, minimum: 1, maximum: 10000, default: 100}
         cursor: {type: [string, "null"]}
     RawPage:

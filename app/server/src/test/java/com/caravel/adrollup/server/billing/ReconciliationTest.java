@@ -126,6 +126,7 @@ class ReconciliationTest {
 
   private static void assertRepaired(String expectedKind) throws Exception {
     waitUntilFolded();
+    String cursor = cluster.fetchJson("central-1", "/v1/changes", null).get("cursor").asText();
     JsonNode run = cluster.reconcile(true);
     assertThat(run.findValuesAsText("kind")).as("%s", run).contains(expectedKind);
     assertThat(run.get("repaired").asBoolean()).as("%s", run).isTrue();
@@ -135,6 +136,17 @@ class ReconciliationTest {
     assertThat(cluster.getStore(FAULTY_NODE).getStatus().eventCount())
         .isEqualTo(cluster.getStore("central-1").getStatus().eventCount())
         .isBetween((long) EVENT_COUNT, EVENT_COUNT + 2L);
+
+    // The day's last hour has no event, so only the repair can list it.
+    JsonNode changes = fetchChanges(cursor);
+    assertThat(changes.findValuesAsText("hour"))
+        .contains("2026-03-01T00:00:00Z", "2026-03-01T23:00:00Z");
+    assertThat(fetchChanges(changes.get("cursor").asText()).findValuesAsText("hour"))
+        .doesNotContain("2026-03-01T23:00:00Z");
+  }
+
+  private static JsonNode fetchChanges(String cursor) throws Exception {
+    return cluster.fetchJson("central-2", "/v1/changes?cursor=" + cursor, null);
   }
 
   private static void replaceFirstPartition(

@@ -7,6 +7,7 @@ import com.caravel.adrollup.client.AdEvent;
 import com.caravel.adrollup.client.ApiClient;
 import com.caravel.adrollup.client.ConnectionConfig;
 import com.caravel.adrollup.client.EventProducer;
+import com.caravel.adrollup.client.report.ChangeList;
 import com.caravel.adrollup.client.report.ReportClient;
 import com.caravel.adrollup.client.report.ReportField;
 import com.caravel.adrollup.client.report.ReportFilter;
@@ -16,6 +17,7 @@ import com.caravel.adrollup.server.TestCluster;
 import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.billing.BillingCluster;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.DayOfWeek;
 import java.time.Instant;
@@ -40,17 +42,36 @@ class JavaClientTest {
           "central-1",
           "/v1/catalog",
           Map.of("advertisers", List.of(Map.of("id", "7", "campaigns", Map.of("1", "Winter")))));
+      ReportClient client = new ReportClient(api);
+      String cursor = client.fetchChanges(null).cursor();
       var _ = producer.send(createClick("2026-01-02", 1, 10));
       var _ = producer.send(createClick("2026-01-31", 1, 200));
       var _ = producer.send(createClick("2026-02-02", 1, 3_000));
       var _ = producer.send(createClick("2026-02-03", 2, 40_000).setPublisher("News.example"));
       producer.flush();
       String position = producer.getMinWatermark();
-      ReportClient client = new ReportClient(api);
 
       JsonNode job = api.postJson("/v1/reports", createRequest(position).toJson());
       assertPaging(client, position);
       assertComparisons(client, client.fetchMinWatermark());
+      TestCluster.waitUntil(() -> client.fetchChanges(cursor).changes().size() == 4);
+      ChangeList changes = client.fetchChanges(cursor);
+      assertThat(changes.changes())
+          .startsWith(new ChangeList.Change(7, Instant.parse("2026-01-02T12:00:00Z")));
+      Path file = root.resolve("events.parquet");
+      assertThat(
+              client
+                  .exportEvents(
+                      new ReportRequest(JANUARY, FEBRUARY).setMinWatermark(changes.minWatermark()),
+                      file)
+                  .sites())
+          .singleElement()
+          .matches(site -> site.name().equals("east") && site.watermark() != null);
+      assertThat(file)
+          .content(StandardCharsets.ISO_8859_1)
+          .contains("2026-01-31")
+          .doesNotContain("2026-02-03")
+          .endsWith("PAR1");
 
       String path = "/v1/reports/" + job.get("id").asText();
       TestCluster.waitUntil(

@@ -11,7 +11,6 @@ import org.apache.parquet.hadoop.ParquetWriter;
 import org.apache.parquet.hadoop.api.WriteSupport;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import org.apache.parquet.io.OutputFile;
-import org.apache.parquet.io.PositionOutputStream;
 
 /** Streams a Parquet file. It buffers one row group. */
 final class ParquetRowWriter implements RowWriter {
@@ -55,53 +54,6 @@ final class ParquetRowWriter implements RowWriter {
     @SuppressWarnings("deprecation") // The method is abstract, and its replacement delegates to it.
     protected WriteSupport<ReportRow> getWriteSupport(Configuration configuration) {
       return schema;
-    }
-  }
-
-  /** Presents a stream as a new file. Closing it leaves the stream open. */
-  private static final class StreamFile extends PositionOutputStream implements OutputFile {
-    private final OutputStream output;
-    private long position;
-
-    StreamFile(OutputStream output) {
-      this.output = output;
-    }
-
-    @Override
-    public void write(int value) throws IOException {
-      output.write(value);
-      position++;
-    }
-
-    @Override
-    public void write(byte[] source, int offset, int length) throws IOException {
-      output.write(source, offset, length);
-      position += length;
-    }
-
-    @Override
-    public long getPos() {
-      return position;
-    }
-
-    @Override
-    public PositionOutputStream create(long blockSizeHint) {
-      return this;
-    }
-
-    @Override
-    public PositionOutputStream createOrOverwrite(long blockSizeHint) {
-      return this;
-    }
-
-    @Override
-    public boolean supportsBlockSize() {
-      return false;
-    }
-
-    @Override
-    public long defaultBlockSize() {
-      return 0;
     }
   }
 }

@@ -8,24 +8,25 @@ import java.util.List;
  * R}.
  */
 interface EventScan<R> {
-  /** Accumulates one shard's result. One worker at a time calls it. */
-  interface Collector<R> {
-    /**
-     * Adds the matching {@code rows} of the next batch, and returns false if no later row matters.
-     */
-    boolean addRows(EventBatch batch, int[] rows);
-
-    /**
-     * Returns false if {@link #addRows} would ignore rows with this id, so they need no decoding.
-     */
+  /** Tells which rows a scan can skip. */
+  interface RowDemand {
+    /** Returns false if the scan would ignore rows with this id, so they need no decoding. */
     default boolean needsId(long advertiser, int typeCode, byte[] id) {
       return true;
     }
 
-    /** Returns the time before which {@link #addRows} would ignore the rows of advertiser. */
+    /** Returns the time before which the scan would ignore the rows of advertiser. */
     default long getStartTimeMs(long advertiser) {
       return Long.MIN_VALUE;
     }
+  }
+
+  /** Accumulates one shard's result. One worker at a time calls it. */
+  interface Collector<R> extends RowDemand {
+    /**
+     * Adds the matching {@code rows} of the next batch, and returns false if no later row matters.
+     */
+    boolean addRows(EventBatch batch, int[] rows);
 
     R buildResult();
   }

@@ -8,17 +8,21 @@ import com.caravel.adrollup.query.QueryService;
 import com.caravel.adrollup.query.coordinator.QueryAttempt;
 import com.caravel.adrollup.query.coordinator.QueryKind;
 import com.caravel.adrollup.query.result.Completeness;
+import com.caravel.adrollup.query.session.ClusterSession;
 import com.caravel.adrollup.query.session.Codec;
 import com.caravel.adrollup.query.session.ShardOperation;
 import com.caravel.adrollup.query.session.ShardRequest;
 import com.caravel.adrollup.store.Conflict;
 import com.caravel.adrollup.transport.EventLoop;
+import com.caravel.adrollup.transport.Futures;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +36,9 @@ public final class RawEventService {
   /** The approximate heap size of one listed item. */
   private static final long ITEM_BYTES = 600;
 
+  private final EventLoop loop;
   private final QueryService queries;
+  private final EventChunkOperation chunkOperation;
   private final int idsPerPage;
   private final EventScanOperation<EventPageScan, EventPageScan.Result> eventOperation;
   private final EventScanOperation<IdHashScan, IdHashSet> hashOperation;
@@ -47,7 +53,9 @@ public final class RawEventService {
 
   /** Creates a service that examines {@code idsPerPage} ids for one page of repeated ids. */
   RawEventService(EventLoop loop, QueryService queries, int idsPerPage) {
+    this.loop = loop;
     this.queries = queries;
+    chunkOperation = new EventChunkOperation(loop);
     this.idsPerPage = idsPerPage;
     ShardEngine engine = queries.getEngine();
     eventOperation =
@@ -94,6 +102,7 @@ public final class RawEventService {
             result -> ITEM_BYTES * result.countsByAdvertiser().size(),
             loop,
             engine);
+    queries.registerOperation(chunkOperation);
     queries.registerOperation(eventOperation);
     queries.registerOperation(hashOperation);
     queries.registerOperation(occurrenceOperation);
@@ -119,6 +128,41 @@ public final class RawEventService {
                   : null,
               completeness);
         });
+  }
+
+  /** Opens an export of the winning bodies of all matching events. The caller must close it. */
+  public CompletableFuture<RawExport> openExport(RawRequest request) {
+    CompletableFuture<RawExport> opened = new CompletableFuture<>();
+    CompletableFuture<Boolean> query =
+        queries.runQuery(
+            request.query(),
+            QueryKind.BACKGROUND,
+            attempt -> {
+              LongFunction<CompletableFuture<List<ByteBuffer>>> reader =
+                  index -> readChunk(request, index, attempt.getSession());
+              return reader
+                  .apply(0)
+                  .thenComposeAsync(
+                      firstChunk -> {
+                        RawExport export =
+                            new RawExport(firstChunk, reader, attempt.checkCompleteness());
+                        opened.complete(export);
+                        return export.awaitClose();
+                      },
+                      loop);
+            });
+    var _ = query.exceptionally(opened::completeExceptionally);
+    var _ = opened.handle((_, failure) -> failure != null && query.cancel(false));
+    return opened;
+  }
+
+  private CompletableFuture<List<ByteBuffer>> readChunk(
+      RawRequest request, long chunkIndex, ClusterSession session) {
+    var parameters = new EventChunkOperation.Request(chunkIndex, request.selector());
+    return Futures.composeOn(
+        loop,
+        () ->
+            chunkOperation.gatherResult(new ShardRequest<>(request.query(), parameters), session));
   }
 
   /**

@@ -16,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +29,7 @@ public record RawRequest(
     ReportQuery query, EventSelector selector, int limit, RequestValue cursor) {
   private static final int DEFAULT_LIMIT = 100;
   private static final int MAX_LIMIT = 10_000;
-  private static final List<String> FIELDS =
+  private static final List<String> SELECTOR_FIELDS =
       List.of(
           "type",
           "event_id",
@@ -36,16 +37,26 @@ public record RawRequest(
           "identities",
           "hour_of_day",
           "day_of_week",
-          "include_void",
-          "limit",
-          "cursor");
+          "include_void");
+  private static final List<String> PAGE_FIELDS =
+      Stream.concat(SELECTOR_FIELDS.stream(), Stream.of("limit", "cursor")).toList();
 
   public static RawRequest parse(RequestValue request) {
     return parse(request, RequestContext.NONE);
   }
 
   public static RawRequest parse(RequestValue request, RequestContext context) {
-    ReportQuery query = ReportQueryParser.parseSelection(request, FIELDS, context);
+    return parseFields(request, PAGE_FIELDS, context);
+  }
+
+  /** Parses a request for all matching events, which has neither a limit nor a cursor. */
+  public static RawRequest parseExport(RequestValue request, RequestContext context) {
+    return parseFields(request, SELECTOR_FIELDS, context);
+  }
+
+  private static RawRequest parseFields(
+      RequestValue request, List<String> fields, RequestContext context) {
+    ReportQuery query = ReportQueryParser.parseSelection(request, fields, context);
     RequestValue type = request.getField("type");
     EventSelector selector =
         new EventSelector(

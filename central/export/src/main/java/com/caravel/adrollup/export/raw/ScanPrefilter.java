@@ -23,10 +23,10 @@ final class ScanPrefilter implements RowFilter {
   private final Predicate<ByteBuffer> idMatcher;
   private final @Nullable Map<Long, long[]> timesByAdvertiser;
   private final @Nullable EventType type;
-  private final EventScan.Collector<?> collector;
+  private final EventScan.RowDemand demand;
 
-  ScanPrefilter(Filter filter, EventSelector selector, EventScan.Collector<?> collector) {
-    this.collector = collector;
+  ScanPrefilter(Filter filter, EventSelector selector, EventScan.RowDemand demand) {
+    this.demand = demand;
     type = selector.type();
     idMatcher = selector.createIdMatcher();
     timesByAdvertiser = selector.identities() == null ? null : groupTimes(selector.identities());
@@ -50,12 +50,12 @@ final class ScanPrefilter implements RowFilter {
   public boolean acceptsId(long advertiser, int typeCode, byte[] id) {
     return idMatcher.test(ByteBuffer.wrap(id))
         && (type == null || type.getCode() == typeCode)
-        && collector.needsId(advertiser, typeCode, id);
+        && demand.needsId(advertiser, typeCode, id);
   }
 
   @Override
   public long getStartTimeMs(long advertiser) {
-    return collector.getStartTimeMs(advertiser);
+    return demand.getStartTimeMs(advertiser);
   }
 
   @Override

@@ -99,7 +99,7 @@ class ParquetRowWriterTest {
     return file;
   }
 
-  private static List<String> queryFile(String sql, Path file) throws SQLException {
+  static List<String> queryFile(String sql, Path file) throws SQLException {
     try (Connection connection =
             DriverManager.getConnection("jdbc:duckdb:;autoinstall_known_extensions=false");
         PreparedStatement statement = connection.prepareStatement(sql)) {

@@ -1,9 +1,11 @@
 package com.caravel.adrollup.client.report;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.net.http.HttpHeaders;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,8 @@ public record ReportCompleteness(
     @Nullable Instant closedBefore,
     List<Site> sites,
     boolean hasDataLoss) {
+  private static final Pattern SITE_ENTRY = Pattern.compile("([\\w-]+)=([^;,]+)(;delayed)?");
+
   public enum Status {
     /** Every watermark is at or after the end of the range, and no site is delayed. */
     COMPLETE,
@@ -47,7 +51,29 @@ public record ReportCompleteness(
         !json.path("data_loss").isEmpty());
   }
 
-  private static @Nullable Instant parseTime(JsonNode value) {
+  /** Reads the {@code Adrollup-*} headers of a file. */
+  static ReportCompleteness fromHeaders(HttpHeaders headers) {
+    return new ReportCompleteness(
+        Status.valueOf(
+            headers.firstValue("Adrollup-Status").orElseThrow().toUpperCase(Locale.ROOT)),
+        parseHeaderTime(headers.firstValue("Adrollup-Watermark").orElseThrow()),
+        parseHeaderTime(headers.firstValue("Adrollup-Closed-Before").orElseThrow()),
+        SITE_ENTRY
+            .matcher(headers.firstValue("Adrollup-Site-Watermarks").orElse(""))
+            .results()
+            .map(
+                entry ->
+                    new Site(
+                        entry.group(1), parseHeaderTime(entry.group(2)), entry.group(3) != null))
+            .toList(),
+        headers.firstValue("Adrollup-Data-Loss").isPresent());
+  }
+
+  private static @Nullable Instant parseHeaderTime(String text) {
+    return text.equals("null") ? null : Instant.parse(text);
+  }
+
+  static @Nullable Instant parseTime(JsonNode value) {
     return value.isTextual() ? Instant.parse(value.asText()) : null;
   }
 }

@@ -20,6 +20,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 
 /**
  * A simulation run with an archive, in which shard splits, purges and expiry meet random faults and
@@ -34,8 +35,14 @@ public final class TierRun {
 
   /** Runs seed until every change is done or refused and the cluster has converged. */
   public static SimulationRun.Result runSeed(long seed) {
+    return runSeed(seed, _ -> {});
+  }
+
+  /** Works like {@link #runSeed(long)}, and first lets clientFactory add clients to the run. */
+  static SimulationRun.Result runSeed(long seed, Consumer<SimulationRun> clientFactory) {
     RunConfiguration configuration = drawConfiguration(seed);
     SimulationRun run = new SimulationRun(seed, configuration.topology());
+    clientFactory.accept(run);
     sendQueries(run);
     return new TopologyRun(run).runChanges(seed, configuration, name -> drawChange(run, name));
   }

@@ -20,6 +20,7 @@ import com.caravel.adrollup.testing.simulation.fault.FaultType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -44,8 +45,14 @@ public final class TopologyRun {
 
   /** Runs seed until every change is done or refused and the cluster has converged. */
   public static SimulationRun.Result runSeed(long seed) {
+    return runSeed(seed, _ -> {});
+  }
+
+  /** Works like {@link #runSeed(long)}, and first lets clientFactory add clients to the run. */
+  static SimulationRun.Result runSeed(long seed, Consumer<SimulationRun> clientFactory) {
     RunConfiguration configuration = drawConfiguration(seed);
     TopologyRun topologyRun = new TopologyRun(new SimulationRun(seed, configuration.topology()));
+    clientFactory.accept(topologyRun.run);
     return topologyRun.runChanges(seed, configuration, topologyRun::drawChange);
   }
 

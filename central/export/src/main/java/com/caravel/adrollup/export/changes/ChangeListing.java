@@ -1,0 +1,190 @@
+package com.caravel.adrollup.export.changes;
+
+import com.caravel.adrollup.export.changes.ChangeCursor.Summary;
+import com.caravel.adrollup.export.changes.ChangeOperations.Advertisers;
+import com.caravel.adrollup.export.changes.ChangeOperations.Cutoffs;
+import com.caravel.adrollup.export.changes.ChangeOperations.StoreProgress;
+import com.caravel.adrollup.store.Retention;
+import com.caravel.adrollup.store.SavedTimeScan;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares one set of snapshots with a cursor. A pair is listed if it has a row that was saved at
+ * or after the cursor's cutoff. An hour is <em>altered</em> if its earlier rows no longer match the
+ * cursor's sketch, as after a wrong clock or a repair; all its advertisers are then listed.
+ */
+final class ChangeListing {
+  static final long HOUR_MS = Duration.ofHours(1).toMillis();
+  static final long DAY_MS = Duration.ofDays(1).toMillis();
+
+  /** The pairs of the hours before endMs, which is Long.MAX_VALUE on the last page. */
+  record Pairs(NavigableMap<Long, NavigableSet<Long>> advertisersByHour, long endMs) {
+    boolean hasMore() {
+      return endMs != Long.MAX_VALUE;
+    }
+  }
+
+  private final ChangeRequest request;
+  private final Retention retention;
+  private final Map<Long, SavedTimeScan.Hour> scannedHours;
+  private final Summary current;
+  private final ChangeCursor cursor;
+  private final Set<Long> purgedAdvertisers;
+
+  /** The days that have data, or had some at the cursor. */
+  private final NavigableSet<Long> candidateDays = new TreeSet<>();
+
+  /** The hours of those days, from the cursor's next one on. */
+  private final NavigableSet<Long> candidateHours = new TreeSet<>();
+
+  private final NavigableSet<Long> alteredHours = new TreeSet<>();
+
+  /** Without a requestCursor, the snapshots are compared with themselves. */
+  ChangeListing(
+      ChangeRequest request,
+      @Nullable ChangeCursor requestCursor,
+      StoreProgress progress,
+      Cutoffs cutoffs,
+      Map<Long, SavedTimeScan.Hour> scannedHours,
+      long nowMs) {
+    this.request = request;
+    this.scannedHours = scannedHours;
+    retention = progress.retention();
+    NavigableSet<Long> days = new TreeSet<>(progress.dayStartsMs());
+    days.addAll(request.repairTokensByDay().keySet());
+    scannedHours.keySet().forEach(hour -> days.add(hour - Math.floorMod(hour, DAY_MS)));
+    days.add(nowMs - Math.floorMod(nowMs, DAY_MS));
+    current =
+        new Summary(
+            computeSketch(cutoffs.nextMs(), SavedTimeScan.Hour::nextDigest),
+            RetainedData.of(retention, days));
+    cursor =
+        requestCursor == null
+            ? new ChangeCursor(nowMs, current, null, Long.MAX_VALUE)
+            : requestCursor;
+    purgedAdvertisers = cursor.previous().retained().findPurgedSince(retention);
+
+    candidateDays.addAll(days);
+    Stream.of(cursor.previous(), getFirstPageSummary())
+        .flatMapToLong(summary -> summary.retained().streamDays(days.getLast() + 2 * DAY_MS))
+        .forEach(candidateDays::add);
+    candidateDays.stream()
+        .flatMapToLong(ChangeListing::streamHours)
+        .filter(hour -> hour >= cursor.nextHourMs())
+        .forEach(candidateHours::add);
+    HourSketch recomputed = computeSketch(cutoffs.previousMs(), SavedTimeScan.Hour::previousDigest);
+    candidateHours.stream()
+        .filter(hour -> recomputed.mayDiffer(hour, cursor.previous().sketch()))
+        .forEach(alteredHours::add);
+  }
+
+  /** Returns the altered hours that have rows, ascending. */
+  List<Long> listAlteredHours() {
+    return alteredHours.stream().filter(scannedHours::containsKey).toList();
+  }
+
+  /** Returns whether something has changed that times of saving do not show. */
+  boolean hasUntimedChanges() {
+    return !alteredHours.isEmpty() || !cursor.previous().retained().hasRetention(retention);
+  }
+
+  List<Long> listPurgedAdvertisers() {
+    return purgedAdvertisers.stream().filter(request.advertiserFilter()).sorted().toList();
+  }
+
+  /** Returns the next page, given the advertisers of {@link #listAlteredHours}. */
+  Pairs listPairs(Advertisers stored) {
+    NavigableMap<Long, NavigableSet<Long>> advertisersByHour = new TreeMap<>();
+    List<Long> known = stored.known().stream().filter(request.advertiserFilter()).toList();
+    int pairCount = 0;
+    for (long hour : candidateHours) {
+      NavigableSet<Long> advertisers = listAdvertisers(hour, stored, known);
+      if (hour >= stored.endMs() || (pairCount >= request.limit() && !advertisers.isEmpty())) {
+        return new Pairs(advertisersByHour, hour);
+      }
+      if (!advertisers.isEmpty()) {
+        advertisersByHour.put(hour, advertisers);
+        pairCount += advertisers.size();
+      }
+    }
+    return new Pairs(advertisersByHour, Long.MAX_VALUE);
+  }
+
+  /**
+   * Returns the cursor that follows pairs.
+   *
+   * @param isConfirmed whether the page's log position is known to include the untimed changes
+   */
+  ChangeCursor createNextCursor(Pairs pairs, boolean isConfirmed, long nowMs) {
+    Summary firstPage = getFirstPageSummary();
+    HourSketch sketch = firstPage.sketch().copy();
+    for (long hour : candidateHours.headSet(pairs.endMs())) {
+      // A later page may have read replicas that lack rows which the first one saw.
+      if ((!isConfirmed && alteredHours.contains(hour))
+          || firstPage.sketch().mayDiffer(hour, current.sketch())) {
+        sketch.invalidateHour(hour);
+      }
+    }
+    if (!isConfirmed && request.cursor() == null) {
+      scannedHours.keySet().stream().filter(sketch::isRecent).forEach(sketch::invalidateHour);
+    }
+    boolean isRetentionListed = isConfirmed && firstPage.retained().hasRetention(retention);
+    Summary next =
+        new Summary(
+            sketch,
+            isRetentionListed
+                ? firstPage.retained()
+                : cursor.previous().retained().withDays(candidateDays));
+    return pairs.hasMore()
+        ? new ChangeCursor(nowMs, cursor.previous(), next, pairs.endMs())
+        : new ChangeCursor(nowMs, next, null, 0);
+  }
+
+  private NavigableSet<Long> listAdvertisers(long hour, Advertisers stored, List<Long> known) {
+    NavigableSet<Long> advertisers = new TreeSet<>(stored.byHour().getOrDefault(hour, Set.of()));
+    SavedTimeScan.Hour scanned = scannedHours.get(hour);
+    if (scanned != null) {
+      advertisers.addAll(scanned.advertisers());
+    }
+    // Expiry and repairs can remove an advertiser's last row of the hour.
+    if (cursor.previous().retained().hasExpiredSince(hour, retention)
+        || (alteredHours.contains(hour)
+            && request.repairTokensByDay().containsKey(hour - Math.floorMod(hour, DAY_MS)))) {
+      advertisers.addAll(known);
+    }
+    advertisers.removeIf(retention::isPurged);
+    advertisers.addAll(purgedAdvertisers);
+    advertisers.removeIf(request.advertiserFilter().negate());
+    return advertisers;
+  }
+
+  private HourSketch computeSketch(long cutoffMs, ToLongFunction<SavedTimeScan.Hour> digest) {
+    HourSketch sketch = new HourSketch(cutoffMs);
+    scannedHours.forEach((start, hour) -> sketch.addDigest(start, digest.applyAsLong(hour)));
+    request
+        .repairTokensByDay()
+        .forEach((day, token) -> streamHours(day).forEach(hour -> sketch.addDigest(hour, token)));
+    return sketch;
+  }
+
+  private Summary getFirstPageSummary() {
+    return Objects.requireNonNullElse(cursor.next(), current);
+  }
+
+  private static LongStream streamHours(long dayStartMs) {
+    return LongStream.iterate(
+        dayStartMs, hour -> hour < dayStartMs + DAY_MS, hour -> hour + HOUR_MS);
+  }
+}

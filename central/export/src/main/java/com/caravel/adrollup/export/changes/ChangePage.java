@@ -1,0 +1,26 @@
+package com.caravel.adrollup.export.changes;
+
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.query.result.Completeness;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+
+/**
+ * One response of the change feed.
+ *
+ * @param advertisersByHour the pairs whose figures may have changed, by the start of the UTC hour
+ * @param purgedAdvertisers those that may have been purged since the cursor
+ * @param rawFloorMs the time before which raw events have expired, or Long.MIN_VALUE
+ * @param rollupFloorMs the same for rollups
+ * @param position the log batches that a query for the pairs must include
+ */
+public record ChangePage(
+    NavigableMap<Long, NavigableSet<Long>> advertisersByHour,
+    List<Long> purgedAdvertisers,
+    long rawFloorMs,
+    long rollupFloorMs,
+    String cursor,
+    boolean hasMore,
+    Coverage position,
+    Completeness completeness) {}

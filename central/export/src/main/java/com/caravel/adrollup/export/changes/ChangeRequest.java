@@ -1,0 +1,22 @@
+package com.caravel.adrollup.export.changes;
+
+import com.caravel.adrollup.model.query.CompletenessRequirement;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request to the change feed.
+ *
+ * @param cursor null asks for the current cursor
+ * @param limit a page ends with the hour in which it reaches this number of pairs
+ * @param callerAdvertiser the advertiser whose query limits apply; null for a caller that reads all
+ * @param repairTokensByDay by the start of a UTC day, a value that each repair of it changes
+ */
+public record ChangeRequest(
+    @Nullable String cursor,
+    int limit,
+    Predicate<Long> advertiserFilter,
+    @Nullable Long callerAdvertiser,
+    CompletenessRequirement requirement,
+    Map<Long, Long> repairTokensByDay) {}

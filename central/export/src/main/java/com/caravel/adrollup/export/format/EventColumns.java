@@ -1,0 +1,140 @@
+package com.caravel.adrollup.export.format;
+
+import com.caravel.adrollup.model.batch.EventBatch;
+import com.caravel.adrollup.model.batch.TupleTable;
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.event.Tuples;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.parquet.column.ColumnWriter;
+import org.apache.parquet.io.api.Binary;
+import org.apache.parquet.schema.LogicalTypeAnnotation;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
+import org.apache.parquet.schema.Type;
+import org.apache.parquet.schema.Types;
+
+/** The Parquet columns of raw events. They have the names of the ingest API. */
+final class EventColumns {
+  private static final LogicalTypeAnnotation INSTANT =
+      LogicalTypeAnnotation.timestampType(true, LogicalTypeAnnotation.TimeUnit.MILLIS);
+  private static final List<Binary> TYPE_NAMES =
+      IntStream.range(0, EventType.COUNT)
+          .mapToObj(code -> toBinary(EventType.fromCode(code).getApiName()))
+          .toList();
+
+  static final List<Column> ALL = listColumns();
+  static final MessageType SCHEMA =
+      new MessageType("event", ALL.stream().map(Column::type).toList());
+
+  interface ValueWriter {
+    void writeValue(EventBatch batch, int row, ColumnWriter target);
+  }
+
+  record Column(Type type, ValueWriter writer) {}
+
+  private EventColumns() {}
+
+  private static List<Column> listColumns() {
+    List<Column> columns = new ArrayList<>();
+    columns.add(
+        new Column(
+            createTextType("event_id"),
+            (batch, row, target) -> target.write(toBinary(batch.getEventId(row)), 0, 0)));
+    columns.add(
+        new Column(
+            Types.required(PrimitiveTypeName.INT64).as(INSTANT).named("event_time"),
+            (batch, row, target) -> target.write(batch.getEventTimesMs()[row], 0, 0)));
+    columns.add(
+        new Column(
+            createTextType("type"),
+            (batch, row, target) -> target.write(TYPE_NAMES.get(batch.getTypeCodes()[row]), 0, 0)));
+    Stream.of(Dimension.values()).map(EventColumns::createDimensionColumn).forEach(columns::add);
+    columns.add(
+        new Column(
+            createLongType("cost_micros"),
+            (batch, row, target) -> target.write(batch.getCostMicros()[row], 0, 0)));
+    columns.add(
+        new Column(
+            createLongType("revenue_micros"),
+            (batch, row, target) -> target.write(batch.getRevenueMicros()[row], 0, 0)));
+    columns.add(
+        new Column(
+            Types.required(PrimitiveTypeName.INT32).named("revision"),
+            (batch, row, target) -> target.write(batch.getRevisions()[row], 0, 0)));
+    columns.add(
+        new Column(
+            Types.required(PrimitiveTypeName.BOOLEAN).named("void"),
+            (batch, row, target) -> target.write(batch.getVoidFlags()[row], 0, 0)));
+    columns.add(
+        new Column(
+            Types.optional(PrimitiveTypeName.BINARY)
+                .as(LogicalTypeAnnotation.stringType())
+                .named("reason"),
+            EventColumns::writeReason));
+    columns.add(
+        new Column(
+            Types.optional(PrimitiveTypeName.INT64).as(INSTANT).named("saved_at"),
+            EventColumns::writeSavedTime));
+    return List.copyOf(columns);
+  }
+
+  private static Column createDimensionColumn(Dimension dimension) {
+    return dimension.isNumeric()
+        ? new Column(
+            createLongType(dimension.getFieldName()),
+            (batch, row, target) -> target.write(batch.getLong(row, dimension), 0, 0))
+        : new Column(
+            createTextType(dimension.getFieldName()),
+            (batch, row, target) -> target.write(sliceText(batch, row, dimension), 0, 0));
+  }
+
+  /**
+   * A "reused" value is copied by whatever keeps it, so statistics do not retain the whole batch.
+   */
+  private static Binary sliceText(EventBatch batch, int row, Dimension dimension) {
+    TupleTable tuples = batch.getTuples(dimension.getGroup());
+    byte[] bytes = tuples.getBytes();
+    int start =
+        Tuples.findStringStart(
+            bytes,
+            tuples.getStart(batch.getCodes(dimension.getGroup())[row]),
+            dimension.getIndexInGroup());
+    return Binary.fromReusedByteArray(bytes, start, Tuples.getStringLength(bytes, start));
+  }
+
+  private static void writeReason(EventBatch batch, int row, ColumnWriter target) {
+    if (batch.getReason(row).isEmpty()) {
+      target.writeNull(0, 0);
+    } else {
+      target.write(toBinary(batch.getReason(row)), 0, 1);
+    }
+  }
+
+  private static void writeSavedTime(EventBatch batch, int row, ColumnWriter target) {
+    if (batch.getSavedTimesMs()[row] == Event.UNKNOWN_SAVE_TIME) {
+      target.writeNull(0, 0);
+    } else {
+      target.write(batch.getSavedTimesMs()[row], 0, 1);
+    }
+  }
+
+  private static Type createTextType(String name) {
+    return Types.required(PrimitiveTypeName.BINARY)
+        .as(LogicalTypeAnnotation.stringType())
+        .named(name);
+  }
+
+  private static Type createLongType(String name) {
+    return Types.required(PrimitiveTypeName.INT64).named(name);
+  }
+
+  private static Binary toBinary(String text) {
+    return Binary.fromConstantByteArray(text.getBytes(StandardCharsets.UTF_8));
+  }
+}

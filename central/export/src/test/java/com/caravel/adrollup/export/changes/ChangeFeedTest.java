@@ -1,0 +1,193 @@
+package com.caravel.adrollup.export.changes;
+
+import static com.caravel.adrollup.export.StoreCluster.DAY_MS;
+import static com.caravel.adrollup.export.StoreCluster.HOUR_MS;
+import static com.caravel.adrollup.export.StoreCluster.START_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.caravel.adrollup.export.StoreCluster;
+import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.query.CompletenessRequirement;
+import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.store.Retention;
+import com.caravel.adrollup.store.ShardStore;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class ChangeFeedTest {
+  private static final List<Event> EVENTS =
+      StoreCluster.generateEvents(600).stream()
+          .map(event -> event.withSavedAtMs(event.eventTimeMs() + 500))
+          .toList();
+
+  private record Pair(long advertiser, long hourStartMs) {
+    static Pair of(Event event) {
+      return new Pair(event.advertiser(), event.eventTimeMs() / HOUR_MS * HOUR_MS);
+    }
+  }
+
+  private final StoreCluster cluster =
+      new StoreCluster(3, Settings.DEFAULTS.with("max_fan_out", "2"), EVENTS);
+  private final List<ChangeFeed> feeds =
+      cluster.getNodes().stream()
+          .map(node -> new ChangeFeed(node.environment(), node.queries()))
+          .toList();
+  private final Map<Long, Long> repairTokens = new HashMap<>();
+  private int requestCount;
+  private ChangePage lastPage = fetchPage(null);
+
+  @Test
+  void listsExactlyTheChangedPairsWhateverFilesHoldThem() {
+    Random random = new Random(1);
+    for (int round = 1; round <= 12; round++) {
+      List<Event> events = new ArrayList<>();
+      for (int index = 0; index < 10; index++) {
+        Event event = EVENTS.get(random.nextInt(40));
+        events.add(
+            switch (random.nextInt(3)) {
+              case 0 -> event.toBuilder().setRevision(round).setVoid(random.nextBoolean()).build();
+              case 1 -> event.toBuilder().setCostMicros(10_000L * round).build();
+              default ->
+                  Event.builder("new-" + round, event.eventTimeMs() + index, EventType.CLICK, index)
+                      .build();
+            });
+      }
+      saveEvents(events, cluster.simulation.getTimeMs());
+      if (round % 3 != 0) {
+        callStores(round % 3 == 1 ? ShardStore::flush : ShardStore::compact);
+      }
+      assertThat(listChanges())
+          .as("round=%d", round)
+          .containsExactlyInAnyOrderElementsOf(events.stream().map(Pair::of).distinct().toList());
+      assertThat(listChanges()).isEmpty();
+    }
+  }
+
+  @Test
+  void listsEventsThatASlowClockOrNoClockStamped() {
+    for (long savedAtMs : List.of(START_MS, Event.UNKNOWN_SAVE_TIME)) {
+      for (long timeMs :
+          List.of(
+              START_MS - 400 * DAY_MS, START_MS + 30 * HOUR_MS, cluster.simulation.getTimeMs())) {
+        Event event = Event.builder("at-" + savedAtMs, timeMs, EventType.CLICK, 5).build();
+        saveEvents(List.of(event), savedAtMs);
+
+        assertThat(listChanges())
+            .contains(Pair.of(event))
+            .allMatch(pair -> pair.hourStartMs() == Pair.of(event).hourStartMs());
+        assertThat(listChanges()).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void listsEveryHourOfARepairedDayOnce() {
+    repairTokens.put(START_MS + DAY_MS, 12_345L);
+
+    assertThat(listChanges())
+        .hasSize(2 * 24)
+        .allMatch(pair -> (pair.hourStartMs() - START_MS) / DAY_MS == 1);
+    assertThat(listChanges()).isEmpty();
+  }
+
+  @Test
+  void listsThePairsThatAPurgeOrExpiryHasDeleted() {
+    long floorMs = START_MS + 2 * DAY_MS;
+    for (long rollupFloorMs : List.of(Long.MIN_VALUE, floorMs)) {
+      callStores(store -> store.applyRetention(new Retention(floorMs, rollupFloorMs, Set.of())));
+      callStores(ShardStore::compact);
+      assertThat(listChanges())
+          .containsAll(selectPairs(event -> event.eventTimeMs() < floorMs))
+          .allMatch(pair -> pair.hourStartMs() < floorMs);
+      assertThat(lastPage.rollupFloorMs()).isEqualTo(rollupFloorMs);
+    }
+
+    callStores(store -> store.applyRetention(new Retention(floorMs, floorMs, Set.of(2L))));
+    assertThat(listChanges())
+        .containsAll(
+            selectPairs(event -> event.advertiser() == 2 && event.eventTimeMs() >= floorMs));
+    assertThat(lastPage.purgedAdvertisers()).containsExactly(2L);
+    callStores(ShardStore::compact);
+    assertThat(listChanges()).isEmpty();
+  }
+
+  @Test
+  void refusesACursorThatIsOldTruncatedOrFromBeforeARestore() {
+    Topology topology = cluster.simulation.getTopology();
+    long nowMs = cluster.simulation.getTimeMs();
+    String cursor = lastPage.cursor();
+
+    assertThat(ChangeCursor.decode(cursor, topology, nowMs + 29 * DAY_MS).encode(topology))
+        .isEqualTo(cursor);
+    assertThatThrownBy(() -> ChangeCursor.decode(cursor, topology, nowMs + 31 * DAY_MS))
+        .hasFieldOrPropertyWithValue("code", "cursor_expired");
+    assertThatThrownBy(
+            () ->
+                ChangeCursor.decode(
+                    cursor, topology.withSettings(topology.settings().with("lineage", "1")), nowMs))
+        .hasFieldOrPropertyWithValue("code", "cursor_expired");
+    for (String text : List.of(cursor.substring(0, 400), "AA", "not a cursor")) {
+      assertThatThrownBy(() -> fetchPage(text))
+          .hasFieldOrPropertyWithValue("code", "invalid_query");
+    }
+  }
+
+  private static List<Pair> selectPairs(Predicate<Event> condition) {
+    return EVENTS.stream().filter(condition).map(Pair::of).toList();
+  }
+
+  private void saveEvents(List<Event> events, long savedAtMs) {
+    cluster.simulation.await(
+        cluster.foldEvents(events.stream().map(event -> event.withSavedAtMs(savedAtMs)).toList()));
+    advanceWatermarks(3_000);
+  }
+
+  private void advanceWatermarks(long durationMs) {
+    cluster.simulation.runFor(durationMs);
+    cluster.simulation.await(cluster.foldEvents(List.of()));
+  }
+
+  private void callStores(Function<ShardStore, CompletableFuture<?>> action) {
+    cluster.getNodes().forEach(node -> cluster.simulation.await(action.apply(node.store())));
+  }
+
+  /** Reads all pages, each from another node. */
+  private List<Pair> listChanges() {
+    List<Pair> pairs = new ArrayList<>();
+    do {
+      lastPage = fetchPage(lastPage.cursor());
+      lastPage
+          .advertisersByHour()
+          .forEach(
+              (hour, advertisers) ->
+                  advertisers.forEach(advertiser -> pairs.add(new Pair(advertiser, hour))));
+    } while (lastPage.hasMore());
+    return pairs;
+  }
+
+  private ChangePage fetchPage(@Nullable String cursor) {
+    advanceWatermarks(0);
+    CompletableFuture<ChangePage> page =
+        feeds
+            .get(requestCount++ % feeds.size())
+            .listChanges(
+                new ChangeRequest(
+                    cursor, 40, _ -> true, null, CompletenessRequirement.NONE, repairTokens));
+    while (!page.isDone()) {
+      advanceWatermarks(100);
+    }
+    return cluster.simulation.await(page);
+  }
+}

@@ -1,0 +1,43 @@
+# The change feed
+
+## Problem
+
+A void changed 4 of 120 exported rows, and the only way to find them was to export everything again. `GET /v1/changes` must list
+the (advertiser, hour) pairs that may have changed since a cursor, on any replica, across splits, rebuilds and rewritten files.
+
+## Options
+
+Only the last one was built.
+
+| Option | Result |
+|---|---|
+| A journal of pairs per flush | It is local to a replica, and a split or rebuild loses it. |
+| A cutoff on the time of saving, which travels with each row | Misses rows from a slow clock, a stalled append, a site at feature level 1, or a repair. |
+| The cutoff, and a list of late batches in each manifest | The first design. Every path that copies rows or files must carry the list, and one omission is a silent miss. |
+| A stored digest per pair for each cursor | 29M pairs for 13 months, replicated. |
+| The cutoff, and a checksum of everything saved before it | Chosen. The cutoff is only an optimization, and the checksum verifies it. No node keeps state. |
+
+The cutoff is the minimum watermark less 2 s. The checksum is a sketch of 128 sums of hour digests: one for each of the last 56 hours,
+and three shared ones for an older hour. Digests are in the segments' footers and add up over shards, so no file layout matters.
+
+## Traps
+
+- **A correction changes the digest of an old body,** because a superseded body hashes differently. Every void would have listed all
+  advertisers. Footers now store the difference, and the sketch ignores which body wins.
+- **A row repair stores rows before their coverage.** The feed can see a row that its `min_watermark` does not name, and the refetch can
+  miss it on another replica. After a checksum difference, the feed therefore waits for a later watermark and returns that coverage. If
+  there is none, it invalidates those hours in the next cursor. A first cursor invalidates only the recent hours, or a cut-off site would
+  cause a full listing on every call. So the first load can still miss a backfill that has a wrong time of saving, if a row repair
+  is copying it while a site is delayed.
+- **A wrong rollup changes no digest,** and a client may have read the faulty replica while the feed read a good one. Reconciliation
+  records repaired days in a replicated document, whose tokens are added to the sketch. Added rows are recorded just after their fold,
+  so a periodic flush and a crash between the two lose the record.
+- **Pages read different snapshots.** Each page checks the first page's sketch again, and invalidates the hours that differ.
+- **A purge removes digests that nobody can recompute,** so it hides any other difference in those hours, and they are listed for all
+  advertisers. Skipping the check would be cheap and almost always right. Avoiding both needs digests by advertiser, or a record of the purged ones.
+
+## Bulk export
+
+Pages of JSON reopen the scan for every 10,000 events. The export keeps one cursor per shard in a pinned session, moves columnar
+batches, and encodes row groups in parallel. It is not an asynchronous report: a production hour is far above `max_report_storage`.
+The price is that a lost node restarts the file.

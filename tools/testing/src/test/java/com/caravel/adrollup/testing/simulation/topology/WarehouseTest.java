@@ -1,0 +1,44 @@
+package com.caravel.adrollup.testing.simulation.topology;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.caravel.adrollup.testing.simulation.SimulationRun;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A client of the change feed ends equal to the reports, under every simulated fault and with times
+ * of saving that are up to 10 s wrong. {@code -Dwarehouse.seeds} sets the number of seeds.
+ */
+class WarehouseTest {
+  private static final int SEED_COUNT = Integer.getInteger("warehouse.seeds", 3);
+
+  @Test
+  void missesNoChangeAcrossSplitsAndReplacements() {
+    runSeeds(TopologyRun::runSeed);
+  }
+
+  @Test
+  void missesNoChangeAcrossPurgesExpiryAndArchiving() {
+    runSeeds(TierRun::runSeed);
+  }
+
+  private static void runSeeds(BiConsumer<Long, Consumer<SimulationRun>> scenario) {
+    int pageCount = 0;
+    for (long seed = 1; seed <= SEED_COUNT; seed++) {
+      AtomicReference<SimulatedWarehouse> warehouse = new AtomicReference<>();
+      scenario.accept(seed, run -> warehouse.set(new SimulatedWarehouse(run.getCluster())));
+      pageCount += warehouse.get().getPageCount();
+      Map<SimulatedWarehouse.Pair, Long> expectedCosts = warehouse.get().finishUpdates();
+
+      assertThat(warehouse.get().getCosts())
+          .as("seed=%d", seed)
+          .containsExactlyInAnyOrderEntriesOf(expectedCosts);
+    }
+    assertThat(pageCount).isGreaterThan(3 * SEED_COUNT);
+    System.out.printf("seeds=%d pages=%d%n", SEED_COUNT, pageCount);
+  }
+}
