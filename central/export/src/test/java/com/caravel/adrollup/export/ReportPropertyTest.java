@@ -90,7 +90,10 @@ class ReportPropertyTest {
     StoreCluster cluster =
         new StoreCluster(
             1 + Math.floorMod(seed, 3),
-            Settings.DEFAULTS.with("max_fan_out", "2").with("store_rollup_min_rows", "1"),
+            Settings.DEFAULTS
+                .with("max_fan_out", "2")
+                .with("store_rollup_min_rows", "1")
+                .with("striped_query_cost", Math.floorMod(seed, 4) < 2 ? "0ms" : "1h"),
             events,
             // Small rounds make the merge use its shortcuts.
             loop -> seed % 2 == 0 ? new ReportGatherer(loop) : new ReportGatherer(loop, 1_200, 1));

@@ -76,11 +76,14 @@ public final class QueryService {
    * than {@code large_query_cost}.
    */
   public CompletableFuture<Report> execute(ReportQuery query, boolean smallOnly) {
-    QueryKind kind =
-        ReportComposer.needsMultipleCalls(query) ? QueryKind.MULTIPLE_CALLS : QueryKind.SINGLE_CALL;
+
     CompletableFuture<Report> result = new CompletableFuture<>();
     coordinator.submitQuery(
-        query, kind, smallOnly, attempt -> composer.composeReport(query, attempt), result);
+        query,
+        QueryKind.REPORT,
+        smallOnly,
+        attempt -> composer.composeReport(query, attempt),
+        result);
     return result;
   }
 
@@ -168,6 +171,7 @@ public final class QueryService {
         coordinator.getCountsByOutcome(),
         sessions.getHedgeCount(),
         sessions.getFailoverCount(),
+        sessions.getStripedSessionCount(),
         queues);
   }
 }

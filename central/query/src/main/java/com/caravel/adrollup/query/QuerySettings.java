@@ -22,6 +22,11 @@ public final class QuerySettings {
           "large_query_cost",
           "100ms",
           "Estimated time for scanning, reading and result rows on one shard above which a query uses the queue for large reports.");
+  public static final Setting<Duration> STRIPED_QUERY_COST =
+      Setting.ofDuration(
+          "striped_query_cost",
+          "500ms",
+          "Estimated thread time of one scan on one shard above which the replicas divide a report's days.");
   public static final Setting<Duration> MAX_QUEUE_DELAY =
       Setting.ofDuration(
           "max_queue_delay",
@@ -50,6 +55,7 @@ public final class QuerySettings {
           SLOW_QUERY_THRESHOLD,
           WATERMARK_WAIT,
           LARGE_QUERY_COST,
+          STRIPED_QUERY_COST,
           MAX_QUEUE_DELAY,
           MAX_LARGE_QUEUE_DELAY,
           MAX_RESULT_ROWS,

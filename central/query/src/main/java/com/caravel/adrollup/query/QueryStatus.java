@@ -12,6 +12,7 @@ import java.util.Map;
  * @param sessionCount the queries, of any coordinator, that read this node's replica
  * @param hedgeCount calls that were also sent to another replica
  * @param failoverCount calls that were sent to another replica after a failure or refusal
+ * @param stripedCount attempts of queries that divided their days among the replicas
  */
 public record QueryStatus(
     int runningQueryCount,
@@ -19,6 +20,7 @@ public record QueryStatus(
     Map<QueryOutcome, Long> countsByOutcome,
     long hedgeCount,
     long failoverCount,
+    long stripedCount,
     List<QueueStatus> queues) {
   /** The tasks in one admission queue. */
   public record QueueStatus(QueryClass queryClass, int queuedCount, int runningCount) {}

@@ -57,4 +57,9 @@ public record ScanRequest(
         RowCondition.matchAll(),
         Set.of());
   }
+
+  public ScanRequest withRange(long newFromMs, long newToMs) {
+    return new ScanRequest(
+        advertiser, newFromMs, newToMs, dimensions, bucketEnd, detail, condition, nonZeroMeasures);
+  }
 }

@@ -7,6 +7,7 @@ import com.caravel.adrollup.benchmarks.run.RunCommand;
 import com.caravel.adrollup.benchmarks.scale.ScaleCommand;
 import com.caravel.adrollup.benchmarks.scenario.ScenarioCommand;
 import com.caravel.adrollup.benchmarks.shardday.ShardDayCommand;
+import com.caravel.adrollup.benchmarks.shardday.StripingCommand;
 import com.caravel.adrollup.benchmarks.store.ReplayCommand;
 import com.caravel.adrollup.cli.Main;
 import picocli.CommandLine;
@@ -21,6 +22,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       RunCommand.class,
       ShardDayCommand.class,
+      StripingCommand.class,
       ReplayCommand.class,
       ScaleCommand.class,
       ScenarioCommand.class,

@@ -103,6 +103,10 @@ public final class QueryFeature implements Feature {
         "adrollup_query_failovers_total",
         "Shard calls sent to another replica after a failure or refusal.",
         status.failoverCount());
+    sink.addCounter(
+        "adrollup_striped_queries_total",
+        "Attempts of large reports that divided their days among the replicas.",
+        status.stripedCount());
     for (QueryStatus.QueueStatus queue : status.queues()) {
       String label = queue.queryClass().toString();
       sink.addGauge(

@@ -43,7 +43,7 @@ public record Aggregation(
   private CompletableFuture<PartialResult> buildResult(GroupCollector collector) {
     long costNanos = CostModel.estimateResultNanos(collector.estimateResultRowCount());
     return job.getControl()
-        .admitWork(costNanos)
+        .admitResult(costNanos)
         .thenCompose(_ -> job.runTask(collector::buildResult))
         .whenComplete((_, _) -> job.getControl().recordWork(costNanos));
   }

@@ -18,6 +18,13 @@ public interface JobControl {
     return CompletableFuture.completedFuture(true);
   }
 
+  /**
+   * Works like {@link #admitWork} for building result rows, which more replicas would not divide.
+   */
+  default CompletableFuture<?> admitResult(long costNanos) {
+    return admitWork(costNanos);
+  }
+
   /** Records that {@code costNanos} of the announced work are done. */
   default void recordWork(long costNanos) {}
 }

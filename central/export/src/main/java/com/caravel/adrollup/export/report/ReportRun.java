@@ -107,7 +107,7 @@ final class ReportRun {
             .queries()
             .runQuery(
                 query,
-                QueryKind.BACKGROUND,
+                QueryKind.BACKGROUND_REPORT,
                 attempt ->
                     loop.offload(
                             WorkerPool.DISK,

@@ -2,13 +2,16 @@ package com.caravel.adrollup.query.admission;
 
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.query.session.SessionErrors;
 
 /** The errors of a query that costs more than it may. No other replica would decide otherwise. */
 public final class AdmissionErrors {
   public static final String QUERY_TIMEOUT = "query_timeout";
 
-  /** Passes only from a replica to the coordinator. */
+  // These two pass only from a replica to the coordinator.
+
   private static final String QUERY_NOT_SMALL = "query_not_small";
+  private static final String STRIPING_REQUESTED = "striping_requested";
 
   private static final long TIMEOUT_RETRY_AFTER_MS = 10_000;
 
@@ -38,6 +41,16 @@ public final class AdmissionErrors {
     return createTimeoutError(
         "The query would take about %d s, above query_timeout=%dms."
             .formatted(Math.ceilDiv(durationMs, 1_000), timeoutMs));
+  }
+
+  /** Returns the error that makes the coordinator start the query again on all replicas. */
+  public static ServiceException createStripingRequest() {
+    return new ServiceException(
+        ErrorCategory.TOO_LARGE, STRIPING_REQUESTED, "The query needs a striped session");
+  }
+
+  public static boolean isStripingRequest(Throwable failure) {
+    return SessionErrors.hasCode(failure, STRIPING_REQUESTED);
   }
 
   static ServiceException createNotSmallError() {

@@ -56,7 +56,14 @@ final class AdmittedTask implements JobControl {
   }
 
   @Override
-  public synchronized CompletableFuture<?> admitWork(long costNanos) {
+  public CompletableFuture<?> admitWork(long costNanos) {
+    return session.needsStriping(costNanos) && !session.exceedsCostLimit(costNanos)
+        ? CompletableFuture.failedFuture(AdmissionErrors.createStripingRequest())
+        : admitResult(costNanos);
+  }
+
+  @Override
+  public synchronized CompletableFuture<?> admitResult(long costNanos) {
     long remainingNanos = Math.max(progress.remainingNanos(), costNanos);
     progress = new WorkProgress(progress.completedNanos(), remainingNanos);
     if (session.exceedsCostLimit(progress.completedNanos() + remainingNanos)) {

@@ -4,8 +4,10 @@ import com.caravel.adrollup.engine.schedule.Cancellation;
 import com.caravel.adrollup.engine.schedule.JobControl;
 import com.caravel.adrollup.engine.schedule.Priority;
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.query.QuerySettings;
 import com.caravel.adrollup.query.session.SessionOptions;
 import com.caravel.adrollup.query.session.ShardTask;
+import com.caravel.adrollup.query.session.Striping;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -75,6 +77,9 @@ public final class SessionAdmission {
       boolean mayReadArchive, ShardTask<T> task, Cancellation cancellation) {
     if (!task.maySkipRows() && exceedsCostLimit(1_000 * task.costMicros())) {
       throw AdmissionErrors.createNotSmallError();
+    }
+    if (!task.maySkipRows() && needsStriping(1_000 * task.costMicros())) {
+      throw AdmissionErrors.createStripingRequest();
     }
     long costNanos =
         Math.min(1_000 * task.costMicros(), task.maySkipRows() ? largeCostNanos : Long.MAX_VALUE);
@@ -198,6 +203,18 @@ public final class SessionAdmission {
   /** Returns whether the coordinator's limit refuses a task of {@code costNanos}. Thread-safe. */
   boolean exceedsCostLimit(long costNanos) {
     return costNanos / 1_000 > options.maxCostMicros() && mayRefuse();
+  }
+
+  /**
+   * Returns whether a scan of {@code costNanos} is worth starting the query again on all replicas,
+   * which repeats its work so far. Thread-safe.
+   */
+  boolean needsStriping(long costNanos) {
+    return options.striping() == Striping.ON_DEMAND
+        && costNanos
+            > Math.max(
+                attainedNanos.get(),
+                1_000_000 * environment.settings().getMillis(QuerySettings.STRIPED_QUERY_COST));
   }
 
   private boolean mayRefuse() {

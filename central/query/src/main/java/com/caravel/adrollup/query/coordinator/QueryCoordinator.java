@@ -62,7 +62,7 @@ public final class QueryCoordinator {
     ConcurrencyLimiter.Permit permit =
         limiter.tryAcquire(
             query.advertiser(),
-            kind == QueryKind.BACKGROUND || query.options().requirement().hasMinWatermark());
+            kind.isBackground() || query.options().requirement().hasMinWatermark());
     if (permit == null) {
       countsByOutcome.merge(QueryOutcome.REFUSED, 1L, Long::sum);
       result.completeExceptionally(

@@ -1,5 +1,8 @@
 package com.caravel.adrollup.query.coordinator;
 
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.query.report.ReportComposer;
+
 /** How a query uses its session. */
 public enum QueryKind {
   /** A client waits. A snapshot is released with its first result, unless that needs more calls. */
@@ -8,9 +11,23 @@ public enum QueryKind {
   MULTIPLE_CALLS,
 
   /** No client waits. It uses the background queue and has its own timeout. */
-  BACKGROUND;
+  BACKGROUND,
 
-  boolean hasMultipleCalls() {
-    return this != SINGLE_CALL;
+  /** A client waits for a report. A large one is striped, so its operations must support that. */
+  REPORT,
+
+  /** Like {@link #BACKGROUND}, and striped like {@link #REPORT}. */
+  BACKGROUND_REPORT;
+
+  boolean hasMultipleCalls(ReportQuery query) {
+    return this == REPORT ? ReportComposer.needsMultipleCalls(query) : this != SINGLE_CALL;
+  }
+
+  boolean isBackground() {
+    return this == BACKGROUND || this == BACKGROUND_REPORT;
+  }
+
+  boolean allowsStriping() {
+    return this == REPORT || this == BACKGROUND_REPORT;
   }
 }

@@ -8,31 +8,44 @@ import com.caravel.adrollup.query.session.ClusterSession;
 import com.caravel.adrollup.query.session.SessionErrors;
 import com.caravel.adrollup.query.session.SessionManager;
 import com.caravel.adrollup.query.session.SessionOptions;
+import com.caravel.adrollup.query.session.Striping;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.Timer;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A query from its admission to its result. It starts again if it loses a snapshot. Confined to the
- * event loop.
+ * A query from its admission to its result. It starts again if it loses a snapshot, or turns out to
+ * be large enough for all replicas. Confined to the event loop.
  */
 final class RunningQuery<T> {
   private static final int MAX_ATTEMPTS = 4;
 
+  /** Later attempts wait for a silent node, so that a slow cluster still answers. */
+  private static final int MAX_HEDGED_ATTEMPTS = 2;
+
+  private static final long STALL_CHECK_INTERVAL_MS = 100;
+  private static final long MIN_SILENCE_MS = 500;
+
+  /** A shorter range has too few days to divide. */
+  private static final long MIN_STRIPED_RANGE_MS = Duration.ofDays(2).toMillis();
+
   private final NodeEnvironment environment;
   private final SessionManager sessions;
   private final ReportQuery query;
-  private final SessionOptions options;
+
   private final Function<QueryAttempt, CompletableFuture<T>> body;
   private final CompletableFuture<T> result;
   private final long startTimeMs;
+  private SessionOptions options;
   private @Nullable ClusterSession session;
   private long topologyVersion;
   private Timer timeoutTimer = () -> {};
+  private Timer stallTimer = () -> {};
 
   RunningQuery(
       NodeEnvironment environment,
@@ -47,7 +60,7 @@ final class RunningQuery<T> {
     this.query = query;
     this.body = body;
     this.result = result;
-    boolean background = kind == QueryKind.BACKGROUND;
+    boolean background = kind.isBackground();
     options =
         new SessionOptions(
             query.advertiser(),
@@ -55,13 +68,16 @@ final class RunningQuery<T> {
             query.options().requirement().minPosition(),
             background,
             maxCostMicros,
-            kind.hasMultipleCalls(),
+            kind.hasMultipleCalls(query),
             environment
                 .settings()
                 .getMillis(
                     background
                         ? QuerySettings.BACKGROUND_QUERY_TIMEOUT
-                        : QuerySettings.QUERY_TIMEOUT));
+                        : QuerySettings.QUERY_TIMEOUT),
+            kind.allowsStriping() && query.toMs() - query.fromMs() >= MIN_STRIPED_RANGE_MS
+                ? Striping.ON_DEMAND
+                : Striping.DISABLED);
     startTimeMs = environment.clock().getMonotonicMs();
   }
 
@@ -103,6 +119,9 @@ final class RunningQuery<T> {
         Futures.invokeSafely(
                 () -> {
                   session = sessions.openSession(options);
+                  if (attemptNumber <= MAX_HEDGED_ATTEMPTS) {
+                    scheduleStallCheck(session, MIN_SILENCE_MS);
+                  }
                   if (!options.background()) {
                     session.setMergeListener(
                         new MergeTimeoutCheck(this::getElapsedMs, options.timeoutMs()));
@@ -120,6 +139,22 @@ final class RunningQuery<T> {
                 });
   }
 
+  /**
+   * No other replica has the same snapshot, so the hedge of a later call is a new attempt. It
+   * discards all work, so an older query tolerates a longer silence.
+   */
+  private void scheduleStallCheck(ClusterSession attemptSession, long delayMs) {
+    stallTimer =
+        environment
+            .loop()
+            .schedule(
+                delayMs,
+                () -> {
+                  scheduleStallCheck(attemptSession, STALL_CHECK_INTERVAL_MS);
+                  attemptSession.closeIfStalled(Math.max(MIN_SILENCE_MS, getElapsedMs() / 4));
+                });
+  }
+
   private void handleFailure(Throwable failure, int attemptNumber) {
     // The first failed call cancels the other work, whose failures are only its consequences.
     Throwable cause =
@@ -128,7 +163,11 @@ final class RunningQuery<T> {
     boolean topologyChanged =
         environment.topology().version() != topologyVersion
             && SessionErrors.hasCategory(cause, ErrorCategory.UNAVAILABLE);
-    if ((SessionErrors.isSessionLost(cause) || topologyChanged)
+    if (AdmissionErrors.isStripingRequest(cause) && !result.isDone()) {
+      closeSession();
+      options = options.withMultipleCalls(Striping.ENABLED);
+      startAttempt(attemptNumber);
+    } else if ((SessionErrors.isSessionLost(cause) || topologyChanged)
         && attemptNumber < MAX_ATTEMPTS
         && !result.isDone()) {
       closeSession();
@@ -139,6 +178,7 @@ final class RunningQuery<T> {
   }
 
   private void closeSession() {
+    stallTimer.cancel();
     if (session != null) {
       session.close();
     }

@@ -19,6 +19,7 @@ import com.caravel.adrollup.query.QuerySettings;
 import com.caravel.adrollup.query.admission.AdmissionController;
 import com.caravel.adrollup.query.session.ClusterSession;
 import com.caravel.adrollup.query.session.Codec;
+import com.caravel.adrollup.query.session.DayStripe;
 import com.caravel.adrollup.query.session.ShardOperation;
 import com.caravel.adrollup.query.session.ShardRequest;
 import com.caravel.adrollup.query.session.ShardTask;
@@ -98,10 +99,16 @@ public final class GroupOperation extends ShardOperation<GroupSelection, Partial
   @Override
   public CompletableFuture<ShardTask<PartialResult>> planTask(
       ShardRequest<GroupSelection> request, StoreSnapshot snapshot) {
+    return planStripeTask(request, snapshot, DayStripe.ALL);
+  }
+
+  @Override
+  public CompletableFuture<ShardTask<PartialResult>> planStripeTask(
+      ShardRequest<GroupSelection> request, StoreSnapshot snapshot, DayStripe stripe) {
     PlanKey key = new PlanKey(snapshot, request.query());
     ShardPlan knownPlan = plans.get(key);
     return (knownPlan == null
-            ? engine.planQuery(request.query(), snapshot)
+            ? engine.planQuery(request.query(), stripe.restrictSource(snapshot))
             : CompletableFuture.completedFuture(knownPlan))
         .thenApply(
             plan ->

@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A repeatable view of a set of shards, divided into targets that hold each of their events once. A
- * target is one shard, or a subtree that another node merges if there are more than {@code
- * max_fan_out} shards. All calls to a target read the snapshots that its first call pinned.
- * Confined to the event loop.
+ * target is one shard, one {@link DayStripe} of a shard, or a subtree that another node merges if
+ * there are more than {@code max_fan_out} shards. All calls to a target read the snapshots that its
+ * first call pinned. Confined to the event loop.
  */
 public final class ClusterSession {
   private final SessionManager manager;
@@ -138,7 +138,7 @@ public final class ClusterSession {
             .toList());
   }
 
-  /** Returns the watermarks of each shard. Throws unless every target has answered a call. */
+  /** Returns the watermarks of each snapshot. Throws unless every target has answered a call. */
   public List<SnapshotWatermarks> getWatermarks() {
     return targets.stream().flatMap(target -> target.getWatermarks().stream()).toList();
   }
@@ -151,6 +151,21 @@ public final class ClusterSession {
   /** Stops the session's work and releases its snapshots on every node. */
   public void close() {
     closeTargets(SessionErrors.createCancelledError());
+  }
+
+  /**
+   * Fails the session with {@code session_lost} if one of its snapshots is on a node that has been
+   * silent for over {@code maxSilenceMs}, and another replica could replace it.
+   */
+  public void closeIfStalled(long maxSilenceMs) {
+    targets.stream()
+        .flatMap(target -> target.findSilentNode(maxSilenceMs).stream())
+        .findFirst()
+        .ifPresent(
+            nodeName ->
+                closeTargets(
+                    SessionErrors.createSessionLostError(
+                        nodeName, "it has been silent for over " + maxSilenceMs + " ms")));
   }
 
   boolean hasPendingCalls() {

@@ -2,6 +2,7 @@ package com.caravel.adrollup.query.session;
 
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.query.admission.AdmissionErrors;
 import com.caravel.adrollup.transport.Timer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -32,6 +33,7 @@ final class HedgedCall<R> {
   private final Function<ReplicaSession, CompletableFuture<R>> call;
   private final CompletableFuture<Winner<R>> winner;
   private final List<Shard> shards;
+  private final Striping striping;
   private final List<ReplicaSession> attempts = new ArrayList<>();
   private final Map<String, Throwable> failuresByNode = new TreeMap<>();
   private Timer timer = () -> {};
@@ -40,6 +42,7 @@ final class HedgedCall<R> {
   HedgedCall(
       SessionManager manager,
       List<Shard> shards,
+      DayStripe stripe,
       SessionOptions options,
       List<NodeMonitor> candidates,
       Function<ReplicaSession, CompletableFuture<R>> call,
@@ -47,7 +50,8 @@ final class HedgedCall<R> {
     this.manager = manager;
     this.shards = shards;
     this.candidates = new ArrayDeque<>(candidates);
-    this.sessionFactory = node -> manager.createReplicaSession(node, shards, options);
+    this.sessionFactory = node -> manager.createReplicaSession(node, shards, stripe, options);
+    striping = options.striping();
     this.call = call;
     this.winner = winner;
   }
@@ -88,7 +92,7 @@ final class HedgedCall<R> {
     if (SessionErrors.hasCategory(failure, ErrorCategory.OVERLOADED)) {
       // A refusal must not wait for the timeout of a paused node.
       candidates.removeIf(candidate -> !candidate.isHealthy());
-    } else {
+    } else if (!SessionErrors.isCorruption(failure)) {
       session.getNode().recordFailure();
     }
     failuresByNode.put(session.getNode().getName(), failure);
@@ -98,6 +102,10 @@ final class HedgedCall<R> {
     if (!candidates.isEmpty()) {
       manager.countFailover();
       startAttempt();
+    } else if (striping == Striping.ON_DEMAND
+        && failuresByNode.values().stream().filter(SessionErrors::isCorruption).count() > 1) {
+      // The replicas may be damaged on different days.
+      winner.completeExceptionally(AdmissionErrors.createStripingRequest());
     } else {
       winner.completeExceptionally(SessionErrors.combineFailures(shards, failuresByNode));
     }

@@ -24,6 +24,9 @@ final class ReplicaSelector {
   private static final long MAX_EXTRA_LOAD_MS = 20;
   private static final long REFRESH_WAIT_MS = 20;
 
+  /** Moving a stripe costs its cached pages, so only a warm-up or a long queue does. */
+  private static final long MAX_STRIPE_EXTRA_LOAD_MS = 500;
+
   /** Hedges of slow calls on responsive nodes add at most this share of calls. */
   private static final double HEDGE_RATIO = 0.05;
 
@@ -87,6 +90,37 @@ final class ReplicaSelector {
                 .sorted(PREFERENCE_ORDER)
                 .map(Candidate::node)
                 .toList());
+  }
+
+  /**
+   * Works like {@link #rankReplicas}, but starts with a stripe's {@code owner} if it is healthy.
+   */
+  CompletableFuture<List<NodeMonitor>> rankStripeReplicas(
+      Shard shard, SessionOptions options, int rotation, String owner) {
+    return rankReplicas(shard, options, rotation)
+        .thenApply(
+            replicas ->
+                replicas.stream()
+                    .sorted(
+                        Comparator.comparing(
+                            replica -> !(replica.getName().equals(owner) && replica.isHealthy())))
+                    .toList());
+  }
+
+  /**
+   * Returns the replicas of {@code shard} that get a stripe, or all if none is known to qualify.
+   */
+  List<String> listLiveReplicas(Shard shard) {
+    List<String> liveReplicas =
+        describeReplicas(shard.replicas().stream().map(this::getMonitor).toList(), null).stream()
+            .filter(
+                candidate ->
+                    !candidate.unhealthy()
+                        && candidate.lagMs() <= MAX_LAG_MS
+                        && candidate.extraLoadMs() <= MAX_STRIPE_EXTRA_LOAD_MS)
+            .map(candidate -> candidate.node().getName())
+            .toList();
+    return liveReplicas.isEmpty() ? shard.replicas() : liveReplicas;
   }
 
   /** Takes one hedge from the budget, if it has one. */

@@ -33,6 +33,7 @@ final class ReplicaSession {
   private final ShardServer localServer;
   private final NodeMonitor node;
   private final List<Shard> shards;
+  private final DayStripe stripe;
   private final SessionOptions options;
   private final long sessionId;
   private final List<PeerSession> peers;
@@ -65,6 +66,7 @@ final class ReplicaSession {
     this.localServer = localServer;
     this.node = node;
     shards = address.shards();
+    stripe = address.stripe();
     this.peers = peers;
     this.options = options;
     sessionId = address.sessionId();
@@ -86,7 +88,7 @@ final class ReplicaSession {
     node.addSession(this);
     CallRequest header =
         new CallRequest(
-            sessionId, snapshot.snapshotId(), operation.getName(), shards, peers, options);
+            sessionId, snapshot.snapshotId(), operation.getName(), shards, stripe, peers, options);
     var _ =
         Futures.invokeSafely(
                 () ->
@@ -164,6 +166,10 @@ final class ReplicaSession {
     return environment.clock().getMonotonicMs() - lastWaitingMs;
   }
 
+  boolean isOpenOnNode() {
+    return openOnNode;
+  }
+
   boolean hasPendingCalls() {
     return !pendingCalls.isEmpty();
   }
@@ -177,7 +183,7 @@ final class ReplicaSession {
   }
 
   PeerSession getAddress() {
-    return new PeerSession(node.getName(), sessionId, snapshot.snapshotId(), shards);
+    return new PeerSession(node.getName(), sessionId, snapshot.snapshotId(), shards, stripe);
   }
 
   long getFlowKey() {

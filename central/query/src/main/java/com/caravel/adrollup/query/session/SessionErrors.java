@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 /** Creates and classifies the failures of sessions. */
 public final class SessionErrors {
   static final String SHARD_UNAVAILABLE = "shard_unavailable";
+  static final String REPLICA_CORRUPT = "replica_corrupt";
   private static final String SESSION_LOST = "session_lost";
 
   private SessionErrors() {}
@@ -25,16 +26,24 @@ public final class SessionErrors {
 
   /** Returns whether a pinned snapshot was lost, so that the query must start again. */
   public static boolean isSessionLost(Throwable failure) {
-    return Futures.unwrap(failure) instanceof ServiceException error
-        && error.getCode().equals(SESSION_LOST);
+    return hasCode(failure, SESSION_LOST);
   }
 
   /** Returns whether nodes were unreachable or busy, so that the same query can succeed later. */
   public static boolean isTransient(Throwable failure) {
     return isSessionLost(failure)
         || hasCategory(failure, ErrorCategory.OVERLOADED)
-        || (Futures.unwrap(failure) instanceof ServiceException error
-            && error.getCode().equals(SHARD_UNAVAILABLE));
+        || hasCode(failure, SHARD_UNAVAILABLE);
+  }
+
+  public static boolean hasCode(Throwable failure, String code) {
+    return Futures.unwrap(failure) instanceof ServiceException error
+        && error.getCode().equals(code);
+  }
+
+  /** Returns whether a replica cannot read one of the query's days. It may still serve others. */
+  static boolean isCorruption(Throwable failure) {
+    return hasCode(failure, REPLICA_CORRUPT);
   }
 
   public static boolean hasCategory(Throwable failure, ErrorCategory category) {

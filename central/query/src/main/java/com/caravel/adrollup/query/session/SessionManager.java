@@ -9,10 +9,10 @@ import com.caravel.adrollup.query.admission.AdmissionController;
 import com.caravel.adrollup.query.session.ShardProtocol.PeerSession;
 import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /** Opens this node's sessions and serves those of other nodes. Confined to the event loop. */
 public final class SessionManager {
@@ -22,6 +22,7 @@ public final class SessionManager {
   private final ResultMemory resultMemory = new ResultMemory(Runtime.getRuntime().maxMemory() / 5);
   private long hedgeCount;
   private long failoverCount;
+  private long stripedSessionCount;
 
   public SessionManager(
       NodeEnvironment environment,
@@ -40,6 +41,7 @@ public final class SessionManager {
   /** Opens a session over the whole hash space. The caller must close it. */
   public ClusterSession openSession(SessionOptions options) {
     List<Shard> shards = selectShards(environment.topology());
+    stripedSessionCount += options.striping() == Striping.ENABLED ? 1 : 0;
     return new ClusterSession(this, shards, createTargets(shards, options), options, true);
   }
 
@@ -56,6 +58,10 @@ public final class SessionManager {
     return failoverCount;
   }
 
+  public long getStripedSessionCount() {
+    return stripedSessionCount;
+  }
+
   NodeEnvironment getEnvironment() {
     return environment;
   }
@@ -69,17 +75,18 @@ public final class SessionManager {
   }
 
   ReplicaSession createReplicaSession(
-      NodeMonitor node, List<Shard> shards, SessionOptions options) {
-    return createReplicaSession(node.getName(), shards, List.of(), options);
+      NodeMonitor node, List<Shard> shards, DayStripe stripe, SessionOptions options) {
+    return connectSession(createAddress(node.getName(), shards, stripe), List.of(), options);
   }
 
   ReplicaSession createReplicaSession(
       String nodeName, List<Shard> shards, List<PeerSession> peers, SessionOptions options) {
-    return connectSession(
-        new PeerSession(
-            nodeName, environment.random().nextLong(), ShardProtocol.NEW_SNAPSHOT, shards),
-        peers,
-        options);
+    return connectSession(createAddress(nodeName, shards, DayStripe.ALL), peers, options);
+  }
+
+  private PeerSession createAddress(String nodeName, List<Shard> shards, DayStripe stripe) {
+    return new PeerSession(
+        nodeName, environment.random().nextLong(), ShardProtocol.NEW_SNAPSHOT, shards, stripe);
   }
 
   private ReplicaSession connectSession(
@@ -104,20 +111,40 @@ public final class SessionManager {
             ? shardCount
             : Math.min(maxFanOut, (int) Math.ceil(Math.sqrt(shardCount)));
     int rotation = selector.selectRotation(options.advertiser());
-    return IntStream.range(0, targetCount)
-        .mapToObj(
-            index ->
-                new SessionTarget(
-                    this,
-                    shards.subList(
-                        shardCount * index / targetCount, shardCount * (index + 1) / targetCount),
-                    options,
-                    rotation))
-        .toList();
+    List<SessionTarget> targets = new ArrayList<>();
+    for (int index = 0; index < targetCount; index++) {
+      List<Shard> branch =
+          shards.subList(shardCount * index / targetCount, shardCount * (index + 1) / targetCount);
+      // The node that merges a subtree stripes its shards.
+      if (options.striping() == Striping.ENABLED && branch.size() == 1) {
+        Shard shard = branch.getFirst();
+        DayStripe.assignDays(shard.replicas(), selector.listLiveReplicas(shard))
+            .forEach(
+                (owner, stripe) ->
+                    targets.add(
+                        new SessionTarget(
+                            this,
+                            branch,
+                            stripe,
+                            options,
+                            () -> selector.rankStripeReplicas(shard, options, rotation, owner))));
+      } else {
+        targets.add(
+            new SessionTarget(
+                this,
+                branch,
+                DayStripe.ALL,
+                options,
+                () -> selector.rankReplicas(branch.getFirst(), options, rotation)));
+      }
+    }
+    return targets;
   }
 
   private ClusterSession openSubtree(ShardProtocol.CallRequest request) {
-    SessionOptions options = allowMultipleCalls(request.options());
+    // The merged result decides whether further calls follow, so the shards keep their snapshots.
+
+    SessionOptions options = request.options().withMultipleCalls(request.options().striping());
     List<SessionTarget> targets =
         request.peers().isEmpty()
             ? createTargets(request.shards(), options)
@@ -127,18 +154,6 @@ public final class SessionManager {
                         new SessionTarget(this, connectSession(peer, List.of(), options), options))
                 .toList();
     return new ClusterSession(this, request.shards(), targets, options, false);
-  }
-
-  /** The merged result decides whether further calls follow, so the shards keep their snapshots. */
-  private static SessionOptions allowMultipleCalls(SessionOptions options) {
-    return new SessionOptions(
-        options.advertiser(),
-        options.minWatermarkMs(),
-        options.minPosition(),
-        options.background(),
-        options.maxCostMicros(),
-        true,
-        options.timeoutMs());
   }
 
   /** Returns shards that cover the hash space exactly once, or refuses the query. */

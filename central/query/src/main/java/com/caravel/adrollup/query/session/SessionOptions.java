@@ -21,6 +21,20 @@ public record SessionOptions(
     boolean background,
     long maxCostMicros,
     boolean multipleCalls,
-    long timeoutMs) {
+    long timeoutMs,
+    Striping striping) {
   public static final long NO_COST_LIMIT = Long.MAX_VALUE;
+
+  /** Returns these options with {@code newStriping}, and with snapshots that stay pinned. */
+  public SessionOptions withMultipleCalls(Striping newStriping) {
+    return new SessionOptions(
+        advertiser,
+        minWatermarkMs,
+        minPosition,
+        background,
+        maxCostMicros,
+        true,
+        timeoutMs,
+        newStriping);
+  }
 }

@@ -5,31 +5,47 @@ import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.query.result.SnapshotWatermarks;
 import com.caravel.adrollup.query.session.ShardProtocol.PeerSession;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
- * One branch of a {@link ClusterSession}: a shard, or a subtree of shards. Confined to the event
- * loop.
+ * One branch of a {@link ClusterSession}: a shard, a stripe of one, or a subtree of shards.
+ * Confined to the event loop.
  */
 final class SessionTarget {
   private final SessionManager manager;
   private final List<Shard> shards;
   private final SessionOptions options;
-  private final int rotation;
+  private final DayStripe stripe;
+  private final Supplier<CompletableFuture<List<NodeMonitor>>> replicaRanker;
   private final CompletableFuture<ReplicaSession> selectedSession = new CompletableFuture<>();
   private boolean started;
 
-  SessionTarget(SessionManager manager, List<Shard> shards, SessionOptions options, int rotation) {
+  /** Creates a target whose first call tries the nodes of {@code replicaRanker} in order. */
+  SessionTarget(
+      SessionManager manager,
+      List<Shard> shards,
+      DayStripe stripe,
+      SessionOptions options,
+      Supplier<CompletableFuture<List<NodeMonitor>>> replicaRanker) {
     this.manager = manager;
     this.shards = List.copyOf(shards);
     this.options = options;
-    this.rotation = rotation;
+    this.stripe = stripe;
+    this.replicaRanker = replicaRanker;
   }
 
   /** Creates a target whose calls all go to {@code session}. */
   SessionTarget(SessionManager manager, ReplicaSession session, SessionOptions options) {
-    this(manager, session.getAddress().shards(), options, 0);
+    this(
+        manager,
+        session.getAddress().shards(),
+        session.getAddress().stripe(),
+        options,
+        () -> CompletableFuture.completedFuture(List.of(session.getNode())));
     started = true;
     selectedSession.complete(session);
   }
@@ -41,8 +57,7 @@ final class SessionTarget {
 
   <P, R> CompletableFuture<R> callOperation(
       ShardOperation<P, R> operation, ShardRequest<P> request) {
-    if (!started) {
-      started = true;
+    if (claimFirstCall()) {
       return selectReplica(session -> session.callOperation(operation, request));
     }
     return selectedSession.thenCompose(
@@ -64,6 +79,30 @@ final class SessionTarget {
     }
   }
 
+  /**
+   * Returns the node that holds the snapshot if it has been silent for over {@code maxSilenceMs},
+   * and a peer is healthy.
+   */
+  Optional<String> findSilentNode(long maxSilenceMs) {
+    if (selectedSession.state() != Future.State.SUCCESS
+        || !selectedSession.resultNow().isOpenOnNode()) {
+      return Optional.empty();
+    }
+    NodeMonitor node = selectedSession.resultNow().getNode();
+    return node.getSilenceMs() > maxSilenceMs
+            && shards.getFirst().replicas().stream()
+                .map(manager.getSelector()::getMonitor)
+                .anyMatch(NodeMonitor::isHealthy)
+        ? Optional.of(node.getName())
+        : Optional.empty();
+  }
+
+  private boolean claimFirstCall() {
+    boolean isFirst = !started;
+    started = true;
+    return isFirst;
+  }
+
   private <R> CompletableFuture<R> selectReplica(
       Function<ReplicaSession, CompletableFuture<R>> call) {
     CompletableFuture<HedgedCall.Winner<R>> winner = new CompletableFuture<>();
@@ -71,12 +110,12 @@ final class SessionTarget {
         selectedSession.handle(
             (_, failure) -> failure != null && winner.completeExceptionally(failure));
     var _ =
-        manager
-            .getSelector()
-            .rankReplicas(shards.getFirst(), options, rotation)
+        replicaRanker
+            .get()
             .thenAccept(
                 replicas ->
-                    new HedgedCall<>(manager, shards, options, replicas, call, winner).start())
+                    new HedgedCall<>(manager, shards, stripe, options, replicas, call, winner)
+                        .start())
             .handle((_, failure) -> failure != null && winner.completeExceptionally(failure));
     return winner
         .whenComplete(

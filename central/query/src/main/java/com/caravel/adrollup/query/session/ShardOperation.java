@@ -29,6 +29,18 @@ public abstract class ShardOperation<P, R> {
       ShardRequest<P> request, StoreSnapshot snapshot);
 
   /**
+   * Works like {@link #planTask} on the days of {@code stripe}. Operations of striped sessions
+   * override it.
+   */
+  public CompletableFuture<ShardTask<R>> planStripeTask(
+      ShardRequest<P> request, StoreSnapshot snapshot, DayStripe stripe) {
+    if (!stripe.equals(DayStripe.ALL)) {
+      throw new IllegalStateException("operation=%s cannot read %s".formatted(name, stripe));
+    }
+    return planTask(request, snapshot);
+  }
+
+  /**
    * Answers {@code request} as a single shard would that held the events of all of {@code session}.
    */
   public abstract CompletableFuture<R> gatherResult(

@@ -46,6 +46,7 @@ final class ShardProtocol {
    * @param snapshotId the id that the first response gave. A repeated first call can open the same
    *     {@code sessionId} on a newer snapshot, which this id tells apart.
    * @param shards the receiver's own shard, or several for which it gathers a merged result
+   * @param stripe the days that the receiver reads of its own shard
    * @param peers if not empty, the receiver gathers the result from these sessions, which cover
    *     {@code shards}
    */
@@ -54,6 +55,7 @@ final class ShardProtocol {
       long snapshotId,
       String operation,
       List<Shard> shards,
+      DayStripe stripe,
       List<PeerSession> peers,
       SessionOptions options) {
     boolean keepsSessionOpen() {
@@ -62,9 +64,10 @@ final class ShardProtocol {
   }
 
   /** An open session of a coordinator, which another node may call but not close. */
-  record PeerSession(String nodeName, long sessionId, long snapshotId, List<Shard> shards) {}
+  record PeerSession(
+      String nodeName, long sessionId, long snapshotId, List<Shard> shards, DayStripe stripe) {}
 
-  /** The snapshots behind a result: one for each shard of the request. */
+  /** The snapshots behind a result: one for each stripe of each shard of the request. */
   record SnapshotInfo(long snapshotId, List<SnapshotWatermarks> watermarks) {}
 
   /** The payload is the first chunk of the encoded result. */

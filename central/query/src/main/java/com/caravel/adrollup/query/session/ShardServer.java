@@ -215,7 +215,7 @@ final class ShardServer {
   }
 
   private SessionSource createSource(CallRequest request) {
-    if (request.shards().size() > 1) {
+    if (request.shards().size() > 1 || !request.peers().isEmpty()) {
       return new SubtreeSource(subtreeFactory.apply(request));
     }
     HashRange expectedRange = request.shards().getFirst().range();
@@ -229,7 +229,8 @@ final class ShardServer {
           "The node is not a replica of range=" + expectedRange,
           ShardProtocol.RETRY_AFTER_MS);
     }
-    return new SnapshotSource(environment, snapshotSupplier, admission, request.options());
+    return new SnapshotSource(
+        environment, snapshotSupplier, admission, request.stripe(), request.options());
   }
 
   private ShardSession getSession(long sessionId, long snapshotId) {

@@ -29,6 +29,7 @@ final class SnapshotSource implements SessionSource {
   private final Supplier<StoreSnapshot> snapshotSupplier;
   private final SessionAdmission admission;
   private final SessionOptions options;
+  private final DayStripe stripe;
   private final Cancellation cancellation = new Cancellation();
   private final CompletableFuture<StoreSnapshot> pinnedSnapshot = new CompletableFuture<>();
 
@@ -43,7 +44,9 @@ final class SnapshotSource implements SessionSource {
       NodeEnvironment environment,
       Supplier<StoreSnapshot> snapshotSupplier,
       AdmissionController admission,
+      DayStripe stripe,
       SessionOptions options) {
+    this.stripe = stripe;
     this.environment = environment;
     this.snapshotSupplier = snapshotSupplier;
     this.admission = new SessionAdmission(environment, admission, options, this::abortCalls);
@@ -108,7 +111,7 @@ final class SnapshotSource implements SessionSource {
     boolean mayReadArchive =
         snapshot.hasArchivedRows(request.query().fromMs(), request.query().toMs());
     return admission
-        .runPlanning(mayReadArchive, () -> operation.planTask(request, snapshot))
+        .runPlanning(mayReadArchive, () -> operation.planStripeTask(request, snapshot, stripe))
         .thenCompose(
             task -> {
               cancellation.addListener(task.release());
@@ -125,7 +128,7 @@ final class SnapshotSource implements SessionSource {
   private Throwable translateFailure(Throwable failure) {
     return Futures.unwrap(failure) instanceof CorruptStoreException cause
         ? ServiceException.unavailable(
-            "replica_corrupt",
+            SessionErrors.REPLICA_CORRUPT,
             "node=%s found corruption during the query: %s"
                 .formatted(environment.nodeName(), cause.getMessage()),
             ShardProtocol.RETRY_AFTER_MS)

@@ -8,6 +8,7 @@ import com.caravel.adrollup.engine.schedule.Priority;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.query.session.SessionOptions;
 import com.caravel.adrollup.query.session.ShardTask;
+import com.caravel.adrollup.query.session.Striping;
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.WorkerPool;
@@ -125,7 +126,14 @@ class AdmissionControllerTest {
     List<JobControl> controls = new ArrayList<>();
     SessionOptions options =
         new SessionOptions(
-            1L, null, Coverage.EMPTY, false, SessionOptions.NO_COST_LIMIT, false, 60_000);
+            1L,
+            null,
+            Coverage.EMPTY,
+            false,
+            SessionOptions.NO_COST_LIMIT,
+            false,
+            60_000,
+            Striping.DISABLED);
     ShardTask<Boolean> task =
         new ShardTask<>(
             100_000_000,

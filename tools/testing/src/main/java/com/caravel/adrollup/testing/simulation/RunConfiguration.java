@@ -5,7 +5,9 @@ import com.caravel.adrollup.mirror.MirrorSettings;
 import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.settings.Setting;
 import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.query.QuerySettings;
 import com.caravel.adrollup.replica.ReplicaSettings;
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.store.StoreSettings;
@@ -34,7 +36,8 @@ public record RunConfiguration(
             sites,
             random.nextInt(3) == 0 ? 2 : 1,
             drawSettings(random)
-                .with(MirrorSettings.STRIPE_MIN_SHARDS.key(), seed % 3 == 0 ? "2" : "100"));
+                .with(MirrorSettings.STRIPE_MIN_SHARDS.key(), seed % 3 == 0 ? "2" : "100")
+                .with(QuerySettings.STRIPED_QUERY_COST.key(), seed % 2 == 0 ? "0ms" : "1h"));
     List<Fault> faults = new ArrayList<>(availableFaults);
     Collections.shuffle(faults, random);
     int faultTypeCount =
@@ -44,6 +47,18 @@ public record RunConfiguration(
         List.copyOf(faults.subList(0, faultTypeCount)),
         random.nextInt(200, 2_000),
         random.nextInt(20) == 0 ? 45_000 : 10_000);
+  }
+
+  /** Returns this configuration with one shard, whose replicas divide the days of every report. */
+  public RunConfiguration withOneStripedShard() {
+    return new RunConfiguration(
+        Simulation.createTopology(
+            topology.getReportedGroups().stream().map(SiteGroup::site).toList(),
+            1,
+            topology.settings().with(QuerySettings.STRIPED_QUERY_COST.key(), "0ms")),
+        faults,
+        meanFaultIntervalMs,
+        faultPhaseMs);
   }
 
   /** Small limits make a few hundred events seal, flush, compact, roll up and expire. */

@@ -51,6 +51,9 @@ final class MutatingClassLoader extends ClassLoader {
         SealRun.runSeed(seed, FAULTS);
       } else if (mutation.needsSiteLoss()) {
         SiteLossRun.runSeed(seed);
+      } else if (mutation.needsStriping()) {
+        SimulationRun.runSeed(
+            seed, RunConfiguration.draw(seed, List.of(FaultType.values())).withOneStripedShard());
       } else {
         SimulationRun.runSeed(seed, RunConfiguration.draw(seed, FAULTS));
       }

@@ -52,6 +52,25 @@ enum Mutation {
       "computeRowDigest",
       "digests",
       (code, _) -> pushEmptyList(code.pop())),
+  /** A replica reads all days instead of its stripe. */
+  STRIPE_DAYS(
+      "query.session.DayStripe", "listRanges", "hasPosition", (code, _) -> code.pop2().iconst_1()),
+
+  /** No replica takes over the days of one that is down. */
+  STRIPE_TAKEOVER(
+      "query.session.DayStripe", "assignDays", "movePosition", (code, _) -> code.pop2().pop()),
+
+  /** An answer states the watermarks of its first stripe alone. */
+  STRIPE_WATERMARKS(
+      "query.session.ClusterSession", "getWatermarks", "toList", Mutation::keepFirstElement),
+
+  /** Every call of a query pins a new snapshot. */
+  PINNED_SNAPSHOT(
+      "query.session.SessionTarget",
+      "callOperation",
+      "claimFirstCall",
+      (code, _) -> code.pop().iconst_1()),
+
   /** A mirror counts the inventory of any disk. */
   DISK_TRUST(
       "mirror.InventoryPoller", "isTrusted", "isTrusted", (code, _) -> code.pop2().iconst_1()),
@@ -109,6 +128,11 @@ enum Mutation {
     return this == FUTURE_WATERMARK || this == FUTURE_CHECKPOINT;
   }
 
+  /** Returns whether the rule must be detected on the stripes of a single shard. */
+  boolean needsStriping() {
+    return Set.of(STRIPE_DAYS, STRIPE_TAKEOVER, STRIPE_WATERMARKS, PINNED_SNAPSHOT).contains(this);
+  }
+
   /** Returns whether call, in the method callerName, is the mutated one. */
   boolean matchesCall(String callerName, InvokeInstruction call) {
     return (callerName.equals(methodName) || callerName.startsWith(methodName + "$"))
@@ -143,6 +167,13 @@ enum Mutation {
         .if_icmpne(end);
     pushEmptyList(code.pop());
     code.labelBinding(end);
+  }
+
+  private static void keepFirstElement(CodeBuilder code, InvokeInstruction call) {
+    code.with(call)
+        .iconst_0()
+        .iconst_1()
+        .invokeinterface(CD_List, "subList", MethodTypeDesc.of(CD_List, CD_int, CD_int));
   }
 
   private static void pushEmptyList(CodeBuilder code) {

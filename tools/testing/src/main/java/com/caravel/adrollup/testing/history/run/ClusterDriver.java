@@ -26,6 +26,8 @@ final class ClusterDriver extends TargetCluster {
   void startCluster(RunOptions options) throws IOException, InterruptedException {
     String maxLag = "max_lag=" + options.maxLag.toMillis() + "ms";
     List<String> arguments = new ArrayList<>(List.of("local", "up", "--detach", "--set", maxLag));
+    // A check has too few events to reach the default cost.
+    arguments.addAll(List.of("--set", "striped_query_cost=0ms"));
     arguments.addAll(options.clusterArguments);
     runCommand(arguments);
     for (String site : listSites()) {

@@ -72,24 +72,25 @@ public final class AnswerChecker {
    */
   public void checkRows(Report report) {
     Map<List<Object>, Bounds> expectedByKey = computeBounds(report);
+    Bounds rowTotal = Bounds.ZERO;
     for (ReportRow row : report.rows()) {
       List<Object> key = readKey(report.query(), row);
-      long count =
-          row.getLowBits(Metric.IMPRESSIONS)
-              + row.getLowBits(Metric.CLICKS)
-              + row.getLowBits(Metric.CONVERSIONS);
-      if (count == 0 && !key.isEmpty()) {
+      Bounds sums = readSums(row);
+      rowTotal = rowTotal.add(sums);
+      if (sums.maxCount() == 0 && !key.isEmpty()) {
 
         throw new InvariantViolation(
             Invariant.ANSWER, "key=%s has no event in %s".formatted(key, report.query()));
       }
       checkRow(
-          report,
-          key,
-          Objects.requireNonNullElse(expectedByKey.remove(key), Bounds.ZERO),
-          Bounds.createExact(count, row.getLowBits(Metric.COST_MICROS)));
+          report, key, Objects.requireNonNullElse(expectedByKey.remove(key), Bounds.ZERO), sums);
     }
     expectedByKey.forEach((key, expected) -> checkRow(report, key, expected, Bounds.ZERO));
+    ReportRow totals = report.summary().totals();
+    // Rows and totals are separate calls, which agree only if they read the same snapshots.
+    if (totals != null) {
+      checkRow(report, List.of("totals"), rowTotal, readSums(totals));
+    }
   }
 
   /** Checks that a report is partial if any site's watermark is before minWatermarkMs. */
@@ -99,6 +100,14 @@ public final class AnswerChecker {
       throw new InvariantViolation(
           Invariant.ANSWER, "A site is delayed, but the answer has " + report.completeness());
     }
+  }
+
+  private static Bounds readSums(ReportRow row) {
+    return Bounds.createExact(
+        row.getLowBits(Metric.IMPRESSIONS)
+            + row.getLowBits(Metric.CLICKS)
+            + row.getLowBits(Metric.CONVERSIONS),
+        row.getLowBits(Metric.COST_MICROS));
   }
 
   private static void checkRow(Report report, List<Object> key, Bounds expected, Bounds actual) {

@@ -2,9 +2,11 @@ package com.caravel.adrollup.testing.simulation.client;
 
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.query.CompletenessRequirement;
 import com.caravel.adrollup.model.query.DimensionKey;
 import com.caravel.adrollup.model.query.Filter;
 import com.caravel.adrollup.model.query.GroupKey;
+import com.caravel.adrollup.model.query.ReportOptions;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.ReportQueryBuilder;
 import com.caravel.adrollup.model.query.TimeGrain;
@@ -55,7 +57,9 @@ public final class QueryClient {
     ReportQueryBuilder builder =
         createFullRangeBuilder()
             .groupBy(cluster.pickRandom(GROUPINGS))
-            .rawOnly(random.nextInt(4) == 0);
+            .rawOnly(random.nextInt(4) == 0)
+            .options(
+                new ReportOptions(CompletenessRequirement.NONE, random.nextBoolean(), null, false));
     if (random.nextBoolean()) {
       builder.advertiser(random.nextLong(EventSource.ADVERTISER_COUNT));
     }

@@ -1,0 +1,119 @@
+package com.caravel.adrollup.export;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.caravel.adrollup.engine.gather.ReportGatherer;
+import com.caravel.adrollup.model.batch.EventBatch;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.query.Metric;
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.query.result.Report;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Tests reports whose days are divided among the replicas of one shard. */
+class StripedReportTest {
+  private static final List<String> REPLICAS = List.of("central-1", "central-2", "central-3");
+  private static final int DAY_COUNT = 12;
+  private static final ReportQuery DAILY_COST =
+      StoreCluster.createQuery("'advertiser': 1, 'group_by': ['day'], 'totals': true");
+
+  @Test
+  void eachReplicaReadsAFixedThirdAndOnlyTheDaysOfADeadOneMove() {
+    StoreCluster cluster = createMarkedCluster("0ms");
+    List<Long> owners = listReaders(cluster.executeQuery(DAILY_COST));
+    assertThat(countDays(owners)).isEqualTo(Map.of(1L, 4L, 2L, 4L, 3L, 4L));
+    assertThat(
+            listReaders(
+                cluster.simulation.await(
+                    cluster.getNode("central-2").queries().execute(DAILY_COST))))
+        .isEqualTo(owners);
+
+    cluster.simulation.getMachine("central-3").kill();
+    assertThat(listReaders(cluster.executeQuery(DAILY_COST))).hasSize(DAY_COUNT);
+    cluster.simulation.runFor(5_000);
+    List<Long> readers = listReaders(cluster.executeQuery(DAILY_COST));
+    assertThat(countDays(readers)).isEqualTo(Map.of(1L, 6L, 2L, 6L));
+    assertThat(IntStream.range(0, DAY_COUNT))
+        .allMatch(day -> owners.get(day) == 3 || readers.get(day).equals(owners.get(day)));
+  }
+
+  @Test
+  void smallReportStaysOnOneReplica() {
+    StoreCluster cluster = createMarkedCluster("100ms");
+    assertThat(countDays(listReaders(cluster.executeQuery(DAILY_COST)))).hasSize(1);
+  }
+
+  @Test
+  void mergeStartsAgainWithinASecondWhenAStripesNodePauses() throws IOException {
+    List<Event> events = StoreCluster.generateEvents(2_000);
+    ReportQuery query =
+        StoreCluster.createQuery(
+            "'group_by': ['publisher'], 'order_by': [{'field': 'cpm_micros', 'direction': 'desc'}], 'limit': 5");
+    AtomicInteger mergedRangeCount = new AtomicInteger();
+    StoreCluster cluster =
+        new StoreCluster(
+            1,
+            Settings.DEFAULTS.with("striped_query_cost", "0ms"),
+            events,
+            loop -> new ReportGatherer(loop, 400, 1, (_, _) -> mergedRangeCount.incrementAndGet()));
+    long undisturbedMs = cluster.executeQuery(query).stats().elapsedMs();
+
+    mergedRangeCount.set(0);
+    CompletableFuture<Report> result = cluster.getNode("central-1").queries().execute(query);
+    cluster.simulation.runUntil(() -> mergedRangeCount.get() > 0, 10_000);
+    cluster.simulation.getMachine("central-2").setPaused(true);
+    Report report = cluster.simulation.await(result);
+
+    assertThat(report.stats().elapsedMs()).isBetween(500L, 1_000 + 2 * undisturbedMs);
+    assertThat(StoreCluster.formatRows(query, report.rows()))
+        .isNotEmpty()
+        .isEqualTo(
+            StoreCluster.formatRows(
+                query, new StoreCluster(1, Settings.DEFAULTS, events).executeQuery(query).rows()));
+  }
+
+  /** Gives each replica one event a day whose cost is the replica's number. */
+  private static StoreCluster createMarkedCluster(String stripedQueryCost) {
+    StoreCluster cluster =
+        new StoreCluster(
+            1, Settings.DEFAULTS.with("striped_query_cost", stripedQueryCost), List.of());
+    for (String replica : REPLICAS) {
+      List<Event> events =
+          IntStream.range(0, DAY_COUNT)
+              .mapToObj(
+                  day ->
+                      Event.builder(
+                              "e" + day,
+                              StoreCluster.START_MS + day * StoreCluster.DAY_MS,
+                              EventType.IMPRESSION,
+                              1)
+                          .setCostMicros(1 + REPLICAS.indexOf(replica))
+                          .build())
+              .toList();
+      cluster.simulation.await(
+          cluster
+              .getNode(replica)
+              .store()
+              .fold(List.of(EventBatch.of(events)), Coverage.EMPTY, Map.of()));
+    }
+    return cluster;
+  }
+
+  private static List<Long> listReaders(Report report) {
+    return report.rows().stream().map(row -> row.getLowBits(Metric.COST_MICROS)).toList();
+  }
+
+  private static Map<Long, Long> countDays(List<Long> readers) {
+    return readers.stream().collect(Collectors.groupingBy(reader -> reader, Collectors.counting()));
+  }
+}
