@@ -1,5 +1,7 @@
 package com.caravel.adrollup.query;
 
+import java.time.Duration;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -184,7 +186,7 @@ final class TimedCluster {
   }
 
   static ReportQuery createQuery(long advertiser) {
-    return ReportQuery.builder(0, 1).advertiser(advertiser).build();
+    return ReportQuery.builder(0, Duration.ofDays(1).toMillis()).advertiser(advertiser).build();
   }
 
   CompletableFuture<Answer> runQuery(String coordinator, long advertiser, int cpuTimeMs) {

@@ -1,5 +1,7 @@
 package com.caravel.adrollup.server.query;
 
+import com.caravel.adrollup.query.admission.FlowKeys;
+
 import com.caravel.adrollup.query.admission.AdmissionController;
 import com.caravel.adrollup.query.admission.AdmissionQueue;
 import com.caravel.adrollup.server.http.Exchange;
@@ -46,7 +48,7 @@ public final class ResponseMemory {
    */
   synchronized boolean hasCapacity(@Nullable Long advertiser) {
     return reservedBytes < capacityBytes / 2
-        && reportBytesByFlow.getOrDefault(AdmissionController.getFlowKey(advertiser), 0L)
+        && reportBytesByFlow.getOrDefault(FlowKeys.getAdvertiserKey(advertiser), 0L)
             < capacityBytes / 8;
   }
 
@@ -65,7 +67,7 @@ public final class ResponseMemory {
       exchange.sendStream(200, contentType, writer);
       return;
     }
-    long flowKey = AdmissionController.getFlowKey(advertiser);
+    long flowKey = FlowKeys.getAdvertiserKey(advertiser);
     reportBytesByFlow.merge(flowKey, byteCount, Long::sum);
     try {
       sendResponse(

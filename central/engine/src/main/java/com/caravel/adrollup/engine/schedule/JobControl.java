@@ -25,6 +25,9 @@ public interface JobControl {
     return admitWork(costNanos);
   }
 
-  /** Records that {@code costNanos} of the announced work are done. */
+  /** Runs one of the job's tasks on the calling thread. */
+default void runTask(Runnable task) { task.run(); }
+
+/** Records that {@code costNanos} of the announced work are done. */
   default void recordWork(long costNanos) {}
 }

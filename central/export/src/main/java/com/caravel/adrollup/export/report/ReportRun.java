@@ -1,5 +1,7 @@
 package com.caravel.adrollup.export.report;
 
+import com.caravel.adrollup.query.admission.FlowKeys;
+
 import com.caravel.adrollup.export.spill.BlockFile;
 import com.caravel.adrollup.export.spill.ExternalSorter;
 import com.caravel.adrollup.export.spill.SpillDirectory;
@@ -66,7 +68,7 @@ final class ReportRun {
             .queue()
             .enqueueTask(
                 new TaskRequest(
-                    AdmissionController.getFlowKey(descriptor.advertiser()),
+                    FlowKeys.getAdvertiserKey(descriptor.advertiser()),
                     1,
                     context.environment().clock().getMonotonicMs()));
     cancelAction = ticket::cancelIfQueued;

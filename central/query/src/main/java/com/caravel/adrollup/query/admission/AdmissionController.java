@@ -17,8 +17,10 @@ import org.jspecify.annotations.Nullable;
  * the selection of priorities.
  */
 public final class AdmissionController {
-  /** The number of one advertiser's tasks, or of waiting advertisers, that is a backlog. */
+  /** The number of one flow's tasks, or of waiting flows, that is a backlog. */
   private static final int BACKLOG_SIZE = 8;
+
+private static final int LARGE_BACKLOG_SIZE = 2;
 
   /** A backlog's size fluctuates, so its tasks keep the low priority for this long. */
   private static final long LOW_PRIORITY_DURATION_MS = 1_000;
@@ -28,7 +30,7 @@ public final class AdmissionController {
 
   private static final int SPARE_SLOTS_PER_ADVERTISER = 2;
   private static final int ARCHIVE_SLOTS_PER_ADVERTISER = 4;
-  private static final long ALL_ADVERTISERS = -1;
+  
   private static final long MAX_BACKGROUND_DELAY_MS = 600_000;
   private static final long WARM_UP_LOAD_MS = 1_000;
 
@@ -57,22 +59,23 @@ public final class AdmissionController {
     addQueue(QueryClass.BACKGROUND, 1, 1, () -> MAX_BACKGROUND_DELAY_MS);
   }
 
-  /** Returns the key of an advertiser's fair share. Queries over all advertisers have one share. */
-  public static long getFlowKey(@Nullable Long advertiser) {
-    return advertiser == null ? ALL_ADVERTISERS : advertiser;
-  }
+  
 
   /**
-   * Returns the priority of a coordinator's work for {@code advertiser}, whose class is unknown.
+   * Returns the priority of a coordinator's work for {@code flowKey}, whose class is unknown.
    */
-  public Priority selectPriority(@Nullable Long advertiser) {
-    long flowKey = getFlowKey(advertiser);
+  public Priority selectPriority(long flowKey) {
     return hasBacklog(QueryClass.SMALL, flowKey) || hasBacklog(QueryClass.LARGE, flowKey)
         ? Priority.LOW
         : Priority.NORMAL;
   }
 
-  /** Lowers the priority of all tasks for a second, so that refusals find an idle core. */
+  /** Returns the priority of planning, which evaluates a complex query's filters on whole dictionaries. */
+public Priority selectPlanningPriority(long flowKey) {
+ return FlowKeys.isSimpleFlow(flowKey) ? Priority.NORMAL : selectPriority(flowKey);
+}
+
+/** Lowers the priority of all tasks for a second, so that refusals find an idle core. */
   public void recordOverload() {
     overloadEndMs = environment.clock().getMonotonicMs() + LOW_PRIORITY_DURATION_MS;
   }
@@ -111,9 +114,9 @@ public final class AdmissionController {
     AdmissionQueue smallQueue = getQueue(QueryClass.SMALL);
     // Small tasks count toward the backlog of larger ones, but not the reverse.
     int taskCount =
-        smallQueue.getTaskCount(flowKey)
-            + (queryClass.isLarge() ? getQueue(queryClass).getTaskCount(flowKey) : 0);
-    if (taskCount >= BACKLOG_SIZE) {
+        smallQueue.getTaskCount(flowKey) + (FlowKeys.isSimpleFlow(flowKey) ? 0 : getQueue(QueryClass.PLANNING).getTaskCount(flowKey)) + (queryClass.isLarge() ? getQueue(queryClass).getTaskCount(flowKey) : 0);
+    // One large task keeps all threads busy, so a few that wait for it are a backlog too.
+if (taskCount >= BACKLOG_SIZE || (queryClass == QueryClass.LARGE && getQueue(queryClass).getQueuedCount(flowKey) >= LARGE_BACKLOG_SIZE)) {
       backlogEndMsByFlow.put(new Flow(queryClass, flowKey), nowMs + LOW_PRIORITY_DURATION_MS);
     }
     if (smallQueue.getWaitingAdvertiserCount() >= BACKLOG_SIZE) {

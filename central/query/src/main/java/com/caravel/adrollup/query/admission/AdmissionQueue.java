@@ -131,7 +131,9 @@ public final class AdmissionQueue {
     return queue.getSize(advertiser) + runningCountByAdvertiser.getOrDefault(advertiser, 0);
   }
 
-  int getWaitingAdvertiserCount() {
+  int getQueuedCount(long advertiser) { return queue.getSize(advertiser); }
+
+int getWaitingAdvertiserCount() {
     return queue.getFlowCount();
   }
 

@@ -1,5 +1,8 @@
 package com.caravel.adrollup.query.coordinator;
 
+import java.util.Objects;
+import com.caravel.adrollup.query.admission.FlowKeys;
+
 import com.caravel.adrollup.query.admission.AdmissionController;
 import com.caravel.adrollup.transport.Clock;
 import java.util.HashMap;
@@ -7,63 +10,75 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the queries that one coordinator runs, in total and per advertiser. It decides on the
+ * Bounds the queries that one coordinator runs, in total and per flow (see {@link FlowKeys}). It decides on the
  * request's thread, because an overloaded event loop would be an unbounded queue ahead of
  * admission. Thread-safe.
  */
 final class ConcurrencyLimiter {
   private static final int MAX_QUERIES = 4_096;
-  private static final int MAX_QUERIES_PER_ADVERTISER = 1_024;
-  private static final int MIN_ADVERTISER_LIMIT = 8;
+  private static final int MAX_QUERIES_PER_FLOW = 1_024;
+  private static final int MIN_FLOW_LIMIT = 8;
   private static final int MIN_NODE_LIMIT = 16;
 
-  /** The small queries that an advertiser may run beyond its limit, which large ones can fill. */
+  /** The small queries that a simple flow may run beyond its limit, which large ones can fill. */
   private static final int MAX_SMALL_ONLY_QUERIES = 8;
 
-  /** An older query is a large one, which has its own queue and must not displace small ones. */
+  /** While the node is overloaded, more queries of one flow would only queue on the replicas. */
+private static final int OVERLOAD_FLOW_LIMIT = 4;
+
+/** The shortest retry hint of a replica. */
+private static final long BACKOFF_MS = 1_000;
+
+/** An older query is a large one, which has its own queue and must not displace small ones. */
   private static final long MAX_FIRST_QUERY_AGE_MS = 1_000;
 
   /**
-   * A running query. {@code excessCount} counts its advertiser's queries beyond the limit, or is 0
+   * A running query. {@code excessCount} counts its flow's queries beyond the limit, or is 0
    * if it is not one.
    */
   record Permit(long id, long flowKey, int excessCount) {}
 
-  private static final class AdvertiserState {
-    final AdaptiveLimit limit = new AdaptiveLimit(MIN_ADVERTISER_LIMIT);
+  private static final class FlowState {
+    final AdaptiveLimit limit = new AdaptiveLimit(MIN_FLOW_LIMIT);
     int runningCount;
     int smallOnlyCount;
-  }
+
+/** After a replica's refusal, the flow is at its limit until this time or its next answer. */
+long backoffEndMs = Long.MIN_VALUE;
+
+boolean isUnused(long nowMs) { return runningCount == 0 && nowMs >= backoffEndMs; } }
 
   private final Clock clock;
-  private final Map<Long, AdvertiserState> statesByFlow = new HashMap<>();
+  private final Map<Long, FlowState> statesByFlow = new HashMap<>();
 
-  /** Counts only queries whose advertiser had no other, so that no single flood can reach it. */
+  /** Counts only queries whose flow had no other, so that no single flood can reach it. */
   private final AdaptiveLimit nodeLimit = new AdaptiveLimit(MIN_NODE_LIMIT);
 
   private int runningCount;
-  private long nextId;
+  private long nextId; private long nextCleanupMs = Long.MIN_VALUE;
 
   ConcurrencyLimiter(Clock clock) {
     this.clock = clock;
   }
 
   /**
-   * Counts a query of {@code advertiser} as running, or returns null.
+   * Counts a query of {@code flowKey} as running, or returns null.
    *
    * @param mayIdle whether the query may be slow without load, as when it waits for a watermark
    */
-  synchronized @Nullable Permit tryAcquire(@Nullable Long advertiser, boolean mayIdle) {
+  synchronized @Nullable Permit tryAcquire(long flowKey, boolean mayIdle) {
     long nowMs = clock.getMonotonicMs();
     nodeLimit.removeQueriesBefore(nowMs - MAX_FIRST_QUERY_AGE_MS);
     if (runningCount >= MAX_QUERIES || !nodeLimit.admitsQuery(nowMs)) {
       return null;
     }
-    long flowKey = AdmissionController.getFlowKey(advertiser);
-    AdvertiserState state = statesByFlow.computeIfAbsent(flowKey, _ -> new AdvertiserState());
-    boolean smallOnly = !state.limit.admitsQuery(nowMs);
-    if (state.runningCount >= MAX_QUERIES_PER_ADVERTISER
-        || (smallOnly && state.smallOnlyCount >= MAX_SMALL_ONLY_QUERIES)) {
+    
+    FlowState state = statesByFlow.computeIfAbsent(flowKey, _ -> new FlowState());
+    boolean smallOnly = !state.limit.admitsQuery(nowMs) || nowMs < state.backoffEndMs;
+boolean isOverloaded = nodeLimit.isActive(nowMs);
+int maxSmallOnlyCount = FlowKeys.isSimpleFlow(flowKey) && !isOverloaded ? MAX_SMALL_ONLY_QUERIES : 0;
+    if (state.runningCount >= (isOverloaded ? OVERLOAD_FLOW_LIMIT : MAX_QUERIES_PER_FLOW)
+        || (smallOnly && state.smallOnlyCount >= maxSmallOnlyCount)) {
       return null;
     }
     Permit permit = new Permit(nextId++, flowKey, smallOnly ? state.smallOnlyCount + 1 : 0);
@@ -85,16 +100,14 @@ final class ConcurrencyLimiter {
     return nodeLimit.isActive(clock.getMonotonicMs());
   }
 
-  synchronized void release(Permit permit, boolean answered) {
+  synchronized void release(Permit permit, QueryOutcome outcome) { boolean answered = outcome == QueryOutcome.ANSWERED;
     long nowMs = clock.getMonotonicMs();
     runningCount--;
     nodeLimit.removeQuery(permit.id(), nowMs, answered);
-    statesByFlow.computeIfPresent(
-        permit.flowKey(),
-        (_, state) -> {
-          state.limit.removeQuery(permit.id(), nowMs, answered);
-          state.smallOnlyCount -= permit.excessCount() > 0 ? 1 : 0;
-          return --state.runningCount == 0 ? null : state;
-        });
+    FlowState state = Objects.requireNonNull(statesByFlow.get(permit.flowKey()));
+state.limit.removeQuery(permit.id(), nowMs, answered);
+state.runningCount--;
+if (permit.excessCount() > 0) { state.smallOnlyCount--; } else if (outcome == QueryOutcome.REFUSED) { state.backoffEndMs = nowMs + BACKOFF_MS; } else if (answered) { state.backoffEndMs = Long.MIN_VALUE; }
+if (nowMs >= nextCleanupMs) { nextCleanupMs = nowMs + BACKOFF_MS; statesByFlow.values().removeIf(other -> other.isUnused(nowMs)); } else if (state.isUnused(nowMs)) { statesByFlow.remove(permit.flowKey()); }
   }
 }

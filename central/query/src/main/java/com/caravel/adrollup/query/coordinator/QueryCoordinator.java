@@ -1,5 +1,7 @@
 package com.caravel.adrollup.query.coordinator;
 
+import com.caravel.adrollup.query.admission.FlowKeys;
+
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.ReportQueryWriter;
 import com.caravel.adrollup.query.QuerySettings;
@@ -61,7 +63,7 @@ public final class QueryCoordinator {
       CompletableFuture<T> result) {
     ConcurrencyLimiter.Permit permit =
         limiter.tryAcquire(
-            query.advertiser(),
+            FlowKeys.getFlowKey(query),
             kind.isBackground() || query.options().requirement().hasMinWatermark());
     if (permit == null) {
       countsByOutcome.merge(QueryOutcome.REFUSED, 1L, Long::sum);
@@ -75,7 +77,7 @@ public final class QueryCoordinator {
         costDivisor == 0
             ? SessionOptions.NO_COST_LIMIT
             : admission.getLargeCostMicros() / costDivisor;
-    var _ = result.whenComplete((_, failure) -> limiter.release(permit, failure == null));
+    var _ = result.whenComplete((_, failure) -> limiter.release(permit, QueryOutcome.classifyFailure(failure)));
     environment
         .loop()
         .execute(

@@ -1,5 +1,7 @@
 package com.caravel.adrollup.query.coordinator;
 
+import com.caravel.adrollup.query.admission.FlowKeys;
+
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.query.QuerySettings;
@@ -63,7 +65,7 @@ final class RunningQuery<T> {
     boolean background = kind.isBackground();
     options =
         new SessionOptions(
-            query.advertiser(),
+            query.advertiser(), FlowKeys.getFlowKey(query),
             query.options().requirement().minWatermarkMs(),
             query.options().requirement().minPosition(),
             background,

@@ -1,5 +1,7 @@
 package com.caravel.adrollup.query.report;
 
+import com.caravel.adrollup.query.admission.FlowKeys;
+
 import com.caravel.adrollup.engine.ShardEngine;
 import com.caravel.adrollup.engine.ShardPlan;
 import com.caravel.adrollup.engine.gather.ShardFetcher;
@@ -108,7 +110,7 @@ public final class GroupOperation extends ShardOperation<GroupSelection, Partial
     PlanKey key = new PlanKey(snapshot, request.query());
     ShardPlan knownPlan = plans.get(key);
     return (knownPlan == null
-            ? engine.planQuery(request.query(), stripe.restrictSource(snapshot))
+            ? engine.planQuery(request.query(), stripe.restrictSource(snapshot), admission.selectPlanningPriority(FlowKeys.getFlowKey(request.query())))
             : CompletableFuture.completedFuture(knownPlan))
         .thenApply(
             plan ->
@@ -131,7 +133,7 @@ public final class GroupOperation extends ShardOperation<GroupSelection, Partial
   private JobControl createMergeControl(ReportQuery query, ClusterSession session) {
     return () ->
         session.getReceivedBytes() > MAX_SMALL_MERGE_BYTES
-            ? admission.selectPriority(query.advertiser())
+            ? admission.selectPriority(FlowKeys.getFlowKey(query))
             : Priority.NORMAL;
   }
 

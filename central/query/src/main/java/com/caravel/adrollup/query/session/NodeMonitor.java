@@ -1,5 +1,7 @@
 package com.caravel.adrollup.query.session;
 
+import com.caravel.adrollup.query.admission.FlowKeys;
+
 import com.caravel.adrollup.query.admission.AdmissionController;
 import com.caravel.adrollup.query.session.ShardProtocol.ProbeRequest;
 import com.caravel.adrollup.query.session.ShardProtocol.ProbeResponse;
@@ -125,7 +127,7 @@ final class NodeMonitor {
   long estimateLoadMs(@Nullable Long advertiser) {
     return Math.max(0, loadMs - getAgeMs(stateReceivedMs))
         + SESSION_LOAD_MS
-            * sessionCountByFlow.getOrDefault(AdmissionController.getFlowKey(advertiser), 0);
+            * sessionCountByFlow.getOrDefault(FlowKeys.getAdvertiserKey(advertiser), 0);
   }
 
   private void scheduleTimer() {

@@ -1,5 +1,7 @@
 package com.caravel.adrollup.query.session;
 
+import com.caravel.adrollup.query.admission.FlowKeys;
+
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.query.admission.AdmissionController;
@@ -56,7 +58,7 @@ final class ReplicaSelector {
    * turn. With one rotation for all shards, a query waits behind the same queries on each.
    */
   int selectRotation(@Nullable Long advertiser) {
-    long flowKey = AdmissionController.getFlowKey(advertiser);
+    long flowKey = FlowKeys.getAdvertiserKey(advertiser);
     return busyFlows.listFlows().contains(flowKey)
         ? nextRotation++
         : new SplittableRandom(flowKey).nextInt(Topology.REPLICATION_FACTOR);

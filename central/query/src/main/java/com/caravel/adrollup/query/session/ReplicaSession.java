@@ -1,5 +1,7 @@
 package com.caravel.adrollup.query.session;
 
+import com.caravel.adrollup.query.admission.FlowKeys;
+
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.query.admission.AdmissionController;
@@ -187,7 +189,7 @@ final class ReplicaSession {
   }
 
   long getFlowKey() {
-    return AdmissionController.getFlowKey(options.advertiser());
+    return FlowKeys.getAdvertiserKey(options.advertiser());
   }
 
   NodeMonitor getNode() {

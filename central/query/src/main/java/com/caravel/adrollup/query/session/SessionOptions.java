@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the replicas need to know about the query that a session serves.
  *
- * @param advertiser selects the preferred replicas and the fair queue; null for all advertisers
+ * @param advertiser selects the preferred replicas; null for all advertisers
+ * @param flowKey selects the fair queue
  * @param minWatermarkMs a replica waits for this watermark before it pins its snapshot
  * @param minPosition a replica also waits for these batches, unless they are declared lost
  * @param background whether no client waits for the result
@@ -15,8 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param timeoutMs the maximum lifetime of the session
  */
 public record SessionOptions(
-    @Nullable Long advertiser,
-    @Nullable Long minWatermarkMs,
+    @Nullable Long advertiser, long flowKey, @Nullable Long minWatermarkMs,
     Coverage minPosition,
     boolean background,
     long maxCostMicros,
@@ -27,9 +27,7 @@ public record SessionOptions(
 
   /** Returns these options with {@code newStriping}, and with snapshots that stay pinned. */
   public SessionOptions withMultipleCalls(Striping newStriping) {
-    return new SessionOptions(
-        advertiser,
-        minWatermarkMs,
+    return new SessionOptions(advertiser, flowKey, minWatermarkMs,
         minPosition,
         background,
         maxCostMicros,

@@ -1,5 +1,7 @@
 package com.caravel.adrollup.query.session;
 
+import com.caravel.adrollup.query.admission.FlowKeys;
+
 import com.caravel.adrollup.query.admission.AdmissionController;
 import com.caravel.adrollup.query.session.ShardProtocol.Activity;
 import com.caravel.adrollup.query.session.ShardProtocol.CallRequest;
@@ -34,7 +36,7 @@ final class ShardSession {
   }
 
   long getFlowKey() {
-    return AdmissionController.getFlowKey(firstRequest.options().advertiser());
+    return FlowKeys.getAdvertiserKey(firstRequest.options().advertiser());
   }
 
   long getSnapshotId() {
