@@ -69,12 +69,19 @@ public final class ShardEngine {
    * Selects the rows that {@code query} reads, from which its cost is known. The caller closes the
    * plan.
    */
-  public CompletableFuture<ShardPlan> planQuery(ReportQuery query, ScanSource snapshot) { return planQuery(query, snapshot, Priority.NORMAL); }
+  public CompletableFuture<ShardPlan> planQuery(ReportQuery query, ScanSource snapshot) {
+    return planQuery(query, snapshot, Priority.NORMAL);
+  }
 
-/** Like {@link #planQuery(ReportQuery, ScanSource)}, at {@code priority}. */
-public CompletableFuture<ShardPlan> planQuery(ReportQuery query, ScanSource snapshot, Priority priority) {
- Job job = snapshot.hasArchivedRows(query.fromMs(), query.toMs()) ? archiveScheduler.createJob(new Cancellation()) : createJob(new Cancellation(), priority);
- return completeOnLoop(planner.planQuery(query, snapshot, job)); }
+  /** Like {@link #planQuery(ReportQuery, ScanSource)}, at {@code priority}. */
+  public CompletableFuture<ShardPlan> planQuery(
+      ReportQuery query, ScanSource snapshot, Priority priority) {
+    Job job =
+        snapshot.hasArchivedRows(query.fromMs(), query.toMs())
+            ? archiveScheduler.createJob(new Cancellation())
+            : createJob(new Cancellation(), priority);
+    return completeOnLoop(planner.planQuery(query, snapshot, job));
+  }
 
   /** Runs a short {@code task} on the query pool, ahead of the tasks of running queries. */
   public <T> CompletableFuture<T> runTask(Supplier<T> task) {

@@ -1,7 +1,5 @@
 package com.caravel.adrollup.query;
 
-import java.time.Duration;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,6 +20,7 @@ import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

@@ -6,6 +6,7 @@ import com.caravel.adrollup.benchmarks.kafka.CompareKafkaCommand;
 import com.caravel.adrollup.benchmarks.run.RunCommand;
 import com.caravel.adrollup.benchmarks.scale.ScaleCommand;
 import com.caravel.adrollup.benchmarks.scenario.ScenarioCommand;
+import com.caravel.adrollup.benchmarks.shardday.IsolationCommand;
 import com.caravel.adrollup.benchmarks.shardday.ShardDayCommand;
 import com.caravel.adrollup.benchmarks.shardday.StripingCommand;
 import com.caravel.adrollup.benchmarks.store.ReplayCommand;
@@ -23,6 +24,7 @@ import picocli.CommandLine.Command;
       RunCommand.class,
       ShardDayCommand.class,
       StripingCommand.class,
+      IsolationCommand.class,
       ReplayCommand.class,
       ScaleCommand.class,
       ScenarioCommand.class,

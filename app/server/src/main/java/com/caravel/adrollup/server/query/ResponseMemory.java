@@ -1,9 +1,7 @@
 package com.caravel.adrollup.server.query;
 
-import com.caravel.adrollup.query.admission.FlowKeys;
-
-import com.caravel.adrollup.query.admission.AdmissionController;
 import com.caravel.adrollup.query.admission.AdmissionQueue;
+import com.caravel.adrollup.query.admission.FlowKeys;
 import com.caravel.adrollup.server.http.Exchange;
 import java.io.IOException;
 import java.util.Map;

@@ -26,8 +26,10 @@ public interface JobControl {
   }
 
   /** Runs one of the job's tasks on the calling thread. */
-default void runTask(Runnable task) { task.run(); }
+  default void runTask(Runnable task) {
+    task.run();
+  }
 
-/** Records that {@code costNanos} of the announced work are done. */
+  /** Records that {@code costNanos} of the announced work are done. */
   default void recordWork(long costNanos) {}
 }

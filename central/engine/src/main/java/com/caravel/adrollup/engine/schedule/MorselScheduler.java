@@ -156,7 +156,10 @@ public final class MorselScheduler {
       if (stage.job.cancellation.isCancelled()) {
         throw new CancellationException("The query was cancelled");
       }
-      stage.job.getControl().runTask(() -> stage.task.runTask(assignment.workerIndex(), assignment.taskIndex()));
+      stage
+          .job
+          .getControl()
+          .runTask(() -> stage.task.runTask(assignment.workerIndex(), assignment.taskIndex()));
     } catch (RuntimeException | StackOverflowError | OutOfMemoryError | LinkageError e) {
       failure = e;
     }

@@ -1,15 +1,13 @@
 package com.caravel.adrollup.export.report;
 
-import com.caravel.adrollup.query.admission.FlowKeys;
-
 import com.caravel.adrollup.export.spill.BlockFile;
 import com.caravel.adrollup.export.spill.ExternalSorter;
 import com.caravel.adrollup.export.spill.SpillDirectory;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.query.QueryService;
-import com.caravel.adrollup.query.admission.AdmissionController;
 import com.caravel.adrollup.query.admission.AdmissionQueue;
+import com.caravel.adrollup.query.admission.FlowKeys;
 import com.caravel.adrollup.query.admission.TaskRequest;
 import com.caravel.adrollup.query.coordinator.QueryAttempt;
 import com.caravel.adrollup.query.coordinator.QueryKind;

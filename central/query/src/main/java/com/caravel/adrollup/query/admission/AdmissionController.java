@@ -10,7 +10,6 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's admission queues, one per {@link QueryClass}. Confined to the event loop, except for
@@ -20,7 +19,7 @@ public final class AdmissionController {
   /** The number of one flow's tasks, or of waiting flows, that is a backlog. */
   private static final int BACKLOG_SIZE = 8;
 
-private static final int LARGE_BACKLOG_SIZE = 2;
+  private static final int LARGE_BACKLOG_SIZE = 2;
 
   /** A backlog's size fluctuates, so its tasks keep the low priority for this long. */
   private static final long LOW_PRIORITY_DURATION_MS = 1_000;
@@ -30,7 +29,7 @@ private static final int LARGE_BACKLOG_SIZE = 2;
 
   private static final int SPARE_SLOTS_PER_ADVERTISER = 2;
   private static final int ARCHIVE_SLOTS_PER_ADVERTISER = 4;
-  
+
   private static final long MAX_BACKGROUND_DELAY_MS = 600_000;
   private static final long WARM_UP_LOAD_MS = 1_000;
 
@@ -59,23 +58,22 @@ private static final int LARGE_BACKLOG_SIZE = 2;
     addQueue(QueryClass.BACKGROUND, 1, 1, () -> MAX_BACKGROUND_DELAY_MS);
   }
 
-  
-
-  /**
-   * Returns the priority of a coordinator's work for {@code flowKey}, whose class is unknown.
-   */
+  /** Returns the priority of a coordinator's work for {@code flowKey}, whose class is unknown. */
   public Priority selectPriority(long flowKey) {
     return hasBacklog(QueryClass.SMALL, flowKey) || hasBacklog(QueryClass.LARGE, flowKey)
         ? Priority.LOW
         : Priority.NORMAL;
   }
 
-  /** Returns the priority of planning, which evaluates a complex query's filters on whole dictionaries. */
-public Priority selectPlanningPriority(long flowKey) {
- return FlowKeys.isSimpleFlow(flowKey) ? Priority.NORMAL : selectPriority(flowKey);
-}
+  /**
+   * Returns the priority of planning, which evaluates a complex query's filters on whole
+   * dictionaries.
+   */
+  public Priority selectPlanningPriority(long flowKey) {
+    return FlowKeys.isSimpleFlow(flowKey) ? Priority.NORMAL : selectPriority(flowKey);
+  }
 
-/** Lowers the priority of all tasks for a second, so that refusals find an idle core. */
+  /** Lowers the priority of all tasks for a second, so that refusals find an idle core. */
   public void recordOverload() {
     overloadEndMs = environment.clock().getMonotonicMs() + LOW_PRIORITY_DURATION_MS;
   }
@@ -114,9 +112,15 @@ public Priority selectPlanningPriority(long flowKey) {
     AdmissionQueue smallQueue = getQueue(QueryClass.SMALL);
     // Small tasks count toward the backlog of larger ones, but not the reverse.
     int taskCount =
-        smallQueue.getTaskCount(flowKey) + (FlowKeys.isSimpleFlow(flowKey) ? 0 : getQueue(QueryClass.PLANNING).getTaskCount(flowKey)) + (queryClass.isLarge() ? getQueue(queryClass).getTaskCount(flowKey) : 0);
+        smallQueue.getTaskCount(flowKey)
+            + (FlowKeys.isSimpleFlow(flowKey)
+                ? 0
+                : getQueue(QueryClass.PLANNING).getTaskCount(flowKey))
+            + (queryClass.isLarge() ? getQueue(queryClass).getTaskCount(flowKey) : 0);
     // One large task keeps all threads busy, so a few that wait for it are a backlog too.
-if (taskCount >= BACKLOG_SIZE || (queryClass == QueryClass.LARGE && getQueue(queryClass).getQueuedCount(flowKey) >= LARGE_BACKLOG_SIZE)) {
+    if (taskCount >= BACKLOG_SIZE
+        || (queryClass == QueryClass.LARGE
+            && getQueue(queryClass).getQueuedCount(flowKey) >= LARGE_BACKLOG_SIZE)) {
       backlogEndMsByFlow.put(new Flow(queryClass, flowKey), nowMs + LOW_PRIORITY_DURATION_MS);
     }
     if (smallQueue.getWaitingAdvertiserCount() >= BACKLOG_SIZE) {

@@ -131,9 +131,11 @@ public final class AdmissionQueue {
     return queue.getSize(advertiser) + runningCountByAdvertiser.getOrDefault(advertiser, 0);
   }
 
-  int getQueuedCount(long advertiser) { return queue.getSize(advertiser); }
+  int getQueuedCount(long advertiser) {
+    return queue.getSize(advertiser);
+  }
 
-int getWaitingAdvertiserCount() {
+  int getWaitingAdvertiserCount() {
     return queue.getFlowCount();
   }
 

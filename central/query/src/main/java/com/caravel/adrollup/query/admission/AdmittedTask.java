@@ -69,23 +69,24 @@ final class AdmittedTask implements JobControl {
     if (session.exceedsCostLimit(progress.completedNanos() + remainingNanos)) {
       return CompletableFuture.failedFuture(AdmissionErrors.createNotSmallError());
     }
-    return updateClass(); }
+    return updateClass();
+  }
 
-@Override
-public void runTask(Runnable task) {
- long startMs = session.environment.clock().getMonotonicMs();
- task.run();
- session.recordThreadTime(session.environment.clock().getMonotonicMs() - startMs);
- if (queryClass == QueryClass.LARGE) {
-  // The running pass continues at the low priority, and the next one waits for the new slot.
-  var _ = updateClass();
- }
-}
+  @Override
+  public void runTask(Runnable task) {
+    long startMs = session.environment.clock().getMonotonicMs();
+    task.run();
+    session.recordThreadTime(session.environment.clock().getMonotonicMs() - startMs);
+    if (queryClass == QueryClass.LARGE) {
+      // The running pass continues at the low priority, and the next one waits for the new slot.
+      var _ = updateClass();
+    }
+  }
 
-/** Returns the grant of a slot of the class that the task's cost now requires. */
-private synchronized CompletableFuture<?> updateClass() {
-long remainingNanos = progress.remainingNanos();
-QueryClass requiredClass = session.classifyCost(progress.completedNanos(), remainingNanos);
+  /** Returns the grant of a slot of the class that the task's cost now requires. */
+  private synchronized CompletableFuture<?> updateClass() {
+    long remainingNanos = progress.remainingNanos();
+    QueryClass requiredClass = session.classifyCost(progress.completedNanos(), remainingNanos);
     if (requiredClass.compareTo(queryClass) > 0) {
       queryClass = requiredClass;
       latestGrant =

@@ -1,12 +1,12 @@
 package com.caravel.adrollup.query.admission;
 
-import com.caravel.adrollup.model.query.Filter;
-import com.caravel.adrollup.model.query.ReportQuery;
-import java.util.Set;
 import com.caravel.adrollup.model.event.Dimension;
-import java.time.Duration;
+import com.caravel.adrollup.model.query.Filter;
 import com.caravel.adrollup.model.query.Metric;
+import com.caravel.adrollup.model.query.ReportQuery;
+import java.time.Duration;
 import java.util.Collections;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +23,8 @@ public final class FlowKeys {
   private static final int MAX_SIMPLE_KEY_COUNT = 2;
   private static final int MAX_SIMPLE_DIMENSION_COUNT = 3;
   private static final int MAX_SIMPLE_LIMIT = 10_000;
-  private static final Set<Dimension> HIGH_CARDINALITY_DIMENSIONS = Set.of(Dimension.PUBLISHER, Dimension.PLACEMENT);
+  private static final Set<Dimension> HIGH_CARDINALITY_DIMENSIONS =
+      Set.of(Dimension.PUBLISHER, Dimension.PLACEMENT);
 
   private FlowKeys() {}
 
@@ -48,9 +49,11 @@ public final class FlowKeys {
         && query.fromMs() % CELL_MS == 0
         && query.toMs() % CELL_MS == 0
         && query.getGroupDimensions().size() <= MAX_SIMPLE_KEY_COUNT
-        && query.filter().getConjuncts().stream().allMatch(filter -> filter instanceof Filter.IdIn || filter instanceof Filter.TextIn)
+        && query.filter().getConjuncts().stream()
+            .allMatch(filter -> filter instanceof Filter.IdIn || filter instanceof Filter.TextIn)
         && query.getRequiredDimensions().size() <= MAX_SIMPLE_DIMENSION_COUNT
-        && (Collections.disjoint(query.getGroupDimensions(), HIGH_CARDINALITY_DIMENSIONS) || isPrunable(query));
+        && (Collections.disjoint(query.getGroupDimensions(), HIGH_CARDINALITY_DIMENSIONS)
+            || isPrunable(query));
   }
 
   private static boolean isPrunable(ReportQuery query) {

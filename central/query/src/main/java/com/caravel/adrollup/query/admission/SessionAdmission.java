@@ -37,11 +37,11 @@ public final class SessionAdmission {
   private static final int MAX_OVERDUE_COST_FACTOR = 3;
 
   /** A shorter measurement than this share of the spare cost may be a collector pause. */
-private static final int MIN_MEASUREMENT_DIVISOR = 5;
+  private static final int MIN_MEASUREMENT_DIVISOR = 5;
 
-private static final int MAX_CORRECTION_FACTOR = 16;
+  private static final int MAX_CORRECTION_FACTOR = 16;
 
-final NodeEnvironment environment;
+  final NodeEnvironment environment;
   final AdmissionController controller;
   private final SessionOptions options;
   private final Consumer<ServiceException> abortAction;
@@ -50,7 +50,8 @@ final NodeEnvironment environment;
 
   private final Set<AdmittedTask> tasks = new LinkedHashSet<>();
   private final AtomicLong attainedNanos = new AtomicLong();
-  private final AtomicLong refusalDeadlineMs = new AtomicLong(Long.MAX_VALUE); private final AtomicLong threadNanos = new AtomicLong();
+  private final AtomicLong refusalDeadlineMs = new AtomicLong(Long.MAX_VALUE);
+  private final AtomicLong threadNanos = new AtomicLong();
   private boolean hasStarted;
   private boolean closed;
 
@@ -150,10 +151,15 @@ final NodeEnvironment environment;
     attainedNanos.addAndGet(costNanos);
   }
 
-  /** Adds to the time for which the query has occupied threads, running or waiting for the disk. Thread-safe. */
-void recordThreadTime(long durationMs) { threadNanos.addAndGet(1_000_000 * durationMs); }
+  /**
+   * Adds to the time for which the query has occupied threads, running or waiting for the disk.
+   * Thread-safe.
+   */
+  void recordThreadTime(long durationMs) {
+    threadNanos.addAndGet(1_000_000 * durationMs);
+  }
 
-/** Returns the request of a task that enters {@code queryClass}, or throws its refusal. */
+  /** Returns the request of a task that enters {@code queryClass}, or throws its refusal. */
   TaskRequest admitTask(QueryClass queryClass, long costNanos) {
     if (closed) {
       throw new CancellationException();
@@ -188,21 +194,29 @@ void recordThreadTime(long durationMs) { threadNanos.addAndGet(1_000_000 * durat
 
   /** No client waits for background work, so all of it but the smallest uses spare capacity. */
   private boolean needsSpareCapacity(long remainingNanos) {
-    return predictTotalNanos(remainingNanos) > (options.background() ? largeCostNanos : 1_000 * controller.getSpareCostMicros());
+    return predictTotalNanos(remainingNanos)
+        > (options.background() ? largeCostNanos : 1_000 * controller.getSpareCostMicros());
   }
 
-  /** Corrects the estimates by the measured thread time, which uncached pages and large hash tables can make ten times higher. */
-private long predictTotalNanos(long remainingNanos) {
- long estimatedNanos = attainedNanos.get();
- long measuredNanos = threadNanos.get();
- if (measuredNanos < Math.max(estimatedNanos, 1_000 * controller.getSpareCostMicros() / MIN_MEASUREMENT_DIVISOR)) {
-  return estimatedNanos + remainingNanos;
- }
- double correction = Math.min(MAX_CORRECTION_FACTOR, (double) measuredNanos / (double) Math.max(1, estimatedNanos));
- return measuredNanos + (long) (correction * (double) remainingNanos);
-}
+  /**
+   * Corrects the estimates by the measured thread time, which uncached pages and large hash tables
+   * can make ten times higher.
+   */
+  private long predictTotalNanos(long remainingNanos) {
+    long estimatedNanos = attainedNanos.get();
+    long measuredNanos = threadNanos.get();
+    if (measuredNanos
+        < Math.max(
+            estimatedNanos, 1_000 * controller.getSpareCostMicros() / MIN_MEASUREMENT_DIVISOR)) {
+      return estimatedNanos + remainingNanos;
+    }
+    double correction =
+        Math.min(
+            MAX_CORRECTION_FACTOR, (double) measuredNanos / (double) Math.max(1, estimatedNanos));
+    return measuredNanos + (long) (correction * (double) remainingNanos);
+  }
 
-private void checkCapacity(QueryClass queryClass, TaskRequest request) {
+  private void checkCapacity(QueryClass queryClass, TaskRequest request) {
     boolean isCheap = queryClass == QueryClass.PLANNING || queryClass == QueryClass.SMALL;
     if (isCheap && hasStarted) {
       return;
@@ -212,12 +226,16 @@ private void checkCapacity(QueryClass queryClass, TaskRequest request) {
     if (queryClass == QueryClass.PLANNING) {
       // Most queries are small, and a refusal before planning costs almost nothing.
       controller.getQueue(QueryClass.SMALL).checkCapacity(request);
-AdmissionQueue largeQueue = controller.getQueue(QueryClass.LARGE);
-if (!FlowKeys.isSimpleFlow(getFlowKey()) && largeQueue.getQueuedCount(getFlowKey()) > 0) {
- largeQueue.checkCapacity(new TaskRequest(getFlowKey(), controller.getSpareCostMicros(), arrivalTimeMs));
-}
-} else { hasStarted = true; }
-refusalDeadlineMs.accumulateAndGet(environment.clock().getMonotonicMs() + (isCheap ? MAX_REFUSAL_AGE_MS : 0), Math::min);
+      AdmissionQueue largeQueue = controller.getQueue(QueryClass.LARGE);
+      if (!FlowKeys.isSimpleFlow(getFlowKey()) && largeQueue.getQueuedCount(getFlowKey()) > 0) {
+        largeQueue.checkCapacity(
+            new TaskRequest(getFlowKey(), controller.getSpareCostMicros(), arrivalTimeMs));
+      }
+    } else {
+      hasStarted = true;
+    }
+    refusalDeadlineMs.accumulateAndGet(
+        environment.clock().getMonotonicMs() + (isCheap ? MAX_REFUSAL_AGE_MS : 0), Math::min);
   }
 
   /** Returns whether the coordinator's limit refuses a task of {@code costNanos}. Thread-safe. */

@@ -1,18 +1,16 @@
 package com.caravel.adrollup.query.coordinator;
 
-import java.util.Objects;
 import com.caravel.adrollup.query.admission.FlowKeys;
-
-import com.caravel.adrollup.query.admission.AdmissionController;
 import com.caravel.adrollup.transport.Clock;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the queries that one coordinator runs, in total and per flow (see {@link FlowKeys}). It decides on the
- * request's thread, because an overloaded event loop would be an unbounded queue ahead of
- * admission. Thread-safe.
+ * Bounds the queries that one coordinator runs, in total and per flow (see {@link FlowKeys}). It
+ * decides on the request's thread, because an overloaded event loop would be an unbounded queue
+ * ahead of admission. Thread-safe.
  */
 final class ConcurrencyLimiter {
   private static final int MAX_QUERIES = 4_096;
@@ -24,17 +22,17 @@ final class ConcurrencyLimiter {
   private static final int MAX_SMALL_ONLY_QUERIES = 8;
 
   /** While the node is overloaded, more queries of one flow would only queue on the replicas. */
-private static final int OVERLOAD_FLOW_LIMIT = 4;
+  private static final int OVERLOAD_FLOW_LIMIT = 4;
 
-/** The shortest retry hint of a replica. */
-private static final long BACKOFF_MS = 1_000;
+  /** The shortest retry hint of a replica. */
+  private static final long BACKOFF_MS = 1_000;
 
-/** An older query is a large one, which has its own queue and must not displace small ones. */
+  /** An older query is a large one, which has its own queue and must not displace small ones. */
   private static final long MAX_FIRST_QUERY_AGE_MS = 1_000;
 
   /**
-   * A running query. {@code excessCount} counts its flow's queries beyond the limit, or is 0
-   * if it is not one.
+   * A running query. {@code excessCount} counts its flow's queries beyond the limit, or is 0 if it
+   * is not one.
    */
   record Permit(long id, long flowKey, int excessCount) {}
 
@@ -43,10 +41,13 @@ private static final long BACKOFF_MS = 1_000;
     int runningCount;
     int smallOnlyCount;
 
-/** After a replica's refusal, the flow is at its limit until this time or its next answer. */
-long backoffEndMs = Long.MIN_VALUE;
+    /** After a replica's refusal, the flow is at its limit until this time or its next answer. */
+    long backoffEndMs = Long.MIN_VALUE;
 
-boolean isUnused(long nowMs) { return runningCount == 0 && nowMs >= backoffEndMs; } }
+    boolean isUnused(long nowMs) {
+      return runningCount == 0 && nowMs >= backoffEndMs;
+    }
+  }
 
   private final Clock clock;
   private final Map<Long, FlowState> statesByFlow = new HashMap<>();
@@ -55,7 +56,8 @@ boolean isUnused(long nowMs) { return runningCount == 0 && nowMs >= backoffEndMs
   private final AdaptiveLimit nodeLimit = new AdaptiveLimit(MIN_NODE_LIMIT);
 
   private int runningCount;
-  private long nextId; private long nextCleanupMs = Long.MIN_VALUE;
+  private long nextId;
+  private long nextCleanupMs = Long.MIN_VALUE;
 
   ConcurrencyLimiter(Clock clock) {
     this.clock = clock;
@@ -72,11 +74,12 @@ boolean isUnused(long nowMs) { return runningCount == 0 && nowMs >= backoffEndMs
     if (runningCount >= MAX_QUERIES || !nodeLimit.admitsQuery(nowMs)) {
       return null;
     }
-    
+
     FlowState state = statesByFlow.computeIfAbsent(flowKey, _ -> new FlowState());
     boolean smallOnly = !state.limit.admitsQuery(nowMs) || nowMs < state.backoffEndMs;
-boolean isOverloaded = nodeLimit.isActive(nowMs);
-int maxSmallOnlyCount = FlowKeys.isSimpleFlow(flowKey) && !isOverloaded ? MAX_SMALL_ONLY_QUERIES : 0;
+    boolean isOverloaded = nodeLimit.isActive(nowMs);
+    int maxSmallOnlyCount =
+        FlowKeys.isSimpleFlow(flowKey) && !isOverloaded ? MAX_SMALL_ONLY_QUERIES : 0;
     if (state.runningCount >= (isOverloaded ? OVERLOAD_FLOW_LIMIT : MAX_QUERIES_PER_FLOW)
         || (smallOnly && state.smallOnlyCount >= maxSmallOnlyCount)) {
       return null;
@@ -100,14 +103,26 @@ int maxSmallOnlyCount = FlowKeys.isSimpleFlow(flowKey) && !isOverloaded ? MAX_SM
     return nodeLimit.isActive(clock.getMonotonicMs());
   }
 
-  synchronized void release(Permit permit, QueryOutcome outcome) { boolean answered = outcome == QueryOutcome.ANSWERED;
+  synchronized void release(Permit permit, QueryOutcome outcome) {
+    boolean answered = outcome == QueryOutcome.ANSWERED;
     long nowMs = clock.getMonotonicMs();
     runningCount--;
     nodeLimit.removeQuery(permit.id(), nowMs, answered);
     FlowState state = Objects.requireNonNull(statesByFlow.get(permit.flowKey()));
-state.limit.removeQuery(permit.id(), nowMs, answered);
-state.runningCount--;
-if (permit.excessCount() > 0) { state.smallOnlyCount--; } else if (outcome == QueryOutcome.REFUSED) { state.backoffEndMs = nowMs + BACKOFF_MS; } else if (answered) { state.backoffEndMs = Long.MIN_VALUE; }
-if (nowMs >= nextCleanupMs) { nextCleanupMs = nowMs + BACKOFF_MS; statesByFlow.values().removeIf(other -> other.isUnused(nowMs)); } else if (state.isUnused(nowMs)) { statesByFlow.remove(permit.flowKey()); }
+    state.limit.removeQuery(permit.id(), nowMs, answered);
+    state.runningCount--;
+    if (permit.excessCount() > 0) {
+      state.smallOnlyCount--;
+    } else if (outcome == QueryOutcome.REFUSED) {
+      state.backoffEndMs = nowMs + BACKOFF_MS;
+    } else if (answered) {
+      state.backoffEndMs = Long.MIN_VALUE;
+    }
+    if (nowMs >= nextCleanupMs) {
+      nextCleanupMs = nowMs + BACKOFF_MS;
+      statesByFlow.values().removeIf(other -> other.isUnused(nowMs));
+    } else if (state.isUnused(nowMs)) {
+      statesByFlow.remove(permit.flowKey());
+    }
   }
 }

@@ -1,12 +1,11 @@
 package com.caravel.adrollup.query.coordinator;
 
-import com.caravel.adrollup.query.admission.FlowKeys;
-
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.ReportQueryWriter;
 import com.caravel.adrollup.query.QuerySettings;
 import com.caravel.adrollup.query.admission.AdmissionController;
 import com.caravel.adrollup.query.admission.AdmissionQueue;
+import com.caravel.adrollup.query.admission.FlowKeys;
 import com.caravel.adrollup.query.session.SessionErrors;
 import com.caravel.adrollup.query.session.SessionManager;
 import com.caravel.adrollup.query.session.SessionOptions;
@@ -77,7 +76,9 @@ public final class QueryCoordinator {
         costDivisor == 0
             ? SessionOptions.NO_COST_LIMIT
             : admission.getLargeCostMicros() / costDivisor;
-    var _ = result.whenComplete((_, failure) -> limiter.release(permit, QueryOutcome.classifyFailure(failure)));
+    var _ =
+        result.whenComplete(
+            (_, failure) -> limiter.release(permit, QueryOutcome.classifyFailure(failure)));
     environment
         .loop()
         .execute(

@@ -1,11 +1,10 @@
 package com.caravel.adrollup.query.coordinator;
 
-import com.caravel.adrollup.query.admission.FlowKeys;
-
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.query.QuerySettings;
 import com.caravel.adrollup.query.admission.AdmissionErrors;
+import com.caravel.adrollup.query.admission.FlowKeys;
 import com.caravel.adrollup.query.session.ClusterSession;
 import com.caravel.adrollup.query.session.SessionErrors;
 import com.caravel.adrollup.query.session.SessionManager;
@@ -65,7 +64,8 @@ final class RunningQuery<T> {
     boolean background = kind.isBackground();
     options =
         new SessionOptions(
-            query.advertiser(), FlowKeys.getFlowKey(query),
+            query.advertiser(),
+            FlowKeys.getFlowKey(query),
             query.options().requirement().minWatermarkMs(),
             query.options().requirement().minPosition(),
             background,

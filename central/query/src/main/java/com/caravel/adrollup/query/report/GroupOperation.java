@@ -1,7 +1,5 @@
 package com.caravel.adrollup.query.report;
 
-import com.caravel.adrollup.query.admission.FlowKeys;
-
 import com.caravel.adrollup.engine.ShardEngine;
 import com.caravel.adrollup.engine.ShardPlan;
 import com.caravel.adrollup.engine.gather.ShardFetcher;
@@ -19,6 +17,7 @@ import com.caravel.adrollup.engine.schedule.Priority;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.query.QuerySettings;
 import com.caravel.adrollup.query.admission.AdmissionController;
+import com.caravel.adrollup.query.admission.FlowKeys;
 import com.caravel.adrollup.query.session.ClusterSession;
 import com.caravel.adrollup.query.session.Codec;
 import com.caravel.adrollup.query.session.DayStripe;
@@ -110,7 +109,10 @@ public final class GroupOperation extends ShardOperation<GroupSelection, Partial
     PlanKey key = new PlanKey(snapshot, request.query());
     ShardPlan knownPlan = plans.get(key);
     return (knownPlan == null
-            ? engine.planQuery(request.query(), stripe.restrictSource(snapshot), admission.selectPlanningPriority(FlowKeys.getFlowKey(request.query())))
+            ? engine.planQuery(
+                request.query(),
+                stripe.restrictSource(snapshot),
+                admission.selectPlanningPriority(FlowKeys.getFlowKey(request.query())))
             : CompletableFuture.completedFuture(knownPlan))
         .thenApply(
             plan ->

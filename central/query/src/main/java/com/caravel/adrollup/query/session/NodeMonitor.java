@@ -1,8 +1,6 @@
 package com.caravel.adrollup.query.session;
 
 import com.caravel.adrollup.query.admission.FlowKeys;
-
-import com.caravel.adrollup.query.admission.AdmissionController;
 import com.caravel.adrollup.query.session.ShardProtocol.ProbeRequest;
 import com.caravel.adrollup.query.session.ShardProtocol.ProbeResponse;
 import com.caravel.adrollup.transport.Futures;

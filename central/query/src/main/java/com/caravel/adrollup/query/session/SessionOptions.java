@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param timeoutMs the maximum lifetime of the session
  */
 public record SessionOptions(
-    @Nullable Long advertiser, long flowKey, @Nullable Long minWatermarkMs,
+    @Nullable Long advertiser,
+    long flowKey,
+    @Nullable Long minWatermarkMs,
     Coverage minPosition,
     boolean background,
     long maxCostMicros,
@@ -27,7 +29,10 @@ public record SessionOptions(
 
   /** Returns these options with {@code newStriping}, and with snapshots that stay pinned. */
   public SessionOptions withMultipleCalls(Striping newStriping) {
-    return new SessionOptions(advertiser, flowKey, minWatermarkMs,
+    return new SessionOptions(
+        advertiser,
+        flowKey,
+        minWatermarkMs,
         minPosition,
         background,
         maxCostMicros,

@@ -1,8 +1,6 @@
 package com.caravel.adrollup.query.session;
 
 import com.caravel.adrollup.query.admission.FlowKeys;
-
-import com.caravel.adrollup.query.admission.AdmissionController;
 import com.caravel.adrollup.query.session.ShardProtocol.Activity;
 import com.caravel.adrollup.query.session.ShardProtocol.CallRequest;
 import com.caravel.adrollup.query.session.ShardProtocol.SnapshotInfo;

@@ -126,7 +126,10 @@ class AdmissionControllerTest {
     List<JobControl> controls = new ArrayList<>();
     SessionOptions options =
         new SessionOptions(
-            1L, 1, null, Coverage.EMPTY,
+            1L,
+            1,
+            null,
+            Coverage.EMPTY,
             false,
             SessionOptions.NO_COST_LIMIT,
             false,

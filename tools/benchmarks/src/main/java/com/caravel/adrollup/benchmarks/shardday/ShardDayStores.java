@@ -9,8 +9,10 @@ import com.caravel.adrollup.store.ScanSource;
 import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.store.StoreStatus;
+import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.system.ThreadEventLoop;
 import com.caravel.adrollup.workload.Catalog;
+import com.caravel.adrollup.workload.QueryGenerator;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,9 +20,12 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
@@ -30,6 +35,7 @@ final class ShardDayStores implements AutoCloseable {
   final Catalog catalog;
   private final ShardDayOptions options;
   private final List<StoreSnapshot> openSnapshots = new ArrayList<>();
+  private final List<ShardStore> openStores = new ArrayList<>();
   private final List<ScanSource> shards = new ArrayList<>();
 
   ShardDayStores(ShardDayOptions options) throws IOException {
@@ -43,6 +49,27 @@ final class ShardDayStores implements AutoCloseable {
       openSnapshots.addAll(snapshots);
       shards.add(new RepeatedDays(snapshots, options.storedDayCount, options.dayCount));
     }
+  }
+
+  QueryGenerator createQueryGenerator() {
+    return new QueryGenerator(
+        catalog,
+        ShardDayOptions.START_MS,
+        ShardDayOptions.START_MS + options.dayCount * ShardDayOptions.DAY_MS,
+        AdvertiserSample::mapRank);
+  }
+
+  /**
+   * Builds the cubes of the store with most events again. Queries keep reading the earlier ones.
+   */
+  CompletableFuture<?> rebuildLargestCube() {
+    ShardStore store =
+        Collections.max(
+            openStores, Comparator.comparingLong(open -> open.getStatus().eventCount()));
+    return Futures.composeOn(
+        loop,
+        () ->
+            store.rebuildRollups(Long.MIN_VALUE, Long.MAX_VALUE).thenCompose(_ -> store.compact()));
   }
 
   /** Returns one source for each stored shard. */
@@ -118,6 +145,7 @@ final class ShardDayStores implements AutoCloseable {
     if (options.listsTables) {
       printTables(shard.store());
     }
+    openStores.add(shard.store());
     return shard.store();
   }
 
