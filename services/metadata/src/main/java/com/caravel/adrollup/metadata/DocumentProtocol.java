@@ -10,8 +10,6 @@ import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.WorkerPool;
-import java.nio.ByteBuffer;
-import java.nio.file.NoSuchFileException;
 import java.util.List;
 
 /** The endpoints through which central nodes exchange documents. Content travels as the payload. */
@@ -23,8 +21,11 @@ final class DocumentProtocol {
 
   static final Endpoint<ListRequest, ListResponse> LIST =
       new Endpoint<>("documents.list", ListRequest.class, ListResponse.class, Access.CENTRAL);
-  static final Endpoint<DocumentId, Empty> GET =
-      new Endpoint<>("documents.get", DocumentId.class, Empty.class, Access.CENTRAL);
+
+  /** Returns the node's revision of a document, which may have replaced the requested one. */
+  static final Endpoint<DocumentId, DocumentId> GET =
+      new Endpoint<>("documents.get", DocumentId.class, DocumentId.class, Access.CENTRAL);
+
   static final Endpoint<DocumentId, Empty> PUT =
       new Endpoint<>("documents.put", DocumentId.class, Empty.class, Access.CENTRAL);
 
@@ -55,14 +56,7 @@ final class DocumentProtocol {
             GET,
             (_, request) ->
                 loop.offload(
-                    WorkerPool.DISK,
-                    () -> {
-                      byte[] content = documents.readContent(request.body());
-                      if (content == null) {
-                        throw new NoSuchFileException(request.body().toString());
-                      }
-                      return new Message<>(new Empty(), ByteBuffer.wrap(content));
-                    }));
+                    WorkerPool.DISK, () -> documents.readNewestRevision(request.body().getKey())));
     environment
         .rpc()
         .register(

@@ -273,7 +273,12 @@ public final class DocumentStore implements AutoCloseable {
     for (var response : responses) {
       for (DocumentId id : response.body().ids()) {
         if (documents.needsRevision(id)) {
-          documents.writeContent(id, fetchContent(response.nodeName(), id));
+          Message<DocumentId> revision = fetchRevision(response.nodeName(), id);
+          documents.writeContent(revision.body(), DocumentProtocol.copyPayload(revision));
+          if (documents.needsRevision(id)) {
+            throw createUnavailableError(
+                "node=%s has lost document=%s".formatted(response.nodeName(), id));
+          }
         }
       }
       if (keyPrefix.isEmpty()) {
@@ -283,13 +288,13 @@ public final class DocumentStore implements AutoCloseable {
     return responses;
   }
 
-  private byte[] fetchContent(String peer, DocumentId id) throws InterruptedException {
+  private Message<DocumentId> fetchRevision(String peer, DocumentId id)
+      throws InterruptedException {
     try {
-      return DocumentProtocol.copyPayload(
-          environment
-              .rpc()
-              .call(peer, Lane.BACKLOG, DocumentProtocol.GET, Message.of(id), TIMEOUT_MS)
-              .get());
+      return environment
+          .rpc()
+          .call(peer, Lane.BACKLOG, DocumentProtocol.GET, Message.of(id), TIMEOUT_MS)
+          .get();
     } catch (ExecutionException e) {
       throw createUnavailableError(
           "node=%s did not supply a document: %s".formatted(peer, Futures.unwrap(e)));

@@ -1,7 +1,10 @@
 package com.caravel.adrollup.metadata;
 
 import com.caravel.adrollup.transport.Disk;
+import com.caravel.adrollup.transport.Message;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -82,6 +85,16 @@ final class LocalDocuments {
       return null;
     }
     return content;
+  }
+
+  /** Returns the id of the document with key, and its content as the payload. */
+  synchronized Message<DocumentId> readNewestRevision(String key) throws IOException {
+    DocumentId id = idsByKey.get(key);
+    byte[] content = id == null ? null : readContent(id);
+    if (id == null || content == null) {
+      throw new NoSuchFileException(key);
+    }
+    return new Message<>(id, ByteBuffer.wrap(content));
   }
 
   private void keepNewerRevision(DocumentId id) throws IOException {
