@@ -30,4 +30,30 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-test</id>
+            <configuration>
+              <excludes>BitPackingTest</excludes>
+            </configuration>
+          </execution>
+          <execution>
+            <id>vector-kernels</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <test>BitPackingTest</test>
+              <argLine>--add-modules jdk.incubator.vector -Xbatch -XX:CompileCommand=quiet -XX:CompileCommand=CompileThresholdScaling,com.caravel.adrollup.store.column.Vector*::*,0.02</argLine>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -3,15 +3,27 @@ package com.caravel.adrollup.store.column;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
+/**
+ * The build runs this class with the optimizing compiler, which alone emits vector instructions.
+ */
 class BitPackingTest {
-  @Test
-  void vectorMasksEqualTestsOfSingleRows() {
+  /** Enough for the later seeds to run compiled code. */
+  static IntStream listSeeds() {
+    return IntStream.range(0, 300);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void vectorMasksEqualTestsOfSingleRows(int seed) {
     assumeTrue(VectorUnpacker.isSupported());
-    SplittableRandom random = new SplittableRandom(1);
+    SplittableRandom random = new SplittableRandom(seed);
     for (int lowCode : new int[] {0, 31, 32, 1_000}) {
       int[] codes = random.ints(PackedColumn.MAX_VALUE_COUNT, lowCode, lowCode + 200).toArray();
       int[] members = random.ints(64).toArray();
@@ -31,10 +43,11 @@ class BitPackingTest {
     }
   }
 
-  @Test
-  void vectorUnpackingEqualsScalarUnpacking() {
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void vectorUnpackingEqualsScalarUnpacking(int seed) {
     assumeTrue(VectorUnpacker.isSupported());
-    SplittableRandom random = new SplittableRandom(1);
+    SplittableRandom random = new SplittableRandom(seed);
     byte[] source = new byte[1024];
     random.nextBytes(source);
     for (int width = 1; width <= VectorUnpacker.MAX_WIDTH; width++) {
@@ -47,6 +60,13 @@ class BitPackingTest {
         int[] actual = new int[count + 2];
         VectorUnpacker.unpackInts(source, start * width, width, 5, count, actual, 1);
         assertThat(actual).as("width=%d, start=%d", width, start).isEqualTo(expected);
+
+        long base = random.nextLong();
+        long[] widened = new long[count];
+        VectorUnpacker.widenInts(expected, base, count, widened, 0);
+        assertThat(widened)
+            .isEqualTo(
+                Arrays.stream(expected, 0, count).mapToLong(value -> base + value).toArray());
       }
     }
   }
