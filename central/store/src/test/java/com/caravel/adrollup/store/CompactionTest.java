@@ -7,7 +7,7 @@ import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.transport.EventLoop;
-import com.caravel.adrollup.transport.Timer;
+import com.caravel.adrollup.transport.ForwardingLoop;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,33 +30,19 @@ class CompactionTest {
   private static final Retention PURGE = new Retention(Long.MIN_VALUE, Long.MIN_VALUE, Set.of(8L));
 
   /** A loop whose background tasks each wait for a result of backgroundStart. */
-  private record SlowBackgroundLoop(
-      EventLoop loop, Supplier<CompletableFuture<Boolean>> backgroundStart) implements EventLoop {
+  private static final class SlowBackgroundLoop extends ForwardingLoop {
+    private final Supplier<CompletableFuture<Boolean>> backgroundStart;
+
+    SlowBackgroundLoop(EventLoop loop, Supplier<CompletableFuture<Boolean>> backgroundStart) {
+      super(loop);
+      this.backgroundStart = backgroundStart;
+    }
+
     @Override
     public <T> CompletableFuture<T> offload(WorkerPool pool, Callable<T> task) {
       return pool == WorkerPool.BACKGROUND
-          ? backgroundStart.get().thenCompose(_ -> loop.offload(pool, task))
-          : loop.offload(pool, task);
-    }
-
-    @Override
-    public void execute(Runnable task) {
-      loop.execute(task);
-    }
-
-    @Override
-    public Timer schedule(long delayMs, Runnable task) {
-      return loop.schedule(delayMs, task);
-    }
-
-    @Override
-    public int getParallelism(WorkerPool pool) {
-      return loop.getParallelism(pool);
-    }
-
-    @Override
-    public void halt(Throwable cause) {
-      loop.halt(cause);
+          ? backgroundStart.get().thenCompose(_ -> delegate.offload(pool, task))
+          : delegate.offload(pool, task);
     }
   }
 

@@ -21,10 +21,11 @@ public final class TopologyStore {
   private final List<Consumer<Topology>> listeners = new CopyOnWriteArrayList<>();
   private volatile Topology topology;
   private volatile Consumer<Topology> verifier = _ -> {};
-  private CompletableFuture<?> lastInstallation = CompletableFuture.completedFuture(true);
+  private final SerialExecutor installations;
 
   private TopologyStore(EventLoop loop, Disk disk, Topology topology) {
     this.loop = loop;
+    installations = new SerialExecutor(loop);
     this.disk = disk;
     this.topology = topology;
   }
@@ -73,10 +74,7 @@ public final class TopologyStore {
 
   /** Stores a published version if it is newer, and returns the current one. Event loop only. */
   public CompletableFuture<Topology> install(Topology published) {
-    CompletableFuture<Topology> installation =
-        lastInstallation.handle((_, _) -> published).thenCompose(this::persistIfNewer);
-    lastInstallation = installation;
-    return installation;
+    return installations.submit(() -> persistIfNewer(published));
   }
 
   private CompletableFuture<Topology> persistIfNewer(Topology published) {

@@ -4,6 +4,7 @@ import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.OffsetRange;
 import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.SerialExecutor;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;

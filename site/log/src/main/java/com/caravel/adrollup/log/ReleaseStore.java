@@ -5,6 +5,7 @@ import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.SerialExecutor;
 import com.caravel.adrollup.transport.StateFile;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.io.IOException;

@@ -7,6 +7,7 @@ import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.transport.DiskFile;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.SerialExecutor;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,12 +1,10 @@
 package com.caravel.adrollup.export.report;
 
 import com.caravel.adrollup.transport.Disk;
-import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.SerialExecutor;
 import com.caravel.adrollup.transport.StateFile;
-import com.caravel.adrollup.transport.WorkerPool;
 import java.io.IOException;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -21,12 +19,11 @@ final class DefinitionFiles {
   private static final String DIRECTORY = "reports";
   private static final int FORMAT_VERSION = 1;
 
-  private final EventLoop loop;
   private final Disk disk;
-  private CompletableFuture<?> lastChange = CompletableFuture.completedFuture(null);
+  private final SerialExecutor changes;
 
   DefinitionFiles(NodeEnvironment environment) {
-    loop = environment.loop();
+    changes = new SerialExecutor(environment.loop());
     disk = environment.disk();
   }
 
@@ -56,7 +53,7 @@ final class DefinitionFiles {
   }
 
   CompletableFuture<?> writeDefinition(ReportDefinition definition) {
-    return enqueueChange(
+    return changes.submitWrite(
         () -> {
           disk.createDirectory(DIRECTORY);
           getFile(definition.descriptor().id()).write(disk, definition);
@@ -67,19 +64,11 @@ final class DefinitionFiles {
   /** Deletes a definition. If that fails, it is found expired again after the next start. */
   void deleteDefinition(String reportId) {
     var _ =
-        enqueueChange(
+        changes.submitWrite(
             () -> {
               disk.delete(getFile(reportId).path());
               return true;
             });
-  }
-
-  private CompletableFuture<?> enqueueChange(Callable<Boolean> change) {
-    lastChange =
-        lastChange
-            .handle((_, _) -> change)
-            .thenCompose(task -> loop.offload(WorkerPool.DISK, task));
-    return lastChange;
   }
 
   private static StateFile<ReportDefinition> getFile(String reportId) {

@@ -1,7 +1,7 @@
 package com.caravel.adrollup.store.lifecycle;
 
 import com.caravel.adrollup.transport.EventLoop;
-import com.caravel.adrollup.transport.Timer;
+import com.caravel.adrollup.transport.ForwardingLoop;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -9,14 +9,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** An event loop that counts the unfinished tasks submitted through it, except timers. */
-final class TrackedLoop implements EventLoop {
-  private final EventLoop delegate;
+final class TrackedLoop extends ForwardingLoop {
   private final AtomicInteger taskCount = new AtomicInteger();
   private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
   private volatile boolean draining;
 
   TrackedLoop(EventLoop delegate) {
-    this.delegate = delegate;
+    super(delegate);
   }
 
   /** Completes once all tasks, and those that their callbacks submit, have ended. */
@@ -46,21 +45,6 @@ final class TrackedLoop implements EventLoop {
     CompletableFuture<T> result = delegate.offload(pool, task);
     var _ = result.whenComplete((_, _) -> finishTask());
     return result;
-  }
-
-  @Override
-  public Timer schedule(long delayMs, Runnable task) {
-    return delegate.schedule(delayMs, task);
-  }
-
-  @Override
-  public int getParallelism(WorkerPool pool) {
-    return delegate.getParallelism(pool);
-  }
-
-  @Override
-  public void halt(Throwable cause) {
-    delegate.halt(cause);
   }
 
   private void finishTask() {

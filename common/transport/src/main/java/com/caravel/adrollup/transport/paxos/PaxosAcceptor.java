@@ -7,6 +7,7 @@ import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Lane;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.SerialExecutor;
 import com.caravel.adrollup.transport.WorkerPool;
 import com.caravel.adrollup.transport.paxos.PaxosProtocol.AcceptorState;
 import com.caravel.adrollup.transport.paxos.PaxosProtocol.Ballot;
@@ -41,7 +42,7 @@ public final class PaxosAcceptor {
   private final List<String> peers;
   private final Set<String> awaitedPeers;
   private AcceptorState state = AcceptorState.EMPTY;
-  private CompletableFuture<?> lastWrite = CompletableFuture.allOf();
+  private final SerialExecutor writes;
 
   /**
    * Creates an acceptor that votes only on versions for which isVersionOpen holds.
@@ -56,6 +57,7 @@ public final class PaxosAcceptor {
       LongPredicate isVersionOpen,
       Consumer<JsonNode> proposalValidator) {
     this.protocol = protocol;
+    writes = new SerialExecutor(environment.loop());
     this.retryDelayMs = retryDelayMs;
     this.isVersionOpen = isVersionOpen;
     this.proposalValidator = proposalValidator;
@@ -180,20 +182,10 @@ public final class PaxosAcceptor {
               new AcceptorState(ballot, proposal == null ? Ballot.NONE : ballot, proposal));
     }
     Vote vote = new Vote(incarnation, state);
-    CompletableFuture<Message<Vote>> write =
-        lastWrite
-            .handle((_, _) -> true)
-            .thenCompose(
-                _ ->
-                    environment
-                        .loop()
-                        .offload(
-                            WorkerPool.DISK,
-                            () -> {
-                              protocol.getStateFile().write(environment.disk(), vote.state());
-                              return Message.of(vote);
-                            }));
-    lastWrite = write;
-    return write;
+    return writes.submitWrite(
+        () -> {
+          protocol.getStateFile().write(environment.disk(), vote.state());
+          return Message.of(vote);
+        });
   }
 }

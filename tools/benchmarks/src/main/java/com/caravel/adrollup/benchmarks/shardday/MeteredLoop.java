@@ -1,7 +1,7 @@
 package com.caravel.adrollup.benchmarks.shardday;
 
 import com.caravel.adrollup.transport.EventLoop;
-import com.caravel.adrollup.transport.Timer;
+import com.caravel.adrollup.transport.ForwardingLoop;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -12,15 +12,14 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** An event loop that adds up the CPU time of the tasks that it offloads. */
-final class MeteredLoop implements EventLoop {
+final class MeteredLoop extends ForwardingLoop {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
-  private final EventLoop loop;
   private final LongAdder cpuNanos = new LongAdder();
   private final Phaser runningTasks = new Phaser(1);
 
   MeteredLoop(EventLoop loop) {
-    this.loop = loop;
+    super(loop);
   }
 
   /** Waits for the running tasks, and returns the CPU seconds since the previous call. */
@@ -33,7 +32,7 @@ final class MeteredLoop implements EventLoop {
   public <T extends @Nullable Object> CompletableFuture<T> offload(
       WorkerPool pool, Callable<T> task) {
     runningTasks.register();
-    return loop.offload(
+    return delegate.offload(
         pool,
         () -> {
           long startNanos = THREADS.getCurrentThreadCpuTime();
@@ -44,25 +43,5 @@ final class MeteredLoop implements EventLoop {
             runningTasks.arriveAndDeregister();
           }
         });
-  }
-
-  @Override
-  public void execute(Runnable task) {
-    loop.execute(task);
-  }
-
-  @Override
-  public Timer schedule(long delayMs, Runnable task) {
-    return loop.schedule(delayMs, task);
-  }
-
-  @Override
-  public int getParallelism(WorkerPool pool) {
-    return loop.getParallelism(pool);
-  }
-
-  @Override
-  public void halt(Throwable cause) {
-    loop.halt(cause);
   }
 }
