@@ -12,6 +12,7 @@ import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.query.result.Report;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Tests reports whose days are divided among the replicas of one shard. */
 class StripedReportTest {
@@ -75,6 +78,53 @@ class StripedReportTest {
     Report report = cluster.simulation.await(result);
 
     assertThat(report.stats().elapsedMs()).isBetween(500L, 1_000 + 2 * undisturbedMs);
+    checkRows(report, events);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "hour, UTC, true",
+    "hour, Asia/Kolkata, false",
+    "day, UTC, true",
+    "day, Asia/Tokyo, false"
+  })
+  void topNByTimeIsExactAndCountsOnlyTheStripesOfABucket(
+      String grain, String zone, boolean needsOneGuess) throws IOException {
+    // The groups around midnight are the largest, but neither of their parts leads its stripe.
+    List<Event> events =
+        IntStream.range(0, 60 * DAY_COUNT)
+            .mapToObj(
+                index -> {
+                  long midnightMs = StoreCluster.START_MS + index / 60 * StoreCluster.DAY_MS;
+                  boolean isAtMidnight = index % 60 < 2;
+                  return Event.builder(
+                          "e" + index,
+                          midnightMs + (isAtMidnight ? -(index % 60) : 2 * StoreCluster.HOUR_MS),
+                          EventType.IMPRESSION,
+                          1)
+                      .setCreative(isAtMidnight ? 0 : index)
+                      .setCostMicros((isAtMidnight ? 7_000 : 10_000) + index)
+                      .build();
+                })
+            .toList();
+    ReportQuery query =
+        StoreCluster.createQuery(
+            "'from': '2026-10-01', 'to': '2026-12-01', 'time_zone': '%s', 'group_by': ['%s', 'creative'], 'order_by': [{'field': 'cost_micros', 'direction': 'desc'}], 'limit': 5"
+                .formatted(zone, grain));
+    List<Boolean> proofs = new ArrayList<>();
+    StoreCluster cluster =
+        new StoreCluster(
+            1,
+            Settings.DEFAULTS.with("striped_query_cost", "0ms"),
+            events,
+            loop -> new ReportGatherer(loop, 4_000, 1, (_, isProven) -> proofs.add(isProven)));
+
+    checkRows(cluster.executeQuery(query), events);
+    assertThat(proofs.getFirst()).isEqualTo(needsOneGuess);
+  }
+
+  private static void checkRows(Report report, List<Event> events) throws IOException {
+    ReportQuery query = report.query();
     assertThat(StoreCluster.formatRows(query, report.rows()))
         .isNotEmpty()
         .isEqualTo(

@@ -25,7 +25,7 @@ public final class QuerySettings {
   public static final Setting<Duration> STRIPED_QUERY_COST =
       Setting.ofDuration(
           "striped_query_cost",
-          "500ms",
+          "1s",
           "Estimated thread time of one scan on one shard above which the replicas divide a report's days.");
   public static final Setting<Duration> MAX_QUEUE_DELAY =
       Setting.ofDuration(

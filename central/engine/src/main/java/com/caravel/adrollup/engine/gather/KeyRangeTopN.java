@@ -34,7 +34,7 @@ record KeyRangeTopN(Subquery subquery, ShardRounds rounds) {
     return rounds.runRound(
         subquery.selectLeadingGroups(fetchRowCount, partConditions),
         results -> {
-          OmittedGroupBounds bounds = new OmittedGroupBounds(subquery.query(), results);
+          OmittedGroupBounds bounds = new OmittedGroupBounds(subquery.query(), results, rounds);
           PartialResult inRange =
               ResultMerger.mergeResults(
                   results.stream().map(bounds::selectCompleteKeyRange).toList());

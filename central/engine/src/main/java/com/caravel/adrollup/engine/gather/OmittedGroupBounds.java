@@ -10,6 +10,7 @@ import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.SortKey;
 import java.math.BigInteger;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
 
@@ -23,9 +24,11 @@ final class OmittedGroupBounds {
 
   private final ReportQuery query;
   private final List<SortKey> order;
+  private final int maxPartCount;
   private final List<PartialResult> truncatedResults;
 
-  OmittedGroupBounds(ReportQuery query, List<PartialResult> results) {
+  OmittedGroupBounds(ReportQuery query, List<PartialResult> results, ShardRounds rounds) {
+    maxPartCount = rounds.getMaxPartCount(query);
     this.query = query;
     this.order = query.getTotalOrder();
     this.truncatedResults = results.stream().filter(PartialResult::isTruncated).toList();
@@ -85,7 +88,8 @@ final class OmittedGroupBounds {
   }
 
   /**
-   * A group is on at least one shard, and scores highest when it is on those with a positive bound.
+   * A group is on at least one shard, and scores highest when it is on those with the highest
+   * positive bounds.
    */
   private BigInteger findMaxScore(SortKey sortKey) {
     List<BigInteger> lastScores =
@@ -94,6 +98,8 @@ final class OmittedGroupBounds {
             .toList();
     return lastScores.stream()
         .filter(score -> score.signum() > 0)
+        .sorted(Comparator.reverseOrder())
+        .limit(maxPartCount)
         .reduce(BigInteger::add)
         .orElseGet(() -> Collections.max(lastScores));
   }

@@ -68,7 +68,7 @@ final class PartConditions {
     // Different parts may satisfy different conditions of this kind, so only one applies.
     Stream<MetricCondition> ofSomePart =
         query.having().stream()
-            .flatMap(condition -> deriveForSomePart(condition, rounds).stream())
+            .flatMap(condition -> deriveForSomePart(query, condition, rounds).stream())
             .limit(1);
     List<MetricCondition> conditions = Stream.concat(ofSomePart, ofEveryPart).toList();
     return conditions.stream().allMatch(PartConditions::acceptsEverySingleImpression)
@@ -77,7 +77,7 @@ final class PartConditions {
   }
 
   private static Optional<MetricCondition> deriveForSomePart(
-      MetricCondition condition, ShardRounds rounds) {
+      ReportQuery query, MetricCondition condition, ShardRounds rounds) {
     Metric metric = condition.metric();
     if (metric.isRatio()) {
       // A ratio of non-negative sums is at least the lowest ratio of its parts.
@@ -89,7 +89,7 @@ final class PartConditions {
           : Optional.empty();
     }
     // The largest part is at least the mean. A minimum of 1 is the subject of SemiJoin.
-    long minimum = Math.ceilDiv(findMinimum(condition), rounds.shardCount);
+    long minimum = Math.ceilDiv(findMinimum(condition), rounds.getMaxPartCount(query));
     if (minimum > 1 || (minimum == 1 && hasMaximum(condition) && rounds.isNonNegative(metric))) {
       return Optional.of(requireMinimum(metric, minimum));
     }

@@ -2,6 +2,7 @@ package com.caravel.adrollup.engine.gather;
 
 import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.PartialResult;
+import com.caravel.adrollup.model.query.ReportQuery;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -23,6 +24,14 @@ public interface ShardFetcher {
   default Optional<CompletableFuture<PartialResult>> delegateMerge(
       int shardIndex, GroupSelection selection) {
     return Optional.empty();
+  }
+
+  /**
+   * Returns an upper bound of the number of shards on which one group of {@code query} has non-zero
+   * sums. Thread-safe.
+   */
+  default int getMaxPartCount(ReportQuery query) {
+    return Integer.MAX_VALUE;
   }
 
   /**

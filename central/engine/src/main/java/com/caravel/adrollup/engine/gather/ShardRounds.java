@@ -153,6 +153,11 @@ final class ShardRounds {
             (long) MIN_COSTLY_SCAN_FACTOR * limits.maxRoundRowCount());
   }
 
+  /** Returns the most non-zero parts that one group of {@code subquery} can have. */
+  int getMaxPartCount(ReportQuery subquery) {
+    return Math.min(shardCount, fetcher.getMaxPartCount(subquery));
+  }
+
   /** Returns false before the first round. */
   boolean readsMostlyRawRows() {
     PlanProfile profile = PlanProfile.combineProfiles(firstResults);

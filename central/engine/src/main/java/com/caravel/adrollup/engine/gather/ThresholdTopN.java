@@ -52,7 +52,7 @@ record ThresholdTopN(Subquery subquery, ShardRounds rounds) {
               boolean isProven =
                   results.stream().noneMatch(PartialResult::isTruncated)
                       || (report.isTruncated()
-                          && new OmittedGroupBounds(subquery.query(), results)
+                          && new OmittedGroupBounds(subquery.query(), results, rounds)
                               .precedesUnseenGroups(report, report.getRowCount() - 1));
               rounds.limits.listener().recordOutcome(Shortcut.THRESHOLD, isProven);
               if (isProven) {

@@ -32,8 +32,8 @@ final class RunningQuery<T> {
   private static final long STALL_CHECK_INTERVAL_MS = 100;
   private static final long MIN_SILENCE_MS = 500;
 
-  /** A shorter range has too few days to divide. */
-  private static final long MIN_STRIPED_RANGE_MS = Duration.ofDays(2).toMillis();
+  /** A shorter range can leave a replica without days. */
+  private static final long MIN_STRIPED_RANGE_MS = Duration.ofDays(3).toMillis();
 
   private final NodeEnvironment environment;
   private final SessionManager sessions;

@@ -97,6 +97,11 @@ public final class ComparisonJoin implements ShardFetcher {
   }
 
   @Override
+  public int getMaxPartCount(ReportQuery subquery) {
+    return session.getMaxPartCount(subquery);
+  }
+
+  @Override
   public void reportProgress(MergeProgress progress) {
     session.reportProgress(progress);
   }

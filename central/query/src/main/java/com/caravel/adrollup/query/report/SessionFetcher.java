@@ -26,6 +26,11 @@ record SessionFetcher(GroupOperation operation, ClusterSession session, ReportQu
   }
 
   @Override
+  public int getMaxPartCount(ReportQuery subquery) {
+    return session.getMaxPartCount(subquery);
+  }
+
+  @Override
   public void reportProgress(MergeProgress progress) {
     session.reportProgress(progress);
   }

@@ -2,6 +2,7 @@ package com.caravel.adrollup.query.session;
 
 import com.caravel.adrollup.engine.gather.MergeProgress;
 import com.caravel.adrollup.engine.schedule.Cancellation;
+import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.query.result.SnapshotWatermarks;
 import com.caravel.adrollup.query.session.ShardProtocol.PeerSession;
@@ -56,6 +57,16 @@ public final class ClusterSession {
 
   public int getTargetCount() {
     return targets.size();
+  }
+
+  /**
+   * Returns an upper bound of the number of targets that have events of one group of {@code query}.
+   * Thread-safe.
+   */
+  public int getMaxPartCount(ReportQuery query) {
+    return options.striping() == Striping.ENABLED
+        ? shards.size() * DayStripe.countStripesPerGroup(query)
+        : targets.size();
   }
 
   /** Returns about how many bytes of results the session has received. Thread-safe. */

@@ -1,5 +1,10 @@
 package com.caravel.adrollup.query.session;
 
+import com.caravel.adrollup.model.query.GroupKey;
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.model.query.TimeBucket;
+import com.caravel.adrollup.model.query.TimeBuckets;
+import com.caravel.adrollup.model.query.TimeGrain;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.ScanRequest;
@@ -19,6 +24,7 @@ import java.util.TreeMap;
  */
 public record DayStripe(int positionMask) {
   private static final int CYCLE_LENGTH = 6;
+  private static final int MAX_INSPECTED_DAY_COUNT = 4_000;
   private static final long DAY_MS = Duration.ofDays(1).toMillis();
 
   // Days outside of these bounds have the position of the nearer bound, so that a query of all
@@ -44,6 +50,32 @@ public record DayStripe(int positionMask) {
       }
     }
     return stripesByReplica;
+  }
+
+  /**
+   * Returns an upper bound of the number of stripes that have events of one group of {@code query}.
+   * A top-N by hour or day could not be proven if every stripe might add to each group.
+   */
+  static int countStripesPerGroup(ReportQuery query) {
+    List<GroupKey> grains =
+        query.groupBy().stream()
+            .filter(key -> key instanceof TimeGrain grain && !grain.isCyclic())
+            .toList();
+    if (grains.isEmpty()
+        || query.shift() != null
+        || query.toMs() - query.fromMs() > MAX_INSPECTED_DAY_COUNT * DAY_MS) {
+      return CYCLE_LENGTH;
+    }
+    TimeBuckets buckets = TimeBuckets.of(query.toBuilder().groupBy(grains).build());
+    long maxDayCount = 1;
+    for (long day = Math.ceilDiv(query.fromMs(), DAY_MS); day * DAY_MS < query.toMs(); day++) {
+      TimeBucket bucket = buckets.findBucket(day * DAY_MS);
+      maxDayCount =
+          Math.max(
+              maxDayCount,
+              Math.ceilDiv(bucket.endMs(), DAY_MS) - Math.floorDiv(bucket.startMs(), DAY_MS));
+    }
+    return (int) Math.min(maxDayCount, CYCLE_LENGTH);
   }
 
   /** Returns the rows of {@code source} whose event times are in this stripe. */

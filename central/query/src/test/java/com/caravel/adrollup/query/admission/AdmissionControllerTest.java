@@ -122,22 +122,26 @@ class AdmissionControllerTest {
   }
 
   @Test
-void measuredThreadTimeMovesAnUnderestimatedTaskToSpareCapacity() {
- long spareCostMs = admission.getSpareCostMicros() / 1_000;
- JobControl task = startTask();
- simulation.await(task.admitWork(1_000_000 * spareCostMs / 4));
- assertThat(task.getPriority()).isEqualTo(Priority.NORMAL);
+  void measuredThreadTimeMovesAnUnderestimatedTaskToSpareCapacity() {
+    long spareCostMs = admission.getSpareCostMicros() / 1_000;
+    JobControl task = startTask();
+    simulation.await(task.admitWork(1_000_000 * spareCostMs / 4));
+    assertThat(task.getPriority()).isEqualTo(Priority.NORMAL);
 
- // The first tenth takes as long as all of it should, as if it waited for the disk.
- task.runTask(() -> { simulation.runFor(spareCostMs / 4); task.recordWork(1_000_000 * spareCostMs / 40); });
- simulation.runFor(10);
+    // The first tenth takes as long as all of it should, as if it waited for the disk.
+    task.runTask(
+        () -> {
+          simulation.runFor(spareCostMs / 4);
+          task.recordWork(1_000_000 * spareCostMs / 40);
+        });
+    simulation.runFor(10);
 
- assertThat(task.getPriority()).isEqualTo(Priority.LOW);
- assertThat(admission.getQueue(QueryClass.LARGE).getRunningCount()).isZero();
- assertThat(admission.getQueue(QueryClass.SPARE).getRunningCount()).isOne();
-}
+    assertThat(task.getPriority()).isEqualTo(Priority.LOW);
+    assertThat(admission.getQueue(QueryClass.LARGE).getRunningCount()).isZero();
+    assertThat(admission.getQueue(QueryClass.SPARE).getRunningCount()).isOne();
+  }
 
-/** Starts a task of advertiser 1 whose plan has 100 s of work before pruning. */
+  /** Starts a task of advertiser 1 whose plan has 100 s of work before pruning. */
   private JobControl startTask() {
     List<JobControl> controls = new ArrayList<>();
     SessionOptions options =

@@ -1,18 +1,21 @@
 package com.caravel.adrollup.query.coordinator;
 
-import org.junit.jupiter.api.Test;
-import java.util.Objects;
-import com.caravel.adrollup.simulation.Simulation;
-import com.caravel.adrollup.query.admission.FlowKeys;
-import com.caravel.adrollup.model.query.ReportQuery;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.query.admission.FlowKeys;
+import com.caravel.adrollup.simulation.Simulation;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
 
 class ConcurrencyLimiterTest {
   private static final long SIMPLE_FLOW = FlowKeys.getAdvertiserKey(1L);
-  private static final long COMPLEX_FLOW = FlowKeys.getFlowKey(ReportQuery.builder(0, 1).advertiser(1L).rawOnly(true).build());
+  private static final long COMPLEX_FLOW =
+      FlowKeys.getFlowKey(ReportQuery.builder(0, 1).advertiser(1L).rawOnly(true).build());
 
   private final Simulation simulation = new Simulation(1);
-  private final ConcurrencyLimiter limiter = new ConcurrencyLimiter(simulation.getMachine("central-1").start().clock());
+  private final ConcurrencyLimiter limiter =
+      new ConcurrencyLimiter(simulation.getMachine("central-1").start().clock());
 
   @Test
   void replicasRefusalStopsOnlyItsFlowForASecond() {
