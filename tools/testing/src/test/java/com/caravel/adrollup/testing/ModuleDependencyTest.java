@@ -27,9 +27,7 @@ class ModuleDependencyTest {
                   "<dependency>\\s*<groupId>[^<]*</groupId>\\s*<artifactId>adrollup-(\\w+)<"))
           .as("dependencies of %s", module)
           .isSubsetOf(documentedOrder.subList(0, documentedOrder.indexOf(module)));
-      assertThat(
-              findMatches(directory + "/pom.xml", "<dependency>\\s*<groupId>(org.eclipse.jetty)")
-                  .isEmpty())
+      assertThat(findMatches(directory + "/pom.xml", "<artifactId>(netty-codec-http)").isEmpty())
           .as("%s has no HTTP server", module)
           .isEqualTo(!module.equals("server"));
     }

@@ -3,6 +3,13 @@ package com.caravel.adrollup.server.config;
 import com.caravel.adrollup.client.CertificateFiles;
 import com.caravel.adrollup.transport.netty.NodeTls;
 import com.caravel.adrollup.transport.netty.PeerDirectory;
+import io.netty.handler.codec.http2.Http2SecurityUtil;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ApplicationProtocolNames;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.handler.ssl.SupportedCipherSuiteFilter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,12 +24,11 @@ import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +68,7 @@ public final class TlsContexts {
   }
 
   /** Returns the context in which the node serves clients, or null for plain HTTP. */
-  public static @Nullable SSLContext createHttpContext(NodeConfig config) {
+  public static @Nullable SslContext createHttpContext(NodeConfig config) {
     NodeConfig.TlsFiles files = config.httpTls();
     if (files == null) {
       return null;
@@ -71,7 +77,9 @@ public final class TlsContexts {
         ConfigFiles.parseValue(
             "http_tls.certificate_file", files.certificateFile(), TlsContexts::readCertificates);
     return ConfigFiles.parseValue(
-        "http_tls.key_file", files.keyFile(), file -> createContext(readKeyManagers(file, chain)));
+        "http_tls.key_file",
+        files.keyFile(),
+        file -> createContext(readKeyManagers(file, chain)[0], chain[0]));
   }
 
   /** Returns the one or more certificates of a PEM file, in order. */
@@ -80,11 +88,21 @@ public final class TlsContexts {
     return CertificateFiles.readCertificates(Path.of(file));
   }
 
-  private static SSLContext createContext(KeyManager[] keyManagers)
-      throws GeneralSecurityException {
-    SSLContext context = SSLContext.getInstance("TLS");
-    context.init(keyManagers, new TrustManager[0], null);
-    return context;
+  private static SslContext createContext(KeyManager keyManager, X509Certificate certificate)
+      throws IOException {
+    // Netty passes only RSA and EC keys to BoringSSL.
+    boolean needsJdk = !Set.of("RSA", "EC").contains(certificate.getPublicKey().getAlgorithm());
+    return SslContextBuilder.forServer(keyManager)
+        .sslProvider(needsJdk ? SslProvider.JDK : SslContext.defaultServerProvider())
+        .ciphers(Http2SecurityUtil.CIPHERS, SupportedCipherSuiteFilter.INSTANCE)
+        .applicationProtocolConfig(
+            new ApplicationProtocolConfig(
+                ApplicationProtocolConfig.Protocol.ALPN,
+                ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+                ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+                ApplicationProtocolNames.HTTP_2,
+                ApplicationProtocolNames.HTTP_1_1))
+        .build();
   }
 
   /** Reads an unencrypted PKCS #8 key of the same algorithm as its certificate's. */

@@ -12,10 +12,8 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.GZIPOutputStream;
-import org.eclipse.jetty.http.QuotedQualityCSV;
 
 /** Serves the dashboard's static files from central nodes. The files contain no data. */
 public final class DashboardFeature implements Feature {
@@ -37,7 +35,7 @@ public final class DashboardFeature implements Feature {
   }
 
   private void sendFile(Exchange exchange, String fileName, String mediaType) throws IOException {
-    boolean acceptsGzip = acceptsGzip(exchange);
+    boolean acceptsGzip = exchange.listAcceptedValues("Accept-Encoding").contains("gzip");
     exchange.setHeader("Content-Security-Policy", CONTENT_SECURITY_POLICY);
     exchange.setHeader("Referrer-Policy", "no-referrer");
     if (acceptsGzip) {
@@ -48,13 +46,6 @@ public final class DashboardFeature implements Feature {
             ? compressedFiles.computeIfAbsent(fileName, DashboardFeature::compressFile)
             : readFile(fileName);
     exchange.sendBytes(200, mediaType + "; charset=utf-8", content);
-  }
-
-  private static boolean acceptsGzip(Exchange exchange) {
-    QuotedQualityCSV encodings = new QuotedQualityCSV();
-    encodings.addValue(
-        Objects.requireNonNullElse(exchange.getHeader("Accept-Encoding"), "identity"));
-    return encodings.getValues().contains("gzip");
   }
 
   private static byte[] compressFile(String fileName) {

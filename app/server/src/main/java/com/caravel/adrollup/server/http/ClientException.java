@@ -28,9 +28,12 @@ final class ClientException extends IOException {
         "The client stalled or was too slow after %d bytes of the body".formatted(byteCount));
   }
 
-  static ClientException malformedBody(Throwable cause) {
-    return new ClientException(
-        400, "malformed_request", "Cannot read the request body: " + cause.getMessage());
+  static ClientException malformedHead(int status, String reason) {
+    return new ClientException(status, "malformed_request", "The request is invalid: " + reason);
+  }
+
+  static ClientException malformedBody(String reason) {
+    return new ClientException(400, "malformed_request", "Cannot read the request body: " + reason);
   }
 
   Problem getProblem() {

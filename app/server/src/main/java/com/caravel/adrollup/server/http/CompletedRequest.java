@@ -1,6 +1,7 @@
 package com.caravel.adrollup.server.http;
 
 import com.caravel.adrollup.server.auth.Principal;
+import java.net.InetAddress;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,7 @@ public record CompletedRequest(
     String path,
     @Nullable Route route,
     @Nullable Principal principal,
-    String clientAddress,
+    InetAddress clientAddress,
     int status,
     String errorCode,
     String errorDetail,

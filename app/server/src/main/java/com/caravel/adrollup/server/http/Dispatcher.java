@@ -2,6 +2,7 @@ package com.caravel.adrollup.server.http;
 
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.server.auth.Principal;
 import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.auth.TokenVerifier;
@@ -9,19 +10,11 @@ import com.caravel.adrollup.transport.Futures;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.eclipse.jetty.http.HttpStatus;
-import org.eclipse.jetty.io.Connection;
-import org.eclipse.jetty.io.EofException;
-import org.eclipse.jetty.server.Handler;
-import org.eclipse.jetty.server.Request;
-import org.eclipse.jetty.server.Response;
-import org.eclipse.jetty.util.Callback;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,7 +24,7 @@ import org.slf4j.MDC;
  * Routes a request, checks its token, runs its handler and turns a failure into a problem. A
  * request leaves its connection's thread for a virtual thread as soon as it may block.
  */
-final class Dispatcher extends Handler.Abstract.NonBlocking {
+final class Dispatcher {
   private static final ThreadFactory REQUEST_THREADS = Thread.ofVirtual().name("request").factory();
   private static final Logger LOGGER = LoggerFactory.getLogger(Dispatcher.class);
 
@@ -39,73 +32,71 @@ final class Dispatcher extends Handler.Abstract.NonBlocking {
   private final TokenVerifier tokenVerifier;
   private final HttpLimits limits;
   private final RequestListener observer;
-  private final List<ResponseQueue> responseQueues;
 
-  /** At most writerCount tasks of writerExecutor write the responses of small requests. */
   Dispatcher(
-      Router router,
-      TokenVerifier tokenVerifier,
-      HttpLimits limits,
-      RequestListener observer,
-      Executor writerExecutor,
-      int writerCount) {
+      Router router, TokenVerifier tokenVerifier, HttpLimits limits, RequestListener observer) {
     this.router = router;
     this.tokenVerifier = tokenVerifier;
     this.limits = limits;
     this.observer = observer;
-    responseQueues =
-        Stream.generate(() -> new ResponseQueue(writerExecutor)).limit(writerCount).toList();
   }
 
-  @Override
-  public boolean handle(Request request, Response response, Callback callback) {
-    // The idle timeout applies to pending reads and writes, not to a handler that is computing.
-    request.addIdleTimeoutListener(_ -> false);
-    new Call(request, response, callback).startCall();
-    return true;
+  /** Starts to answer a request. Runs on its connection's event loop. */
+  void dispatchRequest(HttpStream stream, Settings settings) {
+    new Call(stream, settings).startCall();
   }
 
   /** The state of one request, which one thread at a time uses. */
   private final class Call {
-    private final Request request;
-    private final Response response;
-    private final Callback callback;
+    private final HttpStream stream;
+    private final Settings settings;
+    private final RequestTarget target;
     private final Exchange exchange;
-    private final String path;
     private @Nullable Route route;
     private @Nullable Problem problem;
     private @Nullable ByteBuffer content;
 
-    Call(Request request, Response response, Callback callback) {
-      this.request = request;
-      this.response = response;
-      this.callback = callback;
-      exchange = new Exchange(request, response, limits);
-      path = Request.getPathInContext(request);
+    Call(HttpStream stream, Settings settings) {
+      this.stream = stream;
+      this.settings = settings;
+      target = RequestTarget.parseTarget(stream.getTarget());
+      exchange = new Exchange(stream, target, limits);
     }
 
     void startCall() {
-      Route literalRoute = router.findLiteralRoute(request.getMethod(), path);
-      if (literalRoute != null
+      boolean isPreflight = CorsHeaders.addHeaders(stream, settings);
+      try {
+        stream.checkRequest();
+      } catch (ClientException e) {
+        finishOnThread(createFailingAction(e));
+        return;
+      }
+      Route literalRoute = router.findLiteralRoute(stream.getMethod(), target.path());
+      if (stream.getConnection().isShuttingDown()) {
+        finishOnThread(
+            createFailingAction(
+                ServiceException.unavailable("node_unavailable", "The node is stopping", 0)));
+      } else if (isPreflight) {
+        finishOnThread(_ -> exchange.sendBytes(204, "text/plain", new byte[0]));
+      } else if (literalRoute != null
           && literalRoute.handler() instanceof SmallRequestHandler handler
-          && request.getLength() >= 0
-          && request.getLength() <= SmallRequestHandler.MAX_BODY_BYTES
+          && stream.getContentLength() >= 0
+          && stream.getContentLength() <= SmallRequestHandler.MAX_BODY_BYTES
           && handler.acceptsRequest(exchange)) {
-        exchange.setPrincipal(
-            tokenVerifier.findCachedPrincipal(exchange.getHeader("Authorization")));
-        if (exchange.findPrincipal() != null && exchange.prefetchBody()) {
+        exchange.setPrincipal(tokenVerifier.findCachedPrincipal(stream.getHeader("authorization")));
+        if (exchange.findPrincipal() != null && stream.getReceiveBuffer().isComplete()) {
           startSmallRequest(literalRoute, handler);
         } else {
           startThread(() -> startSmallRequest(literalRoute, handler));
         }
-        return;
+      } else {
+        finishOnThread(
+            _ -> {
+              Route selectedRoute = selectRoute(stream.getMethod(), target.decodePath(), exchange);
+              enterRoute(selectedRoute);
+              selectedRoute.handler().handle(exchange);
+            });
       }
-      finishOnThread(
-          _ -> {
-            Route selectedRoute = selectRoute(request.getMethod(), path, exchange);
-            enterRoute(selectedRoute);
-            selectedRoute.handler().handle(exchange);
-          });
     }
 
     private void enterRoute(Route selectedRoute) {
@@ -115,7 +106,6 @@ final class Dispatcher extends Handler.Abstract.NonBlocking {
     }
 
     private void startSmallRequest(Route selectedRoute, SmallRequestHandler handler) {
-      Connection connection = request.getConnectionMetaData().getConnection();
       CompletableFuture<RouteHandler> started =
           Futures.invokeSafely(
               () -> {
@@ -124,63 +114,41 @@ final class Dispatcher extends Handler.Abstract.NonBlocking {
               });
       var _ =
           started.whenComplete(
-              (action, failure) -> {
+              (result, failure) -> {
+                RouteHandler action = failure == null ? result : createFailingAction(failure);
                 // Discarding an unread body and writing the audit log both block.
-                if (failure != null) {
-                  finishOnThread(
-                      _ -> {
-                        throw new CompletionException(failure);
-                      });
-                } else if (!exchange.getAuditDetails().isEmpty()) {
-                  finishOnThread(action);
+                if (stream.getReceiveBuffer().isComplete()
+                    && exchange.getAuditDetails().isEmpty()) {
+                  stream.getConnection().execute(() -> runOrAbort(() -> finishOnEventLoop(action)));
                 } else {
-                  responseQueues
-                      .get(Math.floorMod(connection.hashCode(), responseQueues.size()))
-                      .addWrite(connection, endListener -> writeResponse(action, endListener));
+                  finishOnThread(action);
                 }
               });
     }
 
-    private void writeResponse(RouteHandler action, Runnable endListener) {
+    private void finishOnEventLoop(RouteHandler action) {
       exchange.setContentWriter(bytes -> content = bytes);
-      runOrAbort(() -> runAction(action));
-      if (content == null) {
-        callback.failed(new IllegalStateException("No response was sent for path=" + path));
-        endListener.run();
-        return;
-      }
-      response.write(
-          true,
-          content,
-          Callback.from(
-              InvocationType.NON_BLOCKING,
-              () -> {
-                endListener.run();
-                observer.recordCompletion(describeRequest(problem));
-                callback.succeeded();
-              },
-              failure -> {
-                endListener.run();
-                observer.recordCompletion(
-                    describeRequest(ClientException.disconnected().getProblem()));
-                callback.failed(new EofException(failure));
-              }));
+      runAction(action);
+      var _ =
+          stream
+              .sendContent(Objects.requireNonNull(content, "The handler sent no response"), true)
+              .whenComplete(
+                  (_, failure) -> {
+                    stream.finishStream();
+                    observer.recordCompletion(
+                        describeRequest(failure == null ? problem : Problem.fromFailure(failure)));
+                  });
     }
 
     private void finishOnThread(RouteHandler action) {
       startThread(
           () -> {
             MDC.put("request_id", exchange.getRequestId());
-            boolean responseSent = runAction(action);
+            runAction(action);
             MDC.remove("request_id");
             observer.recordCompletion(describeRequest(problem));
             exchange.discardUnreadBody();
-            if (responseSent) {
-              callback.succeeded();
-            } else {
-              // Aborting is the only way to mark a partly sent body as incomplete.
-              callback.failed(new EofException("The response is incomplete"));
-            }
+            stream.finishStream();
           });
     }
 
@@ -188,44 +156,54 @@ final class Dispatcher extends Handler.Abstract.NonBlocking {
       REQUEST_THREADS.newThread(() -> runOrAbort(task)).start();
     }
 
-    /** Outside of {@link #handle}, Jetty would never end a request whose task throws. */
     private void runOrAbort(Runnable task) {
       try {
         task.run();
       } catch (RuntimeException | Error e) {
-        LOGGER.error("A request for path={} was aborted", path, e);
-        callback.failed(e);
+        LOGGER.error("A request for path={} was aborted", target.path(), e);
+        stream.finishStream();
       }
     }
 
-    /** Returns whether action, or the problem of its failure, sent a complete response. */
-    private boolean runAction(RouteHandler action) {
+    /** Runs action, and sends the problem of its failure unless the response has begun. */
+    private void runAction(RouteHandler action) {
       try {
         action.handle(exchange);
         problem = exchange.findHandlerProblem();
-        return true;
       } catch (IOException | InterruptedException | RuntimeException e) {
         problem = Problem.fromFailure(e);
-        if (problem.status() == HttpStatus.INTERNAL_SERVER_ERROR_500) {
-          LOGGER.error("{} {} failed", request.getMethod(), path, e);
+        if (problem.status() == 500) {
+          try (var _ = MDC.putCloseable("request_id", exchange.getRequestId())) {
+            LOGGER.error("{} {} failed", stream.getMethod(), target.path(), e);
+          }
         }
-        return !response.isCommitted() && trySendProblem(exchange, problem);
+        if (!stream.isCommitted()) {
+          trySendProblem(exchange, problem);
+        }
       }
     }
 
     private CompletedRequest describeRequest(@Nullable Problem outcome) {
       return new CompletedRequest(
           exchange.getRequestId(),
-          path,
+          target.path(),
           route,
           exchange.findPrincipal(),
-          Request.getRemoteAddr(request),
-          outcome == null ? response.getStatus() : outcome.status(),
+          ForwardedAddresses.findClientAddress(stream, settings),
+          outcome == null ? stream.getStatus() : outcome.status(),
           outcome == null ? "" : outcome.code(),
           outcome == null ? "" : outcome.detail(),
-          System.nanoTime() - request.getHeadersNanoTime(),
+          stream.getElapsedNanos(),
           exchange.getAuditDetails());
     }
+  }
+
+  private static RouteHandler createFailingAction(Throwable failure) {
+    return _ -> {
+      throw failure instanceof RuntimeException unchecked
+          ? unchecked
+          : new CompletionException(failure);
+    };
   }
 
   private Route selectRoute(String method, String path, Exchange exchange) throws ClientException {
@@ -250,9 +228,7 @@ final class Dispatcher extends Handler.Abstract.NonBlocking {
             .collect(Collectors.joining(", "));
     exchange.setHeader("Allow", allowedMethods);
     throw new ClientException(
-        HttpStatus.METHOD_NOT_ALLOWED_405,
-        "method_not_allowed",
-        "%s takes %s, not %s".formatted(path, allowedMethods, method));
+        405, "method_not_allowed", "%s takes %s, not %s".formatted(path, allowedMethods, method));
   }
 
   private void authorizeRequest(Route route, Exchange exchange) {
@@ -266,12 +242,11 @@ final class Dispatcher extends Handler.Abstract.NonBlocking {
     }
   }
 
-  private static boolean trySendProblem(Exchange exchange, Problem problem) {
+  private static void trySendProblem(Exchange exchange, Problem problem) {
     try {
       exchange.sendProblem(problem);
-      return true;
     } catch (IOException e) {
-      return false;
+      // The response is incomplete, so its stream will be aborted.
     }
   }
 }

@@ -14,7 +14,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
-import java.util.Locale;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -24,13 +24,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
-import org.eclipse.jetty.http.HttpHeader;
-import org.eclipse.jetty.http.HttpStatus;
-import org.eclipse.jetty.http.HttpVersion;
-import org.eclipse.jetty.server.Request;
-import org.eclipse.jetty.server.Response;
-import org.eclipse.jetty.util.BufferUtil;
-import org.eclipse.jetty.util.Fields;
 import org.jspecify.annotations.Nullable;
 
 /** One request and its response. Methods block, and only the handler's thread may call them. */
@@ -48,8 +41,8 @@ public final class Exchange {
     void writeTo(OutputStream output) throws IOException, InterruptedException;
   }
 
-  private final Request request;
-  private final Response response;
+  private final HttpStream stream;
+  private final RequestTarget target;
   private final HttpLimits limits;
   private final RequestBody body;
   private final String requestId;
@@ -57,17 +50,16 @@ public final class Exchange {
   private Map<String, String> pathParameters = Map.of();
   private @Nullable Principal principal;
   private @Nullable Problem handlerProblem;
-  private boolean mustCloseConnection;
-  private volatile boolean isStreamFailed;
+  private @Nullable Map<String, List<String>> queryParameters;
   private @Nullable Consumer<ByteBuffer> contentWriter;
   private Consumer<@Nullable Problem> outcomeListener = _ -> {};
 
-  Exchange(Request request, Response response, HttpLimits limits) {
-    this.request = request;
-    this.response = response;
+  Exchange(HttpStream stream, RequestTarget target, HttpLimits limits) {
+    this.stream = stream;
+    this.target = target;
     this.limits = limits;
-    body = new RequestBody(request, limits);
-    String suppliedId = request.getHeaders().get(REQUEST_ID_HEADER);
+    body = new RequestBody(stream, limits);
+    String suppliedId = stream.getHeader(REQUEST_ID_HEADER);
     requestId =
         suppliedId != null && VALID_REQUEST_ID.matcher(suppliedId).matches()
             ? suppliedId
@@ -96,29 +88,35 @@ public final class Exchange {
   }
 
   public @Nullable String getQueryParameter(String name) {
-    return parseQuery().getValue(name);
+    List<String> values = parseQuery().get(name);
+    return values == null ? null : values.getFirst();
   }
 
   /** Refuses a request that repeats a query parameter, or has one that is not in knownNames. */
   public void checkQueryParameters(String... knownNames) {
-    for (Fields.Field field : parseQuery()) {
-      if (!Arrays.asList(knownNames).contains(field.getName()) || field.hasMultipleValues()) {
+    for (var parameter : parseQuery().entrySet()) {
+      if (!Arrays.asList(knownNames).contains(parameter.getKey())
+          || parameter.getValue().size() > 1) {
         throw ServiceException.invalidRequest(
             "invalid_parameter",
             "Query parameter '%s' is unknown or repeated; the parameters are %s"
-                .formatted(field.getName(), Arrays.toString(knownNames)));
+                .formatted(parameter.getKey(), Arrays.toString(knownNames)));
       }
     }
   }
 
   public @Nullable String getHeader(String name) {
-    return request.getHeaders().get(name);
+    return stream.getHeader(name);
+  }
+
+  /** Returns the values of a header such as Accept in lower case, the most preferred first. */
+  public List<String> listAcceptedValues(String headerName) {
+    return WeightedValue.listAccepted(String.join(",", stream.getHeaderValues(headerName)));
   }
 
   /** Returns the offered media type that the Accept header prefers, or else the first one. */
   public String selectMediaType(String... offeredTypes) {
-    return request.getHeaders().getQualityCSV(HttpHeader.ACCEPT).stream()
-        .map(accepted -> accepted.split(";", 2)[0].strip().toLowerCase(Locale.ROOT))
+    return listAcceptedValues("Accept").stream()
         .filter(Arrays.asList(offeredTypes)::contains)
         .findFirst()
         .orElse(offeredTypes[0]);
@@ -126,7 +124,7 @@ public final class Exchange {
 
   /** Returns the declared length of the request body, or -1 if it is unknown. */
   public long getContentLength() {
-    return request.getLength();
+    return stream.getContentLength();
   }
 
   /** Returns the request body, which throws a TOO_LARGE error beyond maxBytes. */
@@ -165,7 +163,7 @@ public final class Exchange {
    * cancels the future and throws. Disconnection is only detected once the request body is read.
    */
   public <T> T awaitResult(CompletableFuture<T> future) throws IOException, InterruptedException {
-    request.addFailureListener(_ -> isStreamFailed = true);
+
     try {
       while (true) {
         try {
@@ -173,7 +171,9 @@ public final class Exchange {
         } catch (ExecutionException e) {
           return Futures.await(future);
         } catch (TimeoutException e) {
-          checkConnected();
+          if (stream.isDisconnected()) {
+            throw ClientException.disconnected();
+          }
         }
       }
     } finally {
@@ -189,7 +189,7 @@ public final class Exchange {
   }
 
   public void setHeader(String name, String value) {
-    response.getHeaders().put(name, value);
+    stream.setHeader(name, value);
   }
 
   public void sendJson(int status, Object value) throws IOException {
@@ -197,13 +197,13 @@ public final class Exchange {
   }
 
   public void sendBytes(int status, String contentType, byte[] content) throws IOException {
-    response.getHeaders().put(HttpHeader.CONTENT_LENGTH, content.length);
+    setHeader("Content-Length", Integer.toString(content.length));
     startResponse(status, contentType);
     if (contentWriter != null) {
       contentWriter.accept(ByteBuffer.wrap(content));
       return;
     }
-    ResponseBody output = new ResponseBody(response, limits);
+    ResponseBody output = new ResponseBody(stream, limits);
     output.write(content);
     output.finish();
   }
@@ -214,17 +214,16 @@ public final class Exchange {
    */
   public void sendStream(int status, String contentType, BodyWriter writer)
       throws IOException, InterruptedException {
-    if (request.getConnectionMetaData().getHttpVersion() == HttpVersion.HTTP_1_0
-        && !contentType.equals("application/json")) {
+    if (!stream.canReportTruncation() && !contentType.equals("application/json")) {
       setHeader("Upgrade", "HTTP/1.1");
       throw new ClientException(
-          HttpStatus.UPGRADE_REQUIRED_426,
+          426,
           "upgrade_required",
           "A response of type %s needs HTTP/1.1, because HTTP/1.0 cannot report its truncation. In nginx, set proxy_http_version 1.1"
               .formatted(contentType));
     }
     startResponse(status, contentType);
-    ResponseBody output = new ResponseBody(response, limits);
+    ResponseBody output = new ResponseBody(stream, limits);
     writer.writeTo(output);
     output.finish();
   }
@@ -240,21 +239,16 @@ public final class Exchange {
 
   void sendProblem(Problem problem) throws IOException {
     reportOutcome(problem);
-    response.getHeaders().remove("Content-Disposition");
-    response.getHeaders().remove(HttpHeader.CONTENT_ENCODING);
-    response.getHeaders().remove(HttpHeader.CACHE_CONTROL);
-    problem.addHeaders(response.getHeaders());
+    stream.removeHeader("Content-Disposition");
+    stream.removeHeader("Content-Encoding");
+    stream.removeHeader("Cache-Control");
+    problem.addHeaders(stream);
     sendBytes(problem.status(), Problem.CONTENT_TYPE, Json.toBytes(problem.toDocument(requestId)));
   }
 
   /** Makes {@link #sendBytes} pass the whole body to writer, instead of waiting for the client. */
   void setContentWriter(Consumer<ByteBuffer> writer) {
     contentWriter = writer;
-  }
-
-  /** Returns whether the whole body has arrived. Call this before reading it. */
-  boolean prefetchBody() {
-    return body.prefetchBody();
   }
 
   void setPathParameters(Map<String, String> parameters) {
@@ -287,15 +281,11 @@ public final class Exchange {
     body.discardRemainder();
   }
 
-  private Fields parseQuery() {
-    try {
-      return Request.extractQueryParameters(request);
-    } catch (RuntimeException e) {
-      throw ServiceException.invalidRequest(
-          "invalid_parameter",
-          "The query string '%s' is not URL-encoded UTF-8"
-              .formatted(request.getHttpURI().getQuery()));
+  private Map<String, List<String>> parseQuery() {
+    if (queryParameters == null) {
+      queryParameters = target.decodeQuery();
     }
+    return queryParameters;
   }
 
   private void reportOutcome(@Nullable Problem problem) {
@@ -305,45 +295,13 @@ public final class Exchange {
   }
 
   private void startResponse(int status, String contentType) {
-    response.setStatus(status);
+    stream.setStatus(status);
     reportOutcome(handlerProblem);
     setHeader("Content-Type", contentType);
     setHeader(REQUEST_ID_HEADER, requestId);
     setHeader("X-Content-Type-Options", "nosniff");
-    if (!response.getHeaders().contains(HttpHeader.CACHE_CONTROL)) {
+    if (!stream.hasResponseHeader("Cache-Control")) {
       setHeader("Cache-Control", "no-store");
     }
-    if (mustCloseConnection) {
-      setHeader("Connection", "close");
-    }
-  }
-
-  /** Jetty does not read an HTTP/1.1 connection while its handler runs, so this probes it. */
-  private void checkConnected() throws ClientException {
-    if (request.getConnectionMetaData().getHttpVersion() == HttpVersion.HTTP_2) {
-      if (isStreamFailed
-          || !request.getConnectionMetaData().getConnection().getEndPoint().isOpen()) {
-        throw ClientException.disconnected();
-      }
-      return;
-    }
-    int byteCount;
-    try {
-      byteCount =
-          body.isReceived()
-              ? request
-                  .getConnectionMetaData()
-                  .getConnection()
-                  .getEndPoint()
-                  .fill(BufferUtil.allocate(1))
-              : 0;
-    } catch (IOException e) {
-      byteCount = -1;
-    }
-    if (byteCount < 0) {
-      throw ClientException.disconnected();
-    }
-    // The probe took a byte of a pipelined request, which the client repeats after the close.
-    mustCloseConnection |= byteCount > 0;
   }
 }

@@ -16,6 +16,9 @@ public record HttpLimits(
     Duration transferGracePeriod,
     long minBytesPerSecond,
     int maxConnections) {
+  /** Large enough for a token that lists 2,000 advertisers. */
+  static final int MAX_HEADER_BYTES = 64 << 10;
+
   public static HttpLimits fromSettings(Settings settings) {
     return new HttpLimits(
         settings.get(HttpSettings.IDLE_TIMEOUT), Duration.ofSeconds(15), 16 << 10, 10_000);

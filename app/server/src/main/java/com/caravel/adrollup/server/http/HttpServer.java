@@ -1,35 +1,29 @@
 package com.caravel.adrollup.server.http;
 
-import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.server.auth.TokenVerifier;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.ByteBuffer;
-import java.util.Objects;
-import java.util.concurrent.Executors;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import javax.net.ssl.SSLContext;
-import org.eclipse.jetty.alpn.server.ALPNServerConnectionFactory;
-import org.eclipse.jetty.http.HttpHeader;
-import org.eclipse.jetty.http.HttpStatus;
-import org.eclipse.jetty.http2.HTTP2Cipher;
-import org.eclipse.jetty.http2.server.HTTP2CServerConnectionFactory;
-import org.eclipse.jetty.http2.server.HTTP2ServerConnectionFactory;
-import org.eclipse.jetty.server.HttpConfiguration;
-import org.eclipse.jetty.server.HttpConnectionFactory;
-import org.eclipse.jetty.server.NetworkConnectionLimit;
-import org.eclipse.jetty.server.Request;
-import org.eclipse.jetty.server.Response;
-import org.eclipse.jetty.server.SecureRequestCustomizer;
-import org.eclipse.jetty.server.Server;
-import org.eclipse.jetty.server.ServerConnector;
-import org.eclipse.jetty.server.SslConnectionFactory;
-import org.eclipse.jetty.server.handler.ErrorHandler;
-import org.eclipse.jetty.server.handler.GracefulHandler;
-import org.eclipse.jetty.util.Callback;
-import org.eclipse.jetty.util.ssl.SslContextFactory;
-import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,70 +31,66 @@ import org.slf4j.LoggerFactory;
 /** Serves a router's routes over HTTP/1.1 and HTTP/2, with or without TLS. */
 public final class HttpServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpServer.class);
-
-  /**
-   * Large enough for a token that lists 2,000 advertisers, and for the watermarks of many sites.
-   */
-  private static final int MAX_HEADER_BYTES = 64 << 10;
-
-  private static final int INPUT_BUFFER_BYTES = 64 << 10;
   private static final int ACCEPT_QUEUE_SIZE = 1024;
-  private static final int SELECTOR_COUNT =
-      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 16);
+  private static final int EVENT_LOOP_COUNT =
+      Integer.getInteger(
+          "loops", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 16));
   private static final long STOP_TIMEOUT_MS = 5_000;
-  private static final long STOPPING_IDLE_TIMEOUT_MS = 200;
 
-  private final Server server;
+  private final Dispatcher dispatcher;
   private final HttpLimits limits;
+  private final EventLoopGroup acceptorLoop = createLoops("http-acceptor", 1);
+  private final EventLoopGroup connectionLoops = createLoops("http", EVENT_LOOP_COUNT);
+  private final ChannelGroup connections = new DefaultChannelGroup(acceptorLoop.next());
+  private Supplier<Settings> settingsSupplier = () -> Settings.DEFAULTS;
+  private @Nullable Channel listener;
 
-  /**
-   * Creates a stopped server. The observer is called on each request's thread, after the response.
-   */
+  /** Creates a stopped server. */
   public HttpServer(
       Router router, TokenVerifier tokenVerifier, HttpLimits limits, RequestListener observer) {
     this.limits = limits;
-    QueuedThreadPool threadPool = new QueuedThreadPool();
-    threadPool.setName("http");
-    threadPool.setMinThreads(1);
-    threadPool.setReservedThreads(0);
-    threadPool.setVirtualThreadsExecutor(
-        Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("request").factory()));
-    server = new Server(threadPool);
-    // Jetty runs a handler on the selector's thread only if it cannot be replaced.
-    server.setDynamic(false);
-    server.setHandler(
-        new GracefulHandler(
-            new Dispatcher(router, tokenVerifier, limits, observer, threadPool, SELECTOR_COUNT)));
-    server.setErrorHandler(HttpServer::sendProtocolError);
-    server.setStopTimeout(STOP_TIMEOUT_MS);
-  }
-
-  /** Listens on address, with TLS unless sslContext is null, and returns the bound port. */
-  public int start(InetSocketAddress address, @Nullable SSLContext sslContext) throws IOException {
-    ServerConnector connector = createConnector(sslContext);
-    connector.setHost(address.getAddress().getHostAddress());
-    connector.setPort(address.getPort());
-    connector.setIdleTimeout(limits.idleTimeout().toMillis());
-    connector.setShutdownIdleTimeout(STOPPING_IDLE_TIMEOUT_MS);
-    connector.setAcceptQueueSize(ACCEPT_QUEUE_SIZE);
-    server.addConnector(connector);
-    server.addBean(new NetworkConnectionLimit(limits.maxConnections(), server));
-    try {
-      server.start();
-    } catch (Exception e) {
-      throw new IOException(
-          "Cannot listen on http_bind=%s: %s"
-              .formatted(address, Objects.requireNonNullElse(e.getCause(), e).getMessage()),
-          e);
-    }
-    return connector.getLocalPort();
+    dispatcher = new Dispatcher(router, tokenVerifier, limits, observer);
   }
 
   /** Applies the current CORS origins and trusted proxies to each request. Call it before start. */
-  public HttpServer useSettings(Supplier<Settings> settingsSupplier) {
-    server.insertHandler(new ForwardedAddressHandler(settingsSupplier));
-    server.insertHandler(new CorsHandler(settingsSupplier));
+  public HttpServer useSettings(Supplier<Settings> supplier) {
+    settingsSupplier = supplier;
     return this;
+  }
+
+  /** Listens on address, with TLS unless sslContext is null, and returns the bound port. */
+  public int start(InetSocketAddress address, @Nullable SslContext sslContext) throws IOException {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(acceptorLoop, connectionLoops)
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .option(ChannelOption.SO_BACKLOG, ACCEPT_QUEUE_SIZE)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(1))
+            .handler(new ConnectionLimiter())
+            .childHandler(
+                new ChannelInitializer<SocketChannel>() {
+                  @Override
+                  protected void initChannel(SocketChannel channel) {
+                    ProtocolNegotiation.installHandlers(
+                        new ClientConnection(
+                            channel,
+                            limits,
+                            stream -> dispatcher.dispatchRequest(stream, settingsSupplier.get())),
+                        sslContext);
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IOException(
+          "Cannot listen on http_bind=%s: %s".formatted(address, bound.cause().getMessage()),
+          bound.cause());
+    }
+    listener = bound.channel();
+    return ((InetSocketAddress) bound.channel().localAddress()).getPort();
   }
 
   /**
@@ -108,64 +98,38 @@ public final class HttpServer implements AutoCloseable {
    */
   @Override
   public void close() {
-    try {
-      server.stop();
-    } catch (Exception e) {
-      LOGGER.warn(
-          "Some requests did not finish within {} ms of the shutdown: {}",
-          STOP_TIMEOUT_MS,
-          e.toString());
+    if (listener != null) {
+      var _ = listener.close().awaitUninterruptibly();
+      listener = null;
+    }
+    connections.forEach(
+        channel -> channel.pipeline().fireUserEventTriggered(ClientConnection.SHUTDOWN_EVENT));
+    if (!connections.newCloseFuture().awaitUninterruptibly(STOP_TIMEOUT_MS)) {
+      LOGGER.warn("Some requests did not finish within {} ms of the shutdown", STOP_TIMEOUT_MS);
+    }
+    for (EventLoopGroup loops : List.of(connectionLoops, acceptorLoop)) {
+      loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(STOP_TIMEOUT_MS);
     }
   }
 
-  private ServerConnector createConnector(@Nullable SSLContext sslContext) {
-    HttpConfiguration configuration = new HttpConfiguration();
-    configuration.setSendServerVersion(false);
-    configuration.setRequestHeaderSize(MAX_HEADER_BYTES);
-    configuration.setMaxResponseHeaderSize(MAX_HEADER_BYTES);
-    configuration.setInputBufferSize(INPUT_BUFFER_BYTES);
-    // The per-connection cache costs about 100 KB, and matches Authorization without regard to
-    // case.
-    configuration.setHeaderCacheSize(0);
-    HttpConnectionFactory http1 = new HttpConnectionFactory(configuration);
-    if (sslContext == null) {
-      return new ServerConnector(
-          server, 1, SELECTOR_COUNT, http1, new HTTP2CServerConnectionFactory(configuration));
-    }
-    SslContextFactory.Server tls = new SslContextFactory.Server();
-    tls.setSslContext(sslContext);
-    tls.setCipherComparator(HTTP2Cipher.COMPARATOR);
-    // A node has one certificate, and load balancers and probes may address it by any name.
-    configuration.addCustomizer(new SecureRequestCustomizer(false));
-    ALPNServerConnectionFactory alpn = new ALPNServerConnectionFactory("h2", "http/1.1");
-    alpn.setDefaultProtocol(http1.getProtocol());
-    return new ServerConnector(
-        server,
-        1,
-        SELECTOR_COUNT,
-        new SslConnectionFactory(tls, alpn.getProtocol()),
-        alpn,
-        new HTTP2ServerConnectionFactory(configuration),
-        http1);
+  private static EventLoopGroup createLoops(String name, int threadCount) {
+    return new MultiThreadIoEventLoopGroup(
+        threadCount, new DefaultThreadFactory(name), NioIoHandler.newFactory());
   }
 
-  /** Answers a request that Jetty refused before it reached the dispatcher. */
-  private static boolean sendProtocolError(Request request, Response response, Callback callback) {
-    int status = response.getStatus();
-    String code =
-        switch (status) {
-          case HttpStatus.SERVICE_UNAVAILABLE_503 -> "node_unavailable";
-          case HttpStatus.INTERNAL_SERVER_ERROR_500 -> "internal_error";
-          default -> "malformed_request";
-        };
-    Problem problem =
-        Problem.create(
-            status, code, String.valueOf(request.getAttribute(ErrorHandler.ERROR_MESSAGE)));
-    problem.addHeaders(response.getHeaders().put(HttpHeader.CONTENT_TYPE, Problem.CONTENT_TYPE));
-    response.write(
-        true,
-        ByteBuffer.wrap(Json.toBytes(problem.toDocument(Exchange.createRequestId()))),
-        callback);
-    return true;
+  /** Leaves connections beyond the limit in the accept queue. */
+  private final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      Runnable update =
+          () ->
+              context.channel().config().setAutoRead(connections.size() < limits.maxConnections());
+      Channel accepted = (Channel) message;
+      // This assigns the event loop that calls the channel's listeners.
+      context.fireChannelRead(accepted);
+      connections.add(accepted);
+      accepted.closeFuture().addListener(_ -> context.executor().execute(update));
+      update.run();
+    }
   }
 }

@@ -2,12 +2,13 @@ package com.caravel.adrollup.server.http;
 
 import com.caravel.adrollup.model.settings.Setting;
 import com.caravel.adrollup.server.auth.AuthSettings;
+import io.netty.handler.ipfilter.IpFilterRuleType;
+import io.netty.handler.ipfilter.IpSubnetFilterRule;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import org.eclipse.jetty.util.InetAddressPattern;
 
 /** The cluster settings for browsers, proxies and load balancers. */
 public final class HttpSettings {
@@ -22,7 +23,7 @@ public final class HttpSettings {
           "",
           "Comma-separated origins, such as https://portal.example.com, whose pages may call the API.",
           text -> AuthSettings.parseList(text, HttpSettings::parseOrigin));
-  static final Setting<Set<InetAddressPattern>> TRUSTED_PROXIES =
+  static final Setting<Set<IpSubnetFilterRule>> TRUSTED_PROXIES =
       new Setting<>(
           "http_trusted_proxies",
           "",
@@ -42,9 +43,11 @@ public final class HttpSettings {
     return origin.replaceFirst(origin.startsWith("https") ? ":443$" : ":80$", "");
   }
 
-  private static InetAddressPattern parseAddressRange(String text) {
-    // Refuses a host name, which the pattern would resolve.
-    var _ = InetAddress.ofLiteral(text.split("/", 2)[0]);
-    return InetAddressPattern.from(text);
+  private static IpSubnetFilterRule parseAddressRange(String text) {
+    String[] parts = text.split("/", 2);
+    InetAddress address = InetAddress.ofLiteral(parts[0]);
+    int prefixLength =
+        parts.length == 1 ? Byte.SIZE * address.getAddress().length : Integer.parseInt(parts[1]);
+    return new IpSubnetFilterRule(address, prefixLength, IpFilterRuleType.ACCEPT);
   }
 }

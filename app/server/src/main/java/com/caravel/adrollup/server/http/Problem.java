@@ -7,15 +7,13 @@ import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import com.caravel.adrollup.transport.Futures;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeoutException;
-import org.eclipse.jetty.http.HttpFields;
-import org.eclipse.jetty.http.HttpHeader;
-import org.eclipse.jetty.http.HttpStatus;
 
 /** An error response (RFC 9457). This is the only mapping from failures to HTTP statuses. */
 record Problem(
@@ -38,26 +36,22 @@ record Problem(
       case ClientException error -> error.getProblem();
       case UncheckedIOException error -> fromFailure(Objects.requireNonNull(error.getCause()));
       case UnsupportedFormatException error ->
-          create(
-              HttpStatus.SERVICE_UNAVAILABLE_503,
-              "unsupported_format",
-              String.valueOf(error.getMessage()));
+          create(503, "unsupported_format", String.valueOf(error.getMessage()));
       case JsonProcessingException _ -> createInternalError();
       case IOException _, TimeoutException _, CancellationException _, InterruptedException _ ->
           create(
-              HttpStatus.SERVICE_UNAVAILABLE_503,
+              503,
               "node_unavailable",
               "The request could not be completed: " + Futures.unwrap(failure));
       default -> createInternalError();
     };
   }
 
-  void addHeaders(HttpFields.Mutable headers) {
-    if (status == HttpStatus.TOO_MANY_REQUESTS_429
-        || status == HttpStatus.SERVICE_UNAVAILABLE_503) {
-      headers.put(HttpHeader.RETRY_AFTER, Math.max(1, Math.ceilDiv(retryAfterMs, 1000)));
-    } else if (status == HttpStatus.UNAUTHORIZED_401) {
-      headers.put(HttpHeader.WWW_AUTHENTICATE, "Bearer realm=\"adrollup\"");
+  void addHeaders(HttpStream stream) {
+    if (status == 429 || status == 503) {
+      stream.setHeader("Retry-After", Long.toString(Math.max(1, Math.ceilDiv(retryAfterMs, 1000))));
+    } else if (status == 401) {
+      stream.setHeader("WWW-Authenticate", "Bearer realm=\"adrollup\"");
     }
   }
 
@@ -66,7 +60,7 @@ record Problem(
         Json.MAPPER
             .createObjectNode()
             .put("type", "about:blank")
-            .put("title", HttpStatus.getMessage(status))
+            .put("title", HttpResponseStatus.valueOf(status).reasonPhrase())
             .put("status", status)
             .put("code", code)
             .put("detail", detail)
@@ -77,24 +71,24 @@ record Problem(
 
   private static Problem createInternalError() {
     return create(
-        HttpStatus.INTERNAL_SERVER_ERROR_500,
+        500,
         "internal_error",
         "The request failed; the node's log has the cause under this request_id");
   }
 
   private static int getStatus(ErrorCategory category) {
     return switch (category) {
-      case INVALID_REQUEST -> HttpStatus.BAD_REQUEST_400;
-      case UNAUTHENTICATED -> HttpStatus.UNAUTHORIZED_401;
-      case FORBIDDEN -> HttpStatus.FORBIDDEN_403;
-      case NOT_FOUND -> HttpStatus.NOT_FOUND_404;
-      case CONFLICT -> HttpStatus.CONFLICT_409;
-      case GONE -> HttpStatus.GONE_410;
-      case TOO_LARGE -> HttpStatus.PAYLOAD_TOO_LARGE_413;
-      case UNSUPPORTED_MEDIA_TYPE -> HttpStatus.UNSUPPORTED_MEDIA_TYPE_415;
-      case OVERLOADED -> HttpStatus.TOO_MANY_REQUESTS_429;
-      case UNAVAILABLE -> HttpStatus.SERVICE_UNAVAILABLE_503;
-      case INTERNAL -> HttpStatus.INTERNAL_SERVER_ERROR_500;
+      case INVALID_REQUEST -> 400;
+      case UNAUTHENTICATED -> 401;
+      case FORBIDDEN -> 403;
+      case NOT_FOUND -> 404;
+      case CONFLICT -> 409;
+      case GONE -> 410;
+      case TOO_LARGE -> 413;
+      case UNSUPPORTED_MEDIA_TYPE -> 415;
+      case OVERLOADED -> 429;
+      case UNAVAILABLE -> 503;
+      case INTERNAL -> 500;
     };
   }
 }

@@ -3,9 +3,6 @@ package com.caravel.adrollup.server.http;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import org.eclipse.jetty.server.Response;
-import org.eclipse.jetty.util.Callback;
-import org.eclipse.jetty.util.thread.Invocable;
 
 /**
  * A buffered response body with a minimum rate. Not thread-safe.
@@ -17,12 +14,12 @@ final class ResponseBody extends OutputStream {
   private static final int INITIAL_BUFFER_BYTES = 1 << 10;
   private static final int MAX_BUFFER_BYTES = 64 << 10;
 
-  private final Response response;
+  private final HttpStream stream;
   private final TransferTimer timer;
   private ByteBuffer buffer = ByteBuffer.allocate(INITIAL_BUFFER_BYTES);
 
-  ResponseBody(Response response, HttpLimits limits) {
-    this.response = response;
+  ResponseBody(HttpStream stream, HttpLimits limits) {
+    this.stream = stream;
     timer = new TransferTimer(limits);
   }
 
@@ -60,9 +57,7 @@ final class ResponseBody extends OutputStream {
 
   private void sendBuffer(boolean last) throws IOException {
     timer.addBytes(buffer.position());
-    Callback.Completable written = new Callback.Completable(Invocable.InvocationType.NON_BLOCKING);
-    response.write(last, buffer.flip(), written);
-    timer.awaitClient(written);
+    timer.awaitClient(stream.sendContent(buffer.flip(), last));
     buffer.clear();
   }
 }

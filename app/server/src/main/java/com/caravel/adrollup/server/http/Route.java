@@ -3,7 +3,6 @@ package com.caravel.adrollup.server.http;
 import com.caravel.adrollup.server.auth.Scope;
 import java.util.HashMap;
 import java.util.Map;
-import org.eclipse.jetty.util.URIUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param scope the scope that the caller's token needs, or null if the route needs no token
  */
 public record Route(String method, String path, @Nullable Scope scope, RouteHandler handler) {
-  /** Returns the path parameters if the template matches requestPath, or else null. */
+  /** Returns the path parameters if the template matches the decoded requestPath, or else null. */
   @Nullable Map<String, String> matchPath(String requestPath) {
     if (path.indexOf('{') < 0) {
       return path.equals(requestPath) ? Map.of() : null;
@@ -28,8 +27,7 @@ public record Route(String method, String path, @Nullable Scope scope, RouteHand
     for (int index = 0; index < segments.length; index++) {
       String templateSegment = templateSegments[index];
       if (templateSegment.startsWith("{") && !segments[index].isEmpty()) {
-        parameters.put(
-            templateSegment.replaceAll("[{*}]", ""), URIUtil.decodePath(segments[index]));
+        parameters.put(templateSegment.replaceAll("[{*}]", ""), segments[index]);
       } else if (!templateSegment.equals(segments[index])) {
         return null;
       }

@@ -29,7 +29,8 @@ final class TransferTimer {
   void awaitClient(CompletableFuture<?> operation) throws IOException {
     long startNanos = System.nanoTime();
     try {
-      operation.get(limits.getTransferTimeoutNanos(byteCount) - waitedNanos, TimeUnit.NANOSECONDS);
+      long remainingNanos = limits.getTransferTimeoutNanos(byteCount) - waitedNanos;
+      operation.get(Math.min(remainingNanos, limits.idleTimeout().toNanos()), TimeUnit.NANOSECONDS);
     } catch (TimeoutException e) {
       throw ClientException.timedOut(byteCount);
     } catch (ExecutionException e) {

@@ -53,7 +53,7 @@ public final class AuditLog {
             .put("request_id", request.requestId())
             .put("subject", principal.subject())
             .put("token_id", principal.tokenId())
-            .put("client_address", request.clientAddress())
+            .put("client_address", request.clientAddress().getHostAddress())
             .put("status", request.status())
             .put("code", request.errorCode())
             .set("details", Json.MAPPER.valueToTree(request.auditDetails()));

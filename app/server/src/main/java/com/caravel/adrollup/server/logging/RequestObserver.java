@@ -95,7 +95,7 @@ public final class RequestObserver implements RequestListener {
         .addKeyValue("status", request.status())
         .addKeyValue("code", request.errorCode())
         .addKeyValue("detail", detail.substring(0, Math.min(detail.length(), MAX_DETAIL_CHARS)))
-        .addKeyValue("client_address", request.clientAddress())
+        .addKeyValue("client_address", request.clientAddress().getHostAddress())
         .addKeyValue("elapsed_ms", TimeUnit.NANOSECONDS.toMillis(request.elapsedNanos()))
         .log(routeLabel);
   }

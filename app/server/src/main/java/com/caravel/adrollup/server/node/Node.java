@@ -23,6 +23,7 @@ import com.caravel.adrollup.transport.netty.NodeTls;
 import com.caravel.adrollup.transport.system.LocalDisk;
 import com.caravel.adrollup.transport.system.ThreadEventLoop;
 import com.nimbusds.jose.jwk.ECKey;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -33,7 +34,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
-import javax.net.ssl.SSLContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,7 +60,7 @@ public final class Node implements AutoCloseable {
     try {
       InetSocketAddress httpAddress = config.resolveHttpAddress();
       InetSocketAddress rpcAddress = config.resolveRpcAddress();
-      SSLContext httpTls = TlsContexts.createHttpContext(config);
+      SslContext httpTls = TlsContexts.createHttpContext(config);
       NodeContext context = createContext(config, resources, haltAction);
       installFeatures(context, features);
       context.getComponent(NettyNetwork.class).listen(rpcAddress);

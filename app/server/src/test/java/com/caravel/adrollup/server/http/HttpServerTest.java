@@ -23,11 +23,18 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -43,6 +50,7 @@ class HttpServerTest {
   private final List<CompletedRequest> completedRequests = new CopyOnWriteArrayList<>();
   private TestCluster cluster;
   private HttpServer server;
+  private TokenVerifier verifier;
   private String token;
   private int port;
 
@@ -81,24 +89,11 @@ class HttpServerTest {
                     throw ServiceException.unavailable("shard_failed", "Failed", 0);
                   }
                 }));
-    router.addRoute(
-        "POST",
-        "/await",
-        Scope.REPORT,
-        exchange -> {
-          exchange.readBody(100);
-          CompletableFuture<String> result = new CompletableFuture<>();
-          awaitedResults.add(result);
-          exchange.sendJson(200, exchange.awaitResult(result));
-        });
+    router.addRoute("POST", "/await", Scope.REPORT, this::sendAwaitedResult);
     Topology topology = cluster.getDirectory().readTopology();
+    verifier = new TokenVerifier(() -> topology, Clock.SYSTEM);
     HttpLimits limits = new HttpLimits(Duration.ofSeconds(4), Duration.ofSeconds(3), 1 << 20, 100);
-    server =
-        new HttpServer(
-            router,
-            new TokenVerifier(() -> topology, Clock.SYSTEM),
-            limits,
-            completedRequests::add);
+    server = new HttpServer(router, verifier, limits, completedRequests::add);
     port = server.start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null);
   }
 
@@ -229,6 +224,101 @@ class HttpServerTest {
     }
   }
 
+  @Test
+  void refusesAmbiguousAndOversizedRequests() throws IOException {
+    Map<String, String> statusesByRequest =
+        Map.of(
+            "GET /files/a%2Fb/c HTTP/1.1\r\nHost: a",
+            "400",
+            "GET /files/%2e%2e/c HTTP/1.1\r\nHost: a",
+            "400",
+            "GET /files/%ff/c HTTP/1.1\r\nHost: a",
+            "400",
+            "GET /files/a/b HTTP/1.1",
+            "400",
+            "GET /files/a/b HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: gzip",
+            "400",
+            "GET /files/a/b HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\nContent-Length: 0",
+            "400",
+            "GET /files/a/b HTTP/1.1\r\nHost: " + "a".repeat(70_000),
+            "431",
+            "GET http://a/files/a/b HTTP/1.1\r\nHost: " + "a".repeat(60_000),
+            "200");
+    for (var entry : statusesByRequest.entrySet()) {
+      assertThat(exchangeText(port, entry.getKey() + "\r\n\r\n"))
+          .as("%.100s", entry.getKey())
+          .contains(" " + entry.getValue() + " ");
+    }
+  }
+
+  @Test
+  void answersPipelinedRequestsInOrderAfterTheClientClosesItsOutput() throws IOException {
+    String requests =
+        IntStream.range(0, 300)
+            .mapToObj(
+                index ->
+                    "%s /files/%d/b HTTP/1.1\r\nHost: a\r\n\r\n"
+                        .formatted(index % 2 == 0 ? "GET" : "HEAD", index))
+            .collect(Collectors.joining());
+    String responses = exchangeText(port, requests);
+    assertThat(Pattern.compile("HTTP/1.1 200").matcher(responses).results()).hasSize(300);
+    assertThat(
+            Pattern.compile("\\[\"(\\d+)")
+                .matcher(responses)
+                .results()
+                .map(match -> Integer.valueOf(match.group(1))))
+        .isEqualTo(IntStream.range(0, 150).mapToObj(index -> 2 * index).toList());
+  }
+
+  @Test
+  void requestsAnAnnouncedBodyOnlyIfItIsNeeded() throws Exception {
+    var body = HttpRequest.BodyPublishers.ofString("{\"name\":\"a\",\"count\":2}");
+    assertThat(
+            cluster
+                .sendRequest(createRequest("/echo").expectContinue(true).POST(body))
+                .statusCode())
+        .isEqualTo(200);
+    try (Socket socket =
+        sendRaw("POST /overloaded", "Expect: 100-continue\r\nContent-Length: 9\r\n\r\n")) {
+      assertThat(readResponse(socket)).startsWith("HTTP/1.1 429").contains("Connection: close");
+    }
+  }
+
+  @Test
+  void limitsConnectionsAndFinishesRequestsBeforeStopping() throws Exception {
+    Router router = new Router();
+    router.addPublicRoute("/await", this::sendAwaitedResult);
+    Duration timeout = Duration.ofMinutes(1);
+    try (HttpServer limited =
+            new HttpServer(router, verifier, new HttpLimits(timeout, timeout, 1, 1), _ -> {});
+        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      int limitedPort =
+          limited.start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null);
+      Callable<String> client =
+          () -> {
+            try (Socket socket = sendText(limitedPort, "GET /await HTTP/1.0\r\n\r\n")) {
+              return readResponse(socket);
+            }
+          };
+      var first = executor.submit(client);
+      CompletableFuture<String> firstResult = awaitedResults.take();
+      var second = executor.submit(client);
+      assertThat(awaitedResults.poll(200, TimeUnit.MILLISECONDS)).isNull();
+      firstResult.complete("first");
+      var _ = awaitedResults.take().completeOnTimeout("second", 200, TimeUnit.MILLISECONDS);
+      executor.execute(limited::close);
+      assertThat(first.get()).endsWith("\"first\"");
+      assertThat(second.get()).endsWith("\"second\"");
+    }
+  }
+
+  private void sendAwaitedResult(Exchange exchange) throws IOException, InterruptedException {
+    exchange.readBody(100);
+    CompletableFuture<String> result = new CompletableFuture<>();
+    awaitedResults.add(result);
+    exchange.sendJson(200, exchange.awaitResult(result));
+  }
+
   private HttpRequest.Builder createRequest(String path) {
     return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path))
         .header("Authorization", "Bearer " + token);
@@ -239,15 +329,24 @@ class HttpServerTest {
   }
 
   private Socket sendRaw(String methodAndPath, String remainder) throws IOException {
-    Socket socket = new Socket(InetAddress.getLoopbackAddress(), port);
+    return sendText(
+        port,
+        "%s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n%s"
+            .formatted(methodAndPath, token, remainder));
+  }
+
+  private static Socket sendText(int serverPort, String text) throws IOException {
+    Socket socket = new Socket(InetAddress.getLoopbackAddress(), serverPort);
     socket.setSoTimeout(60_000);
-    socket
-        .getOutputStream()
-        .write(
-            "%s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\n%s"
-                .formatted(methodAndPath, token, remainder)
-                .getBytes(StandardCharsets.UTF_8));
+    socket.getOutputStream().write(text.getBytes(StandardCharsets.UTF_8));
     return socket;
+  }
+
+  private static String exchangeText(int serverPort, String text) throws IOException {
+    try (Socket socket = sendText(serverPort, text)) {
+      socket.shutdownOutput();
+      return readResponse(socket);
+    }
   }
 
   private static String readResponse(Socket socket) throws IOException {

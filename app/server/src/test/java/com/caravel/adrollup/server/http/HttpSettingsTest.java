@@ -95,7 +95,7 @@ class HttpSettingsTest {
 
   private String getLoggedAddress(String forwardedFor) throws IOException, InterruptedException {
     sendRequest("POST", "X-Forwarded-For: " + forwardedFor);
-    return completedRequests.take().clientAddress();
+    return completedRequests.take().clientAddress().getHostAddress();
   }
 
   private String sendRequest(String method, String headers) throws IOException {
