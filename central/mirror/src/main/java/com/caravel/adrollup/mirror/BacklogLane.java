@@ -7,19 +7,28 @@ import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.transport.Lane;
 import com.caravel.adrollup.transport.Message;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A paced read-through cache for batches that replicas lack. A chunk stays until every active
- * reader that lacks it has read it, so the slowest reader limits the rate and no byte crosses the
- * link twice. Event loop only.
+ * reader that lacks it has read it, so that no byte crosses the link twice. The exception is a
+ * <em>trailing</em> reader: the slowest of its shard, once it holds the others back. Trailing
+ * readers have a cache of their own, which uses the bandwidth that the others leave. Event loop
+ * only.
  */
-final class BacklogLane implements ChunkFetcher.Listener {
+final class BacklogLane {
   /** The time without a request after which a reader no longer holds chunks in the cache. */
   private static final long READER_TIMEOUT_MS = 4_000;
 
@@ -36,6 +45,14 @@ final class BacklogLane implements ChunkFetcher.Listener {
    */
   private static final int MIN_RESPONSE_BYTES = 1 << 20;
 
+  /** The time for which a reader may hold the others back before it is trailing. */
+  private static final long MAX_OBSTRUCTION_MS = 2_000;
+
+  /**
+   * The trailing readers' share of the cache, and their least share of the window, as a divisor.
+   */
+  private static final int TRAILING_SHARE_DIVISOR = 8;
+
   private static final class Reader {
     final Delivery delivery;
     final long requestTimeMs;
@@ -51,12 +68,15 @@ final class BacklogLane implements ChunkFetcher.Listener {
 
   private final MirrorContext context;
   private final FreshLane freshLane;
-  private final ChunkFetcher fetcher;
+  private final Cache leadingCache;
+  private final Cache trailingCache;
   private final BacklogPacer pacer = new BacklogPacer();
   private final RecentBatches recentBatches = new RecentBatches();
   private final Map<String, Reader> readersByNode = new TreeMap<>();
-  private final Deque<Chunk> chunks = new ArrayDeque<>();
-  private long cachedBytes;
+
+  /** The time from which each reader that is far behind counts as trailing. */
+  private Map<String, Long> trailingTimesMsByNode = Map.of();
+
   private long capacityBytes;
   private long prefetchExpiryMs;
   private long initialBalanceBytes;
@@ -65,7 +85,8 @@ final class BacklogLane implements ChunkFetcher.Listener {
   BacklogLane(MirrorContext context, FreshLane freshLane) {
     this.context = context;
     this.freshLane = freshLane;
-    fetcher = new ChunkFetcher(context, Lane.BACKLOG, this);
+    leadingCache = new Cache();
+    trailingCache = new Cache();
   }
 
   /** Answers once enough of missing is cached, or after a heartbeat interval. */
@@ -77,9 +98,13 @@ final class BacklogLane implements ChunkFetcher.Listener {
     if (previous != null) {
       sendResponse(previous);
     }
-    context.index().fillDelivery(missing, delivery);
+    // The chunks that the others are reading would leave a gap in the coverage after each request.
+    context
+        .index()
+        .fillDelivery(
+            isTrailing(nodeName) ? missing.difference(leadingCache.coverage) : missing, delivery);
     respondIfLarge(reader);
-    resumeFetching();
+    scheduleFetches();
     return reader.response;
   }
 
@@ -99,13 +124,15 @@ final class BacklogLane implements ChunkFetcher.Listener {
             reader ->
                 reader.response.isDone()
                     && nowMs - reader.requestTimeMs > context.scaleTimeoutMs(READER_TIMEOUT_MS));
+    updateTrailingReaders();
     if (readersByNode.isEmpty()) {
-      evictChunks(Coverage.EMPTY, 0);
+      leadingCache.evictChunks(Coverage.EMPTY, 0);
+      trailingCache.evictChunks(Coverage.EMPTY, 0);
       recentBatches.clear();
       updateAllowance();
       return;
     }
-    resumeFetching();
+    scheduleFetches();
   }
 
   /** Answers all readers and stops fetching. */
@@ -116,17 +143,15 @@ final class BacklogLane implements ChunkFetcher.Listener {
 
   /** Returns the batches that at least one active reader lacks. */
   Coverage getDemand() {
-    return readersByNode.values().stream()
-        .map(reader -> reader.missing)
-        .reduce(Coverage.EMPTY, Coverage::union);
+    return uniteMissing(readersByNode.values().stream());
   }
 
   long getCachedBytes() {
-    return cachedBytes;
+    return leadingCache.cachedBytes + trailingCache.cachedBytes;
   }
 
   long getFetchedBytes() {
-    return fetcher.getFetchedBytes();
+    return leadingCache.fetcher.getFetchedBytes() + trailingCache.fetcher.getFetchedBytes();
   }
 
   long getWindowBytes() {
@@ -134,34 +159,8 @@ final class BacklogLane implements ChunkFetcher.Listener {
         pacer.getWindowBytes(context.getNowMs(), getMaxRoundTripMs()), capacityBytes / 4);
   }
 
-  @Override
-  public Coverage selectPriorityBatches(Coverage remaining) {
-    return recentBatches.selectRecent(remaining);
-  }
-
-  @Override
-  public void recordResponse(
-      StreamId stream, List<LogRecord> records, long laneBytes, long durationMs) {
-    pacer.recordDelivery(context.getNowMs(), laneBytes, durationMs);
-    recentBatches.recordAges(stream, records, context.environment().clock().getWallTimeMs());
-  }
-
-  @Override
-  public void acceptChunk(Chunk chunk) {
-    chunks.add(chunk);
-    cachedBytes += chunk.getSizeBytes();
-    Coverage added = chunk.getRun().toCoverage();
-    for (Reader reader : readersByNode.values()) {
-      if (!reader.response.isDone() && !added.intersection(reader.missing).isEmpty()) {
-        reader.delivery.offerChunk(chunk);
-        respondIfLarge(reader);
-      }
-    }
-  }
-
   // Planning is linear in the number of readers, so their simultaneous requests share one pass.
-  @Override
-  public void resumeFetching() {
+  private void scheduleFetches() {
     if (!fetchScheduled) {
       fetchScheduled = true;
       context.environment().loop().execute(this::fetchDemand);
@@ -170,18 +169,65 @@ final class BacklogLane implements ChunkFetcher.Listener {
 
   private void fetchDemand() {
     fetchScheduled = false;
-    Coverage demand = getDemand();
-    evictChunks(demand, capacityBytes / 2);
-    long allowanceBytes = updateAllowance();
-    if (cachedBytes <= capacityBytes / 2 && context.getNowMs() < prefetchExpiryMs) {
-      fetcher.fetchBatches(
-          demand.difference(freshLane.getUnfetched()), Math.min(getWindowBytes(), allowanceBytes));
+    long windowBytes = Math.min(getWindowBytes(), updateAllowance());
+    leadingCache.fetchMissing(capacityBytes / 2, windowBytes);
+    trailingCache.fetchMissing(
+        capacityBytes / TRAILING_SHARE_DIVISOR,
+        Math.max(
+            windowBytes / TRAILING_SHARE_DIVISOR,
+            windowBytes - leadingCache.fetcher.getOutstandingBytes()));
+  }
+
+  private boolean isTrailing(String nodeName) {
+    return trailingTimesMsByNode.getOrDefault(nodeName, Long.MAX_VALUE) <= context.getNowMs();
+  }
+
+  /**
+   * A reader falls behind when it alone needs most of the cache, and returns when it reaches the
+   * others.
+   */
+  private void updateTrailingReaders() {
+    Set<String> slowestNodes = findSlowestReaders();
+    Coverage otherDemand = uniteMissing(selectReaders(node -> !slowestNodes.contains(node)));
+    Map<String, Long> timesMs = new HashMap<>();
+    for (String node : slowestNodes) {
+      Long timeMs = trailingTimesMsByNode.get(node);
+      Coverage lag =
+          Objects.requireNonNull(readersByNode.get(node)).missing.difference(otherDemand);
+      boolean isBehind =
+          isTrailing(node)
+              ? !leadingCache.coverage.containsAll(lag)
+              : leadingCache.estimateBytes(lag) > capacityBytes * 3.0 / 8;
+      if (isBehind && !otherDemand.isEmpty()) {
+        timesMs.put(
+            node,
+            Objects.requireNonNullElse(
+                timeMs, context.getNowMs() + context.scaleTimeoutMs(MAX_OBSTRUCTION_MS)));
+      }
     }
-    if (fetcher.isIdle()) {
-      readersByNode.values().stream()
-          .filter(reader -> !reader.delivery.isEmpty())
-          .forEach(this::sendResponse);
-    }
+    trailingTimesMsByNode = timesMs;
+  }
+
+  /** Returns the node that lacks the most batches in each shard that has several readers. */
+  private Set<String> findSlowestReaders() {
+    return readersByNode.entrySet().stream()
+        .sorted(Comparator.comparingLong(entry -> entry.getValue().missing.getBatchCount()))
+        .collect(Collectors.groupingBy(entry -> entry.getValue().delivery.getPartIndex()))
+        .values()
+        .stream()
+        .filter(shardReaders -> shardReaders.size() > 1)
+        .map(shardReaders -> shardReaders.getLast().getKey())
+        .collect(Collectors.toSet());
+  }
+
+  private Stream<Reader> selectReaders(Predicate<String> nodeFilter) {
+    return readersByNode.entrySet().stream()
+        .filter(entry -> nodeFilter.test(entry.getKey()))
+        .map(Map.Entry::getValue);
+  }
+
+  private static Coverage uniteMissing(Stream<Reader> readers) {
+    return readers.map(reader -> reader.missing).reduce(Coverage.EMPTY, Coverage::union);
   }
 
   /**
@@ -204,18 +250,6 @@ final class BacklogLane implements ChunkFetcher.Listener {
     return context.environment().settings().getMillis(MirrorSettings.MAX_ROUND_TRIP);
   }
 
-  private void evictChunks(Coverage demand, long targetBytes) {
-    for (Iterator<Chunk> iterator = chunks.iterator();
-        cachedBytes > targetBytes && iterator.hasNext(); ) {
-      Chunk chunk = iterator.next();
-      if (chunk.getRun().toCoverage().intersection(demand).isEmpty()) {
-        iterator.remove();
-        cachedBytes -= chunk.getSizeBytes();
-        context.index().removeChunk(chunk);
-      }
-    }
-  }
-
   private void respondIfLarge(Reader reader) {
     if (reader.delivery.hasPayloadOf(MIN_RESPONSE_BYTES)) {
       sendResponse(reader);
@@ -228,6 +262,79 @@ final class BacklogLane implements ChunkFetcher.Listener {
       reader.missing = reader.missing.difference(BatchRun.uniteAll(runs.stream()));
       reader.response.complete(
           new Message<>(new BacklogResponse(runs), reader.delivery.createPayload()));
+    }
+  }
+
+  /** The fetches and the chunks of either the trailing readers or the others. */
+  private final class Cache implements ChunkFetcher.Listener {
+    final ChunkFetcher fetcher = new ChunkFetcher(context, Lane.BACKLOG, this);
+    final Deque<Chunk> chunks = new ArrayDeque<>();
+    Coverage coverage = Coverage.EMPTY;
+    long cachedBytes;
+
+    @Override
+    public Coverage selectPriorityBatches(Coverage remaining) {
+      return recentBatches.selectRecent(remaining);
+    }
+
+    @Override
+    public void recordResponse(
+        StreamId stream, List<LogRecord> records, long laneBytes, long durationMs) {
+      pacer.recordDelivery(context.getNowMs(), laneBytes, durationMs);
+      recentBatches.recordAges(stream, records, context.environment().clock().getWallTimeMs());
+    }
+
+    @Override
+    public void acceptChunk(Chunk chunk) {
+      Coverage added = chunk.getRun().toCoverage();
+      chunks.add(chunk);
+      coverage = coverage.union(added);
+      cachedBytes += chunk.getSizeBytes();
+      for (Reader reader :
+          selectReaders(node -> equals(trailingCache) || !isTrailing(node)).toList()) {
+        if (!reader.response.isDone() && !added.intersection(reader.missing).isEmpty()) {
+          reader.delivery.offerChunk(chunk);
+          respondIfLarge(reader);
+        }
+      }
+    }
+
+    @Override
+    public void resumeFetching() {
+      scheduleFetches();
+    }
+
+    double estimateBytes(Coverage batches) {
+      return (double) cachedBytes * batches.getBatchCount() / Math.max(1, coverage.getBatchCount());
+    }
+
+    void fetchMissing(long targetBytes, long windowBytes) {
+      List<Reader> readers =
+          selectReaders(node -> isTrailing(node) == equals(trailingCache)).toList();
+      Coverage demand = uniteMissing(readers.stream());
+      evictChunks(demand, targetBytes);
+      if (cachedBytes <= targetBytes && context.getNowMs() < prefetchExpiryMs) {
+        fetcher.fetchBatches(demand.difference(freshLane.getUnfetched()), windowBytes);
+      }
+      if (fetcher.isIdle()) {
+        readers.stream()
+            .filter(reader -> !reader.delivery.isEmpty())
+            .forEach(BacklogLane.this::sendResponse);
+      }
+    }
+
+    void evictChunks(Coverage demand, long targetBytes) {
+      for (Iterator<Chunk> iterator = chunks.iterator();
+          cachedBytes > targetBytes && iterator.hasNext(); ) {
+        Chunk chunk = iterator.next();
+        Coverage batches = chunk.getRun().toCoverage();
+        if (batches.intersection(demand).isEmpty()) {
+          iterator.remove();
+          coverage = coverage.difference(batches);
+          cachedBytes -= chunk.getSizeBytes();
+          context.index().removeChunk(chunk);
+        }
+      }
     }
   }
 }

@@ -112,7 +112,7 @@ final class ChunkFetcher {
     return fetchedBytes;
   }
 
-  private long getOutstandingBytes() {
+  long getOutstandingBytes() {
     return fetches.stream().mapToLong(Fetch::estimatedBytes).sum();
   }
 

@@ -30,6 +30,10 @@ final class Delivery {
     return true;
   }
 
+  int getPartIndex() {
+    return partIndex;
+  }
+
   boolean isEmpty() {
     return chunks.isEmpty();
   }
