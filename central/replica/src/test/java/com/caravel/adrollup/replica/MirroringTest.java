@@ -3,16 +3,24 @@ package com.caravel.adrollup.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.caravel.adrollup.log.LogClient;
+import com.caravel.adrollup.log.LogProtocol;
 import com.caravel.adrollup.log.LogSettings;
 import com.caravel.adrollup.mirror.MirrorSettings;
+import com.caravel.adrollup.mirror.PacedLogClient;
 import com.caravel.adrollup.model.Checksums;
 import com.caravel.adrollup.model.batch.BatchCodec;
 import com.caravel.adrollup.model.batch.EventBatch;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.store.StoreSettings;
+import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.NodeEnvironment;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -141,6 +149,60 @@ class MirroringTest {
     assertThat(fixture.writeFor(idealDrainMs * 7 / 10)).isLessThan(3_000);
     fixture.awaitConvergence(2_000);
     assertThat(fixture.getLinkAmplification()).isLessThan(1.02);
+  }
+
+  @Test
+  void replaysAtTheRateOfTheFasterReplicas() {
+    var fixture =
+        new ReplicationFixture(
+            11, 1, Settings.DEFAULTS.with(MirrorSettings.CACHE_SIZE.key(), "128KiB"));
+    fixture.setLinkCut(true);
+    fixture.writeFor(14_000);
+    String mirror = fixture.getCandidate(0);
+    String slowReplica = fixture.getCandidate(2);
+    // The slow replica reads one small cache per round trip.
+    fixture.simulation.getNetwork().setLatencyMs(mirror, slowReplica, 300);
+    fixture.siteNodes.forEach(
+        node -> fixture.simulation.getNetwork().setLatencyMs(mirror, node, 5));
+    long startMs = fixture.simulation.getTimeMs();
+    fixture.setLinkCut(false);
+
+    fixture.simulation.runUntil(
+        () -> fixture.getWatermarkMs(fixture.getCandidate(1)) >= startMs, 7_000);
+
+    assertThat(fixture.getWatermarkMs(slowReplica)).isLessThan(startMs);
+    fixture.awaitConvergence(60_000);
+
+    assertThat(fixture.getLinkAmplification()).isLessThanOrEqualTo(2);
+  }
+
+  @Test
+  void rereadsLogsOnLimitedLinkWithoutDelayingFreshBatches() {
+    int historyMs = 20_000;
+    var fixture = new ReplicationFixture(12, 1, Settings.DEFAULTS);
+    fixture.writeFor(historyMs);
+    fixture.setBandwidth(3 * fixture.getSavedBytes() * 1_000 / historyMs);
+    NodeEnvironment environment = fixture.getEnvironment("central-1");
+    var client = new PacedLogClient(environment, new LogClient(environment.rpc()));
+    Coverage history = fixture.getReplica("central-1").getStore().getCoverage();
+    var reads =
+        history.getStreams().stream()
+            .map(stream -> readRange(client, stream, 0, history.getEndOffset(stream)))
+            .toList();
+
+    assertThat(fixture.writeFor(historyMs * 2 / 3)).isLessThan(3_000);
+    assertThat(Futures.collectAll(reads)).isCompleted();
+  }
+
+  private static CompletableFuture<Boolean> readRange(
+      PacedLogClient client, StreamId stream, long startOffset, long endOffset) {
+    var request = new LogProtocol.FetchRequest(stream, startOffset, endOffset, 2 << 20, 0);
+    return startOffset == endOffset
+        ? CompletableFuture.completedFuture(true)
+        : client
+            .fetchRecords(stream.node(), request, 3, 20_000)
+            .thenCompose(
+                records -> readRange(client, stream, records.getLast().getOffset() + 1, endOffset));
   }
 
   /** A real link is back for about a second before the mirror has connected again. */

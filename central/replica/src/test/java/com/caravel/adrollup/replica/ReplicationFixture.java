@@ -44,6 +44,7 @@ final class ReplicationFixture {
   final Simulation simulation;
   final List<String> siteNodes;
   final List<String> centralNodes;
+  private final Map<String, NodeEnvironment> environments = new TreeMap<>();
   private final Map<String, SiteLog> logs = new TreeMap<>();
   private final Map<String, Replica> replicas = new TreeMap<>();
   private final List<Mirror> mirrors = new ArrayList<>();
@@ -74,6 +75,7 @@ final class ReplicationFixture {
 
   void startNode(String nodeName) {
     NodeEnvironment environment = simulation.getMachine(nodeName).start();
+    environments.put(nodeName, environment);
     if (siteNodes.contains(nodeName)) {
       logs.put(nodeName, new SiteLog(environment));
       simulation.await(getLog(nodeName).start());
@@ -102,6 +104,10 @@ final class ReplicationFixture {
 
   Replica getReplica(String nodeName) {
     return Objects.requireNonNull(replicas.get(nodeName));
+  }
+
+  NodeEnvironment getEnvironment(String nodeName) {
+    return Objects.requireNonNull(environments.get(nodeName));
   }
 
   SiteLog getLog(String nodeName) {

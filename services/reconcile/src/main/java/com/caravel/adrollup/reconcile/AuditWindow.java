@@ -6,15 +6,20 @@ import com.caravel.adrollup.model.batch.BatchSplitter;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.StreamId;
+import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.store.BodyProbes;
 import com.caravel.adrollup.store.RowHashes;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * The times and body hashes of log events that are audited together. They come from all streams and
@@ -68,16 +73,12 @@ final class AuditWindow {
     }
   }
 
-  /** Receives one request's probes. */
-  interface RequestSink {
-    void sendProbes(Shard shard, List<BodyProbes> probes) throws InterruptedException;
-  }
-
   private final List<ShardProbes> shardProbes;
   private final long[] rangeEnds;
   private final List<BatchPosition> positions = new ArrayList<>();
   private Coverage coverage = Coverage.EMPTY;
   private long eventCount;
+  private final LongSummaryStatistics timesMs = new LongSummaryStatistics();
 
   AuditWindow(List<Shard> shards) {
     shardProbes =
@@ -113,27 +114,37 @@ final class AuditWindow {
     coverage = coverage.union(chunk.getCoverage());
   }
 
-  /** Passes all probes to sink, in requests of a bounded size. */
-  void sendRequests(RequestSink sink) throws InterruptedException {
-    for (ShardProbes probes : shardProbes) {
-      List<BodyProbes> request = new ArrayList<>();
-      int probeCount = 0;
-      for (ProbeList list : probes.lists()) {
-        list.sortByTime();
-        for (int start = 0; start < list.getSize(); start += REQUEST_PROBE_COUNT) {
-          request.add(
-              list.sliceProbes(start, Math.min(REQUEST_PROBE_COUNT, list.getSize() - start)));
-          probeCount += request.getLast().timesMs().length;
-          if (probeCount >= REQUEST_PROBE_COUNT) {
-            sink.sendProbes(probes.shard(), request);
-            request = new ArrayList<>();
-            probeCount = 0;
-          }
+  /** Returns the shards that have events. */
+  List<Shard> listShards() {
+    return shardProbes.stream()
+        .filter(probes -> !probes.lists().isEmpty())
+        .map(ShardProbes::shard)
+        .toList();
+  }
+
+  /** Returns the range of the event times. The window must have an event. */
+  TimeRange getTimeRange() {
+    return new TimeRange(timesMs.getMin(), timesMs.getMax() + 1);
+  }
+
+  /** Passes the probes of shard outside skippedHours to sink, in requests of a bounded size. */
+  void sendRequests(Shard shard, Set<Long> skippedHours, Consumer<List<BodyProbes>> sink) {
+    List<BodyProbes> request = new ArrayList<>();
+    int probeCount = 0;
+    for (ProbeList list :
+        shardProbes.get(Arrays.binarySearch(rangeEnds, shard.range().end())).lists()) {
+      for (BodyProbes probes : list.sliceProbes(skippedHours, REQUEST_PROBE_COUNT)) {
+        request.add(probes);
+        probeCount += probes.timesMs().length;
+        if (probeCount >= REQUEST_PROBE_COUNT) {
+          sink.accept(request);
+          request = new ArrayList<>();
+          probeCount = 0;
         }
       }
-      if (probeCount > 0) {
-        sink.sendProbes(probes.shard(), request);
-      }
+    }
+    if (probeCount > 0) {
+      sink.accept(request);
     }
   }
 
@@ -151,6 +162,7 @@ final class AuditWindow {
 
   private void addRows(HashedBatch batch) {
     for (int row = 0; row < batch.bodyHashes.length; row++) {
+      timesMs.accept(batch.timesMs[row]);
       int shardIndex = 0;
       for (long rangeEnd : rangeEnds) {
         shardIndex += (batch.routingHashes[row] >>> Integer.SIZE) >= rangeEnd ? 1 : 0;

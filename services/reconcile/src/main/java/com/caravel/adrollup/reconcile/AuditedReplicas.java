@@ -8,7 +8,10 @@ import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.transport.Endpoint;
 import com.caravel.adrollup.transport.Message;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -24,6 +27,9 @@ import java.util.stream.LongStream;
  */
 final class AuditedReplicas {
 
+  /** An hour that is receiving events has equal digests only between folds. */
+  private static final int MAX_DIGEST_SAMPLES = 4;
+
   private final ReplicaClient client;
   private final TaskState state;
   private final Set<String> failedReplicas = ConcurrentHashMap.newKeySet();
@@ -33,19 +39,56 @@ final class AuditedReplicas {
     this.state = state;
   }
 
-  /** Returns the hashes of the window's events that are not winning bodies on some replica. */
-  SortedHashes findAbsentBodies(AuditWindow window) throws InterruptedException {
+  /**
+   * Returns the hashes of the window's events whose bodies some replica lacks. One replica of each
+   * shard looks all of them up. Its peers skip the hours in which they have the same rows.
+   */
+  SortedHashes findAbsentBodies(AuditWindow window) {
     LongStream.Builder absentHashes = LongStream.builder();
-    var header = new ReconcileProtocol.CoveredRequest(window.getCoverage());
-    window.sendRequests(
-        (shard, probes) ->
-            callShard(
-                    shard,
-                    ReconcileProtocol.FIND_ABSENT,
-                    new Message<>(header, ProbeCodec.encodeProbes(probes)))
-                .values()
-                .forEach(hashes -> Arrays.stream(hashes).forEach(absentHashes)));
+    for (Shard shard : window.listShards()) {
+      List<String> replicas = new ArrayList<>(shard.replicas());
+      Collections.shuffle(replicas, client.environment().random());
+      Map<String, Set<Long>> sharedHoursByPeer = null;
+      for (String replica : replicas) {
+        Set<Long> skippedHours =
+            sharedHoursByPeer == null
+                ? Set.of()
+                : sharedHoursByPeer.getOrDefault(replica, Set.of());
+        var header = new ReconcileProtocol.CoveredRequest(window.getCoverage());
+        window.sendRequests(
+            shard,
+            skippedHours,
+            probes ->
+                callReplica(
+                        replica,
+                        ReconcileProtocol.FIND_ABSENT,
+                        new Message<>(header, ProbeCodec.encodeProbes(probes)))
+                    .ifPresent(hashes -> Arrays.stream(hashes).forEach(absentHashes)));
+        if (sharedHoursByPeer == null && !failedReplicas.contains(replica)) {
+          sharedHoursByPeer = findSharedHours(shard, replica, window);
+        }
+      }
+      StatementGate.checkQuorum(shard, replica -> !failedReplicas.contains(replica));
+    }
     return new SortedHashes(absentHashes.build());
+  }
+
+  /**
+   * Returns the starts of the hours in which each replica has had a digest that reference has had
+   * since its lookups. Bodies are only added, so the two need not have had it at the same moment.
+   */
+  private Map<String, Set<Long>> findSharedHours(
+      Shard shard, String reference, AuditWindow window) {
+    var request =
+        Message.of(
+            new ReconcileProtocol.DigestRequest(window.getTimeRange(), window.getCoverage()));
+    DigestSamples samples = new DigestSamples(reference);
+    int sampleCount = 0;
+    do {
+      callShard(shard, ReconcileProtocol.DIGESTS, request)
+          .forEach((replica, digests) -> samples.addSample(replica, digests.hours()));
+    } while (++sampleCount < MAX_DIGEST_SAMPLES && !samples.areAllHoursShared());
+    return samples.findSharedHours();
   }
 
   /**
@@ -82,12 +125,10 @@ final class AuditedReplicas {
     Map<String, R> responses = new ConcurrentSkipListMap<>();
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       for (String replica : shard.replicas()) {
-        if (!failedReplicas.contains(replica)) {
-          executor.execute(
-              () ->
-                  callReplica(replica, endpoint, request)
-                      .ifPresent(response -> responses.put(replica, response)));
-        }
+        executor.execute(
+            () ->
+                callReplica(replica, endpoint, request)
+                    .ifPresent(response -> responses.put(replica, response)));
       }
     }
     StatementGate.checkQuorum(shard, responses::containsKey);
@@ -96,6 +137,9 @@ final class AuditedReplicas {
 
   private <Q, R> Optional<R> callReplica(
       String replica, Endpoint<Q, R> endpoint, Message<Q> request) {
+    if (failedReplicas.contains(replica)) {
+      return Optional.empty();
+    }
     try {
       return Optional.of(client.callReplica(replica, endpoint, request));
     } catch (ServiceException | CompletionException | InterruptedException e) {

@@ -36,6 +36,10 @@ public final class Hours {
                 Collectors.toList()));
   }
 
+  static TimeRange getEnclosingHour(long timeMs) {
+    return getHourRange(Math.floorDiv(timeMs, HOUR_MS) * HOUR_MS);
+  }
+
   public static TimeRange getHourRange(long hourStartMs) {
     return new TimeRange(hourStartMs, hourStartMs + HOUR_MS);
   }

@@ -10,8 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Reads a part of the site logs again, without the mirrors, and looks every event up on each
- * replica of its shard by the hash of its body. An event that is absent is folded there: that
+ * Reads a part of the site logs again, without the mirrors, and checks that each replica of its
+ * shard has every event, by the hash of its body. An event that is absent is folded there: that
  * changes nothing if a better body has displaced it, and is otherwise a difference and its repair.
  */
 final class LogAudit {

@@ -3,16 +3,18 @@ package com.caravel.adrollup.reconcile;
 import com.caravel.adrollup.log.LogClient;
 import com.caravel.adrollup.log.LogProtocol;
 import com.caravel.adrollup.log.LogRecord;
+import com.caravel.adrollup.mirror.PacedLogClient;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.model.error.ServiceException;
-import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.Futures;
-import com.caravel.adrollup.transport.Lane;
+import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -42,8 +44,9 @@ final class LogMerger {
       long appendTimeMs,
       @Nullable CompletableFuture<List<LogRecord>> prefetch) {}
 
-  private final EventLoop loop;
+  private final NodeEnvironment environment;
   private final LogClient client;
+  private final Map<String, PacedLogClient> clientsByGroup = new HashMap<>();
   private final BiConsumer<String, RuntimeException> failureListener;
   private final Deque<Cursor> unstartedCursors = new ArrayDeque<>();
   private final PriorityQueue<Cursor> cursors =
@@ -51,8 +54,10 @@ final class LogMerger {
 
   /** Creates a reader that gives up all ranges of a site node after telling failureListener. */
   LogMerger(
-      EventLoop loop, LogClient client, BiConsumer<String, RuntimeException> failureListener) {
-    this.loop = loop;
+      NodeEnvironment environment,
+      LogClient client,
+      BiConsumer<String, RuntimeException> failureListener) {
+    this.environment = environment;
     this.client = client;
     this.failureListener = failureListener;
   }
@@ -131,9 +136,19 @@ final class LogMerger {
 
   private CompletableFuture<List<LogRecord>> fetchRecords(
       String siteNode, LogProtocol.FetchRequest request) {
+    String group = request.stream().group();
+    PacedLogClient link =
+        clientsByGroup.computeIfAbsent(group, _ -> new PacedLogClient(environment, client));
+    long otherCount =
+        cursors.stream()
+            .filter(
+                other -> other.prefetch() != null && other.request().stream().group().equals(group))
+            .count();
     return Futures.composeOn(
-        loop,
-        () -> client.fetchRecords(siteNode, Lane.BACKLOG, request, ReconcileProtocol.TIMEOUT_MS));
+        environment.loop(),
+        () ->
+            link.fetchRecords(
+                siteNode, request, (int) otherCount + 1, ReconcileProtocol.TIMEOUT_MS));
   }
 
   private static LogProtocol.FetchRequest createRequest(StreamId stream, long start, long end) {

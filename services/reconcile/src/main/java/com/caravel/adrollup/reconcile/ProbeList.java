@@ -1,8 +1,12 @@
 package com.caravel.adrollup.reconcile;
 
+import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.store.BodyProbes;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
 
 /** One advertiser's events of one shard in an {@link AuditWindow}. Not thread-safe. */
 final class ProbeList {
@@ -38,16 +42,34 @@ final class ProbeList {
     batchIndexes[size++] = batchIndex;
   }
 
-  void sortByTime() {
+  /** Returns the probes outside skippedHours by ascending time, in parts of up to maxCount. */
+  List<BodyProbes> sliceProbes(Set<Long> skippedHours, int maxCount) {
+    // Sorting the keys again takes only one pass.
     Arrays.sort(sortKeys, 0, size);
+    long[] keys = new long[size];
+    int keyCount = 0;
+    for (int start = 0, end = 0; start < size; start = end) {
+      TimeRange hour = Hours.getEnclosingHour(sortKeys[start] >> INDEX_BITS);
+      while (end < size && sortKeys[end] >> INDEX_BITS < hour.toMs()) {
+        end++;
+      }
+      if (!skippedHours.contains(hour.fromMs())) {
+        System.arraycopy(sortKeys, start, keys, keyCount, end - start);
+        keyCount += end - start;
+      }
+    }
+    List<BodyProbes> slices = new ArrayList<>();
+    for (int start = 0; start < keyCount; start += maxCount) {
+      slices.add(decodeKeys(keys, start, Math.min(maxCount, keyCount - start)));
+    }
+    return slices;
   }
 
-  /** Returns count sorted probes from start. */
-  BodyProbes sliceProbes(int start, int count) {
+  private BodyProbes decodeKeys(long[] keys, int start, int count) {
     long[] timesMs = new long[count];
     long[] hashes = new long[count];
     for (int index = 0; index < count; index++) {
-      long key = sortKeys[start + index];
+      long key = keys[start + index];
       timesMs[index] = key >> INDEX_BITS;
       hashes[index] = bodyHashes[(int) key & ((1 << INDEX_BITS) - 1)];
     }

@@ -110,7 +110,7 @@ final class SiteLogs {
 
   /** Opens a reader of the retained part of batches. A node whose read fails is not used again. */
   LogMerger openReader(Coverage batches) {
-    LogMerger reader = new LogMerger(environment.loop(), logClient, this::recordFailure);
+    LogMerger reader = new LogMerger(environment, logClient, this::recordFailure);
     Coverage unassigned = batches;
     for (var entry : inventoriesByNode.entrySet()) {
       reader.addRanges(entry.getKey(), unassigned.intersection(entry.getValue().stored()));
