@@ -43,6 +43,9 @@ public record IngestRequest(
   }
 
   private static Charset parseCharset(String contentType) {
+    if (contentType.indexOf(';') < 0) {
+      return UTF_8;
+    }
     Matcher matcher = CHARSET_PARAMETER.matcher(contentType);
     try {
       return matcher.find() ? Charset.forName(matcher.group(1)) : UTF_8;

@@ -75,8 +75,8 @@ final class EventsHandler implements SmallRequestHandler {
   @Override
   public boolean acceptsRequest(Exchange exchange) {
     try {
-      return exchange.getHeader("Content-Encoding") == null
-          && TEXT_FORMATS.contains(InputFormat.fromContentType(exchange.getHeader("Content-Type")));
+      return exchange.getHeader("content-encoding") == null
+          && TEXT_FORMATS.contains(InputFormat.fromContentType(exchange.getHeader("content-type")));
     } catch (ServiceException _) {
       return false;
     }
@@ -170,8 +170,8 @@ final class EventsHandler implements SmallRequestHandler {
     exchange.checkQueryParameters(ReadOptions.PARAMETER_NAMES.toArray(String[]::new));
     Settings settings = environment.settings();
     return IngestRequest.fromHeaders(
-        exchange.getHeader("Content-Type"),
-        exchange.getHeader("Content-Encoding"),
+        exchange.getHeader("content-type"),
+        exchange.getHeader("content-encoding"),
         ReadOptions.fromParameters(name -> getParameter(exchange, name, isBackfill)),
         EventRules.create(settings, isBackfill, nowMs),
         settings);

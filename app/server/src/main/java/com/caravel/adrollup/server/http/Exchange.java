@@ -31,7 +31,13 @@ public final class Exchange {
   /** The body limit of {@link #readJson}. */
   public static final int MAX_JSON_BYTES = 1 << 20;
 
-  private static final String REQUEST_ID_HEADER = "X-Request-Id";
+  static final ResponseHeader REQUEST_ID = ResponseHeader.of("X-Request-Id", "");
+
+  private static final String JSON_TYPE = "application/json";
+  private static final ResponseHeader JSON_CONTENT = ResponseHeader.of("Content-Type", JSON_TYPE);
+  private static final ResponseHeader NO_SNIFFING =
+      ResponseHeader.of("X-Content-Type-Options", "nosniff");
+  private static final ResponseHeader NO_CACHING = ResponseHeader.of("Cache-Control", "no-store");
   private static final Pattern VALID_REQUEST_ID = Pattern.compile("[A-Za-z0-9._-]{1,64}");
   private static final long DISCONNECT_CHECK_INTERVAL_MS = 200;
 
@@ -59,7 +65,7 @@ public final class Exchange {
     this.target = target;
     this.limits = limits;
     body = new RequestBody(stream, limits);
-    String suppliedId = stream.getHeader(REQUEST_ID_HEADER);
+    String suppliedId = stream.getHeader("x-request-id");
     requestId =
         suppliedId != null && VALID_REQUEST_ID.matcher(suppliedId).matches()
             ? suppliedId
@@ -193,11 +199,11 @@ public final class Exchange {
   }
 
   public void sendJson(int status, Object value) throws IOException {
-    sendBytes(status, "application/json", Json.toBytes(value));
+    sendBytes(status, JSON_TYPE, Json.toBytes(value));
   }
 
   public void sendBytes(int status, String contentType, byte[] content) throws IOException {
-    setHeader("Content-Length", Integer.toString(content.length));
+    stream.setResponseLength(content.length);
     startResponse(status, contentType);
     if (contentWriter != null) {
       contentWriter.accept(ByteBuffer.wrap(content));
@@ -214,7 +220,7 @@ public final class Exchange {
    */
   public void sendStream(int status, String contentType, BodyWriter writer)
       throws IOException, InterruptedException {
-    if (!stream.canReportTruncation() && !contentType.equals("application/json")) {
+    if (!stream.canReportTruncation() && !contentType.equals(JSON_TYPE)) {
       setHeader("Upgrade", "HTTP/1.1");
       throw new ClientException(
           426,
@@ -297,11 +303,10 @@ public final class Exchange {
   private void startResponse(int status, String contentType) {
     stream.setStatus(status);
     reportOutcome(handlerProblem);
-    setHeader("Content-Type", contentType);
-    setHeader(REQUEST_ID_HEADER, requestId);
-    setHeader("X-Content-Type-Options", "nosniff");
-    if (!stream.hasResponseHeader("Cache-Control")) {
-      setHeader("Cache-Control", "no-store");
-    }
+    stream.setHeader(
+        contentType.equals(JSON_TYPE) ? JSON_CONTENT : JSON_CONTENT.withValue(contentType));
+    stream.setHeader(REQUEST_ID.withValue(requestId));
+    stream.setHeader(NO_SNIFFING);
+    stream.setHeaderIfAbsent(NO_CACHING);
   }
 }

@@ -8,11 +8,14 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
+import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpHeadersFactory;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
@@ -37,6 +40,9 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
 
   /** The time that a client which is still sending gets to read the response. */
   private static final long LINGER_MS = 2_000;
+
+  private static final HttpHeadersFactory HEADERS_FACTORY =
+      DefaultHttpHeadersFactory.headersFactory().withValidation(false);
 
   private final ClientConnection connection;
   private final SocketChannel channel;
@@ -202,8 +208,14 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
 
     @Override
     protected ChannelFuture writePart(
-        @Nullable HttpResponse head, ByteBuf content, boolean isLast) {
-      if (head != null) {
+        @Nullable List<ResponseHeader> fields, ByteBuf content, boolean isLast) {
+      if (fields != null) {
+        HttpResponse head =
+            new DefaultHttpResponse(
+                HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(getStatus()), HEADERS_FACTORY);
+        for (ResponseHeader field : fields) {
+          head.headers().add(field.name(), field.value());
+        }
         // In both cases the rest of the body will not be read.
         keepsAlive &= getStatus() != 408 && (hasSentContinue || !expectsContinue());
         addFramingHeaders(head.headers());
@@ -260,7 +272,7 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
     }
 
     private void addFramingHeaders(HttpHeaders headers) {
-      boolean hasLength = headers.contains(HttpHeaderNames.CONTENT_LENGTH);
+      boolean hasLength = hasResponseLength();
       if (!hasLength && canReportTruncation()) {
         headers.set("Transfer-Encoding", "chunked");
       }

@@ -6,7 +6,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerUpgradeHandler;
 import io.netty.handler.codec.http2.AbstractHttp2ConnectionHandlerBuilder;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
@@ -122,6 +122,9 @@ final class Http2Handler extends Http2ConnectionHandler {
               .maxHeaderListSize(HttpLimits.MAX_HEADER_BYTES));
       decoderEnforceMaxRstFramesPerWindow(MAX_RESETS_PER_SECOND, 1);
       encoderEnforceMaxRstFramesPerWindow(MAX_RESETS_PER_SECOND, 1);
+      // Indexing each request's id would evict the headers that repeat.
+      headerSensitivityDetector(
+          (name, _) -> Exchange.REQUEST_ID.lowerCaseName().contentEquals(name));
       gracefulShutdownTimeoutMillis(0);
       return super.build();
     }
@@ -207,22 +210,21 @@ final class Http2Handler extends Http2ConnectionHandler {
 
     @Override
     protected ChannelFuture writePart(
-        @Nullable HttpResponse head, ByteBuf content, boolean isLast) {
+        @Nullable List<ResponseHeader> fields, ByteBuf content, boolean isLast) {
       // The encoder treats a write to a closed stream as an error of the whole connection.
       if (isDisconnected()) {
         return context.newFailedFuture(ClientException.disconnected());
       }
       scheduleFlush(context);
-      if (head != null) {
-        Http2Headers fields = new DefaultHttp2Headers(false).status(head.status().codeAsText());
-        head.headers()
-            .iteratorCharSequence()
-            .forEachRemaining(
-                field ->
-                    fields.add(
-                        field.getKey().toString().toLowerCase(Locale.ROOT), field.getValue()));
+      if (fields != null) {
+        Http2Headers head =
+            new DefaultHttp2Headers(false)
+                .status(HttpResponseStatus.valueOf(getStatus()).codeAsText());
+        for (ResponseHeader field : fields) {
+          head.add(field.lowerCaseName(), field.value());
+        }
         boolean isEmpty = isLast && !content.isReadable();
-        ChannelFuture written = writeHeaders(fields, isEmpty);
+        ChannelFuture written = writeHeaders(head, isEmpty);
         if (isEmpty || written.cause() != null) {
           return written;
         }

@@ -4,15 +4,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.handler.codec.DateFormatter;
-import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
-import io.netty.handler.codec.http.DefaultHttpResponse;
-import io.netty.handler.codec.http.HttpHeaderValidationUtil;
-import io.netty.handler.codec.http.HttpHeadersFactory;
-import io.netty.handler.codec.http.HttpResponse;
-import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpVersion;
 import java.nio.ByteBuffer;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,12 +18,11 @@ import org.jspecify.annotations.Nullable;
  * response. The protected methods run on the connection's event loop.
  */
 abstract class HttpStream {
-  private static final HttpHeadersFactory HEADERS_FACTORY =
-      DefaultHttpHeadersFactory.headersFactory().withValidation(false);
+  private static final ResponseHeader CONTENT_LENGTH = ResponseHeader.of("Content-Length", "");
 
-  private record FormattedDate(long epochSecond, String text) {}
+  private record DateHeader(long epochSecond, ResponseHeader header) {}
 
-  private static volatile FormattedDate currentDate = new FormattedDate(0, "");
+  private static volatile DateHeader currentDate = new DateHeader(0, ResponseHeader.of("Date", ""));
 
   private final ClientConnection connection;
   private final String method;
@@ -37,8 +30,9 @@ abstract class HttpStream {
   private final long contentLength;
   private final long startNanos = System.nanoTime();
   private final ReceiveBuffer receiveBuffer = new ReceiveBuffer();
-  private final HttpResponse responseHead =
-      new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, HEADERS_FACTORY);
+  private final List<ResponseHeader> responseHeaders = new ArrayList<>();
+  private int status = 200;
+  private int responseLength = -1;
   private boolean isDispatched;
   private boolean isCommitted;
   private boolean isResponseComplete;
@@ -64,9 +58,9 @@ abstract class HttpStream {
     return true;
   }
 
-  /** Writes and flushes a part of the response. head is null in all parts but the first. */
+  /** Writes and flushes a part of the response. fields is null in all parts but the first. */
   protected abstract ChannelFuture writePart(
-      @Nullable HttpResponse head, ByteBuf content, boolean isLast);
+      @Nullable List<ResponseHeader> fields, ByteBuf content, boolean isLast);
 
   protected abstract void writeContinue();
 
@@ -130,25 +124,43 @@ abstract class HttpStream {
   }
 
   final int getStatus() {
-    return responseHead.status().code();
+    return status;
   }
 
   final void setStatus(int status) {
-    responseHead.setStatus(HttpResponseStatus.valueOf(status));
+    this.status = status;
   }
 
-  /** Sets a response header. A control character in value could end it, so it becomes a space. */
+  /** Declares the length of the response body, or that it is unknown with -1. */
+  final void setResponseLength(int byteCount) {
+    responseLength = byteCount;
+  }
+
+  final boolean hasResponseLength() {
+    return responseLength >= 0;
+  }
+
   final void setHeader(String name, String value) {
-    boolean isValid = HttpHeaderValidationUtil.validateValidHeaderValue(value) < 0;
-    responseHead.headers().set(name, isValid ? value : value.replaceAll("\\p{Cntrl}", " ").strip());
+    setHeader(ResponseHeader.of(name, value));
   }
 
-  final boolean hasResponseHeader(String name) {
-    return responseHead.headers().contains(name);
+  final void setHeader(ResponseHeader header) {
+    int index = findHeader(header);
+    if (index < 0) {
+      responseHeaders.add(header);
+    } else {
+      responseHeaders.set(index, header);
+    }
+  }
+
+  final void setHeaderIfAbsent(ResponseHeader header) {
+    if (findHeader(header) < 0) {
+      responseHeaders.add(header);
+    }
   }
 
   final void removeHeader(String name) {
-    responseHead.headers().remove(name);
+    responseHeaders.removeIf(header -> header.name().contentEqualsIgnoreCase(name));
   }
 
   /** Returns whether the status and the headers can no longer change. */
@@ -168,13 +180,12 @@ abstract class HttpStream {
 
   /** Sends a part of the body. content must not change until the result is complete. */
   final CompletableFuture<Boolean> sendContent(ByteBuffer content, boolean isLast) {
-    HttpResponse head = isCommitted ? null : responseHead;
+    List<ResponseHeader> fields = isCommitted ? null : responseHeaders;
     if (!isCommitted) {
-      setHeader("Date", formatCurrentDate());
-      if (getStatus() == HttpResponseStatus.NO_CONTENT.code()) {
-        removeHeader("Content-Length");
-      } else if (isLast && !hasResponseHeader("Content-Length")) {
-        setHeader("Content-Length", Integer.toString(content.remaining()));
+      responseHeaders.add(getDateHeader());
+      responseLength = isLast ? content.remaining() : responseLength;
+      if (hasResponseLength() && status != 204) {
+        responseHeaders.add(CONTENT_LENGTH.withValue(Integer.toString(responseLength)));
       }
       isCommitted = true;
     }
@@ -183,7 +194,7 @@ abstract class HttpStream {
     connection.execute(
         () -> {
           connection.startWrite();
-          writePart(head, bytes, isLast)
+          writePart(fields, bytes, isLast)
               .addListener(
                   write -> {
                     connection.finishWrite();
@@ -207,15 +218,23 @@ abstract class HttpStream {
         });
   }
 
-  private static String formatCurrentDate() {
+  private int findHeader(ResponseHeader header) {
+    for (int index = 0; index < responseHeaders.size(); index++) {
+      if (responseHeaders.get(index).lowerCaseName().equals(header.lowerCaseName())) {
+        return index;
+      }
+    }
+    return -1;
+  }
+
+  private static ResponseHeader getDateHeader() {
     long epochSecond = System.currentTimeMillis() / 1000;
-    FormattedDate date = currentDate;
+    DateHeader date = currentDate;
     if (date.epochSecond() != epochSecond) {
-      date =
-          new FormattedDate(
-              epochSecond, DateFormatter.format(Date.from(Instant.ofEpochSecond(epochSecond))));
+      String text = DateFormatter.format(Date.from(Instant.ofEpochSecond(epochSecond)));
+      date = new DateHeader(epochSecond, date.header().withValue(text));
       currentDate = date;
     }
-    return date.text();
+    return date.header();
   }
 }
