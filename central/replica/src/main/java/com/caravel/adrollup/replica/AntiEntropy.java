@@ -1,11 +1,13 @@
 package com.caravel.adrollup.replica;
 
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.settings.CommonSettings;
+import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.transport.Futures;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,21 +29,61 @@ final class AntiEntropy {
   private static final long STALL_TIMEOUT_MS = 2_000;
   private static final long HEALTHY_STALL_TIMEOUT_MS = 30_000;
   private static final long RETRY_DELAY_MS = 1_000;
+  private static final int FAILURES_PER_SOURCE = 3;
 
   /** Batches that peers hold and this replica has lacked, without progress, since sinceMs. */
   private record Deficit(long sinceMs, Coverage coverage) {}
+
+  private sealed interface State {}
+
+  /** Some peer has yet to be polled, so the cheapest source is unknown. */
+  private record Starting() implements State {}
+
+  /**
+   * No repair runs, and none starts before startTimeMs. Earlier ones may have left staged files.
+   */
+  private record Waiting(long startTimeMs) implements State {}
+
+  /** The replica has been ready since its last repair, and has no staged files. */
+  private record Settled() implements State {}
+
+  private record Running(Repair repair, Purpose purpose) implements State {}
+
+  /** What a running repair is for. */
+  private enum Purpose {
+    /** Folding stops, so that the source's files contain this replica's coverage. */
+    WHOLE_STORE,
+    /** A long outage, whose batches the site links should not carry. */
+    MISSED_ROWS,
+    STALLED_BATCHES,
+    DAMAGED_DAY
+  }
+
+  /** What earlier repairs have shown about the ways to obtain missing batches. */
+  private enum Method {
+    ANY,
+    /** A peer's files lacked batches of this replica. */
+    ROWS_ONLY,
+    /** A peer holds missing events only as rollups. */
+    FILES_ONLY
+  }
 
   private final ReplicaContext context;
   private final Collection<PeerMonitor> peers;
   private final FoldQueue foldQueue;
   private final CatchUp catchUp;
+  private final DamagePlanner damagePlanner;
   private final Map<String, Deficit> deficitsByGroup = new TreeMap<>();
-  private @Nullable Repair repair;
-  private boolean bulkRepair;
-  private boolean decided;
-  private boolean filesRejected;
-  private boolean filesRequired;
-  private long nextRepairMs;
+  private State state = new Starting();
+  private Method method = Method.ANY;
+
+  /**
+   * Selects among equal peers. It rarely changes, because a copy resumes best from the same one.
+   */
+  private int sourceRotation;
+
+  private int failureCount;
+
   private long completedRepairCount;
 
   AntiEntropy(
@@ -50,83 +92,121 @@ final class AntiEntropy {
     this.peers = peers;
     this.foldQueue = foldQueue;
     this.catchUp = catchUp;
+    damagePlanner = new DamagePlanner(context, peers);
+    String nodeName = context.environment().nodeName();
+    Shard shard = context.environment().topology().findShard(context.shardId());
+    sourceRotation = shard == null ? 0 : shard.replicas().indexOf(nodeName);
   }
 
   /** Returns false while folding would keep a peer's files from containing this coverage. */
   boolean allowsFolding() {
-    return decided
-        && !filesRequired
-        && !(repair instanceof FileRepair)
-        && !context.isCorrupt()
-        && !context.awaitsInheritance();
+    return switch (state) {
+      case Starting _ -> false;
+      case Running running when running.purpose() == Purpose.WHOLE_STORE -> false;
+      case Running _, Waiting _, Settled _ -> !requiresFiles();
+    };
   }
 
   /** Returns the batches of group that mirrors should supply, given those that its mirror knows. */
   Coverage adjustDemand(String group, Coverage known) {
     Coverage demand = known.union(getPeerCoverage().filterByGroup(group));
-    return repair != null && bulkRepair ? demand.difference(repair.getCoverage()) : demand;
+    return state instanceof Running(RowRepair repair, Purpose purpose)
+            && purpose == Purpose.MISSED_ROWS
+        ? demand.difference(repair.getCoverage())
+        : demand;
   }
 
-  /** Starts a copy from a peer if one is needed. */
+  /** Starts a repair if one is needed. */
   void runMaintenance(Map<String, GroupSubscription> subscriptionsByGroup) {
-    if (repair != null
+    if (state instanceof Running
+        || (state instanceof Waiting waiting && context.getNowMs() < waiting.startTimeMs())
         || context.isRetired()
-        || context.getNowMs() < nextRepairMs
         || !peers.stream().allMatch(PeerMonitor::isAttempted)) {
       return;
     }
-    decided = true;
-    filesRequired = filesRequired && !context.holdsRetentionBarrier();
-    if (context.isCorrupt()) {
-      // A released batch is on two disks, so with both peers intact nothing exists only here.
-      boolean discardLocal =
-          peers.stream().filter(PeerMonitor::isSameShard).allMatch(PeerMonitor::isReady);
-      selectPeer(PeerMonitor::isSameShard)
-          .ifPresent(peer -> startRepair(new FileRepair(context, peer, discardLocal), true));
-    } else if (context.awaitsInheritance()) {
-      selectPeer(peer -> !peer.getCoverage().isEmpty())
-          .ifPresent(peer -> startRepair(new FileRepair(context, peer, false), true));
-    } else if (filesRequired) {
-      selectPeer(PeerMonitor::isSameShard)
-          .ifPresent(peer -> startRepair(new FileRepair(context, peer, false), true));
-    } else if (catchUp.isReady() || !startBulkRepair()) {
-      Coverage stalled = findStalledBatches(subscriptionsByGroup);
-      selectPeer(peer -> !stalled.intersection(peer.getCoverage()).isEmpty())
-          .ifPresent(peer -> startRepair(new RowRepair(context, peer), false));
+    if (state instanceof Starting) {
+      state = new Waiting(context.getNowMs());
+    } else if (state instanceof Waiting && catchUp.isReady() && method != Method.FILES_ONLY) {
+      context.store().deleteStagedFiles();
+      state = new Settled();
     }
+    if (method == Method.FILES_ONLY && context.holdsRetentionBarrier()) {
+      method = Method.ANY;
+    }
+    selectRepair(subscriptionsByGroup).ifPresent(this::startRepair);
   }
 
   ReplicaStatus.@Nullable Repair createStatus() {
-    return repair == null ? null : repair.createStatus();
+    return state instanceof Running running ? running.repair().createStatus() : null;
   }
 
   long getCompletedRepairCount() {
     return completedRepairCount;
   }
 
-  /** Starts a copy if the replica is so far behind that the site links should not carry it. */
-  private boolean startBulkRepair() {
+  private boolean requiresFiles() {
+    return method == Method.FILES_ONLY
+        || !context.store().isReadable()
+        || context.awaitsInheritance();
+  }
+
+  private Optional<Running> selectRepair(Map<String, GroupSubscription> subscriptionsByGroup) {
+    if (context.awaitsInheritance()) {
+      return selectPeer(peer -> !peer.getCoverage().isEmpty()).map(this::createStoreCopy);
+    } else if (requiresFiles()) {
+      return selectPeer(PeerMonitor::isSameShard).map(this::createStoreCopy);
+    } else if (context.isCorrupt()) {
+      return damagePlanner.selectRepair().map(repair -> new Running(repair, Purpose.DAMAGED_DAY));
+    }
+    return (catchUp.isReady() ? Optional.<Running>empty() : selectBulkRepair())
+        .or(
+            () -> {
+              Coverage stalled = findStalledBatches(subscriptionsByGroup);
+              return selectPeer(peer -> !stalled.intersection(peer.getCoverage()).isEmpty())
+                  .map(peer -> createRowCopy(peer, Purpose.STALLED_BATCHES));
+            });
+  }
+
+  /** Returns a copy if the replica is so far behind that the site links should not carry it. */
+  private Optional<Running> selectBulkRepair() {
     Coverage received = foldQueue.getReceived();
     ToLongFunction<PeerMonitor> missingCounter =
         peer -> peer.getCatchUpTarget().difference(received).getBatchCount();
     long missingCount =
-        peers.stream().filter(PeerMonitor::isReachable).mapToLong(missingCounter).max().orElse(0);
+        peers.stream().filter(PeerMonitor::isIntact).mapToLong(missingCounter).max().orElse(0);
     PeerMonitor source =
         selectPeer(peer -> missingCounter.applyAsLong(peer) > missingCount * 9 / 10).orElse(null);
     if (source == null) {
-      return false;
+      return Optional.empty();
     }
+    Settings settings = context.environment().settings();
     boolean mostlyMissing = missingCount > received.getBatchCount();
-    long lagMs =
-        getNewestWatermarkMs(source.getWatermarksMs())
-            - getNewestWatermarkMs(context.store().getWatermarksMs());
-    if (mostlyMissing && source.isSameShard() && !filesRejected) {
-      startRepair(new FileRepair(context, source, false), true);
-    } else if (mostlyMissing
-        || lagMs > context.environment().settings().getMillis(ReplicaSettings.PEER_REPAIR_LAG)) {
-      startRepair(new RowRepair(context, source), true);
+    long ownWatermarkMs = getNewestWatermarkMs(context.store().getWatermarksMs());
+    long lagMs = getNewestWatermarkMs(source.getWatermarksMs()) - ownWatermarkMs;
+    // Files are much faster than rows, but repeat the days that were open when the lag began.
+    boolean missesWholeDays =
+        ownWatermarkMs > 0
+            && lagMs
+                > settings.getMillis(CommonSettings.MAX_LATENESS) + Duration.ofDays(1).toMillis();
+    if ((mostlyMissing || missesWholeDays) && method != Method.ROWS_ONLY) {
+      return Optional.of(createStoreCopy(source));
     }
-    return repair != null;
+    return mostlyMissing || lagMs > settings.getMillis(ReplicaSettings.PEER_REPAIR_LAG)
+        ? Optional.of(createRowCopy(source, Purpose.MISSED_ROWS))
+        : Optional.empty();
+  }
+
+  private Running createStoreCopy(PeerMonitor source) {
+    return new Running(FileRepair.ofStore(context, source), Purpose.WHOLE_STORE);
+  }
+
+  /**
+   * Every digest of a parent's rows differs, whereas its files are copied only for changed days.
+   */
+  private Running createRowCopy(PeerMonitor source, Purpose purpose) {
+    return source.isSameShard() || method == Method.ROWS_ONLY
+        ? new Running(new RowRepair(context, source), purpose)
+        : createStoreCopy(source);
   }
 
   /** Returns the batches that peers hold and mirrors are failing to supply. */
@@ -160,46 +240,76 @@ final class AntiEntropy {
     return stalled.union(recovered.difference(context.store().getCoverage()));
   }
 
-  /** Chooses at random among reachable peers, preferring those whose digests are comparable. */
+  /** Chooses among intact peers, preferring those whose digests are comparable. */
   private Optional<PeerMonitor> selectPeer(Predicate<PeerMonitor> condition) {
     List<PeerMonitor> eligible = new ArrayList<>(peers);
-    eligible.removeIf(peer -> !peer.isReachable() || !condition.test(peer));
-    Collections.shuffle(eligible, context.environment().random());
-    return eligible.stream().max(Comparator.comparing(PeerMonitor::isSameShard));
+    eligible.removeIf(peer -> !peer.isIntact() || !condition.test(peer));
+    if (eligible.stream().anyMatch(PeerMonitor::isSameShard)) {
+      eligible.removeIf(peer -> !peer.isSameShard());
+    }
+    return eligible.isEmpty()
+        ? Optional.empty()
+        : Optional.of(eligible.get(Math.floorMod(sourceRotation, eligible.size())));
   }
 
-  private void startRepair(Repair newRepair, boolean bulk) {
-    repair = newRepair;
-    bulkRepair = bulk;
+  private void startRepair(Running running) {
+    state = running;
     long startMs = context.getNowMs();
-    LOGGER.info("Starting a repair: {}", newRepair.createStatus());
+    LOGGER.info(
+        "Starting a repair with purpose={}: {}",
+        running.purpose(),
+        running.repair().createStatus());
     context
         .getLoop()
         .haltOnFailure(
-            newRepair
-                .run()
+            Futures.invokeSafely(running.repair()::run)
                 .handle(
-                    (applied, failure) -> {
-                      repair = null;
-                      filesRequired |= newRepair instanceof RowRepair rows && rows.requiresFiles();
-                      if (failure == null && applied) {
-                        completedRepairCount++;
-                        LOGGER.info(
-                            "Finished a repair in {} ms: {}",
-                            context.getNowMs() - startMs,
-                            newRepair.createStatus());
-                      } else {
-                        filesRejected |= failure == null;
-                        nextRepairMs = context.getNowMs() + context.scaleTimeoutMs(RETRY_DELAY_MS);
-                        LOGGER.warn(
-                            "A repair failed: {}: {}",
-                            newRepair.createStatus(),
-                            failure == null
-                                ? "the peer's files lack batches of this replica"
-                                : Futures.unwrap(failure).toString());
-                      }
+                    (result, failure) -> {
+                      finishRepair(running, context.getNowMs() - startMs, result, failure);
                       return true;
                     }));
+  }
+
+  private void finishRepair(
+      Running running,
+      long durationMs,
+      Repair.@Nullable Result result,
+      @Nullable Throwable failure) {
+    ReplicaStatus.Repair status = running.repair().createStatus();
+    if (running.purpose() == Purpose.DAMAGED_DAY) {
+      damagePlanner.recordEnd(durationMs);
+    }
+    if (result == Repair.Result.COMPLETED) {
+      state = new Waiting(context.getNowMs());
+      method = method == Method.ROWS_ONLY ? Method.ANY : method;
+      failureCount = 0;
+      completedRepairCount++;
+      LOGGER.info("Finished a repair in {} ms: {}", durationMs, status);
+      return;
+    }
+    // The planner has its own delays.
+    state =
+        new Waiting(
+            context.getNowMs()
+                + (running.purpose() == Purpose.DAMAGED_DAY
+                    ? 0
+                    : context.scaleTimeoutMs(RETRY_DELAY_MS)));
+    if (result == Repair.Result.STORE_REQUIRED) {
+      method = Method.FILES_ONLY;
+    } else if (result == Repair.Result.REJECTED
+        && running.purpose() == Purpose.WHOLE_STORE
+        && method == Method.ANY) {
+      method = Method.ROWS_ONLY;
+    }
+    if (failure == null || ++failureCount % FAILURES_PER_SOURCE == 0) {
+      sourceRotation++;
+    }
+    LOGGER.warn(
+        "A repair failed: {}: {}",
+        status,
+        failure == null
+            ? "the source lacks batches or files that this replica needs"
+            : Futures.unwrap(failure).toString());
   }
 
   private Coverage getPeerCoverage() {

@@ -38,36 +38,45 @@ final class CatchUp {
 
   /** Thread-safe. */
   boolean isAnswering() {
-    return phase != Phase.BEHIND && !context.isCorrupt() && getMissingRetired().isEmpty();
+    return phase != Phase.BEHIND && getMissingRetired().isEmpty();
   }
 
   boolean isReady() {
-    return phase == Phase.READY && isAnswering();
+    return phase == Phase.READY && isAnswering() && !context.isCorrupt();
   }
 
   /** Advances the phase; freshWatermarks says whether every group has a current checkpoint. */
   void updatePhase(boolean freshWatermarks) {
-    if (context.isCorrupt()) {
-      if (phase != Phase.BEHIND) {
-        phase = Phase.BEHIND;
-        peers.forEach(PeerMonitor::restartCatchUp);
-      }
+    if (context.isCorrupt() && (phase == Phase.READY || phase == Phase.FLUSHING)) {
+      phase = Phase.ANSWERING;
+    }
+    if (context.isCorrupt() && phase == Phase.ANSWERING) {
+      // The replica is ready again only with the batches that it defers meanwhile.
+      peers.forEach(PeerMonitor::raiseCatchUpTarget);
       return;
     }
     if (phase == Phase.READY
         || phase == Phase.FLUSHING
+        || !context.store().isReadable()
         || !peers.stream().allMatch(PeerMonitor::isAttempted)
         || !listPeersAhead(this::getAnswerTarget).isEmpty()) {
       return;
     }
-    long reachableCount = peers.stream().filter(PeerMonitor::isReachable).count();
-    if (reachableCount == 0) {
+    long intactCount = peers.stream().filter(PeerMonitor::isIntact).count();
+    // A damaged peer cannot supply its batches, so it only confirms that none is missing.
+    if (intactCount == 0
+        && peers.stream()
+            .noneMatch(
+                peer ->
+                    peer.isDamaged()
+                        && context.getSettledCoverage().containsAll(getAnswerTarget(peer)))) {
       return;
     }
     initialCoverage = null;
     phase = Phase.ANSWERING;
-    if (listPeersAhead(PeerMonitor::getCatchUpTarget).isEmpty()
-        && (reachableCount == peers.size() || freshWatermarks)) {
+    if (!context.isCorrupt()
+        && listPeersAhead(PeerMonitor::getCatchUpTarget).isEmpty()
+        && (intactCount == peers.size() || freshWatermarks)) {
       phase = Phase.FLUSHING;
       context
           .getLoop()
@@ -89,7 +98,7 @@ final class CatchUp {
   /** Says what the replica waits for, or returns null if it is ready. */
   @Nullable String describeWait() {
     if (context.isCorrupt()) {
-      return "the store must be repaired from a peer: " + context.store().getCorruption();
+      return "the store must be repaired: " + context.store().getCorruption();
     } else if (!getMissingRetired().isEmpty()) {
       return "missing the batches %s of retired groups".formatted(getMissingRetired());
     } else if (phase == Phase.READY) {
@@ -103,7 +112,7 @@ final class CatchUp {
     }
     String silentPeers =
         peers.stream()
-            .filter(peer -> !peer.isAttempted() || !peer.isReachable())
+            .filter(peer -> !peer.isAttempted() || !peer.isIntact())
             .map(PeerMonitor::getNodeName)
             .collect(Collectors.joining(", "));
     return "waiting for an answer from "
@@ -139,7 +148,7 @@ final class CatchUp {
   private List<String> listPeersAhead(Function<PeerMonitor, Coverage> target) {
     Coverage settled = context.getSettledCoverage();
     return peers.stream()
-        .filter(peer -> peer.isReachable() && !settled.containsAll(target.apply(peer)))
+        .filter(peer -> peer.isIntact() && !settled.containsAll(target.apply(peer)))
         .map(PeerMonitor::getNodeName)
         .toList();
   }

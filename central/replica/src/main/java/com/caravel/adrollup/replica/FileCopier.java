@@ -11,7 +11,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** Copies files from a peer, several at a time and each with read-ahead. Event loop only. */
@@ -32,20 +31,14 @@ final class FileCopier {
   private final EventLoop loop;
   private final Source source;
   private final FileReceiver target;
-  private final Function<FileEntry, CompletableFuture<?>> finisher;
+
   private final Deque<FileEntry> remainingFiles = new ArrayDeque<>();
   private int runningCount;
 
-  /** Creates a copier that calls finisher after each file's last write, and awaits its result. */
-  FileCopier(
-      EventLoop loop,
-      Source source,
-      FileReceiver target,
-      Function<FileEntry, CompletableFuture<?>> finisher) {
+  FileCopier(EventLoop loop, Source source, FileReceiver target) {
     this.loop = loop;
     this.source = source;
     this.target = target;
-    this.finisher = finisher;
   }
 
   /** Starts files in their order. The result completes, or fails, once no write is running. */
@@ -65,10 +58,9 @@ final class FileCopier {
     runningCount++;
     FileCopy copy = new FileCopy(file);
     return Futures.repeatWhile(loop, copy::copyBlock)
-        .whenComplete((_, _) -> runningCount--)
-        .thenCompose(_ -> finisher.apply(file))
         .whenComplete(
             (_, failure) -> {
+              runningCount--;
               if (failure != null) {
                 remainingFiles.clear();
               }

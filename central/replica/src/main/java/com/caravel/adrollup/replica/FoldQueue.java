@@ -9,6 +9,7 @@ import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.OffsetRange;
 import com.caravel.adrollup.model.error.UnsupportedFormatException;
+import com.caravel.adrollup.store.DamagedDay;
 import com.caravel.adrollup.store.archive.Archive;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Lane;
@@ -19,7 +20,9 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,6 +49,13 @@ final class FoldQueue {
     }
   }
 
+  /** What has become of a task, unless it has failed. */
+  private enum Disposition {
+    FOLDED,
+    NEEDS_ARCHIVE,
+    NEEDS_REPAIR
+  }
+
   private static final class LaneQueue {
     final int maxActiveRows;
     final Deque<Task> tasks = new ArrayDeque<>();
@@ -64,6 +74,8 @@ final class FoldQueue {
   private final LaneQueue backlogQueue = new LaneQueue(MAX_FRESH_ROWS / 2);
   private final Map<Stripe, Long> backlogSizesByStripe = new HashMap<>();
   private Coverage queued = Coverage.EMPTY;
+  private Coverage deferred = Coverage.EMPTY;
+  private Set<Long> damagedDays = Set.of();
   private Coverage undecodable = Coverage.EMPTY;
   private Coverage unsupported = Coverage.EMPTY;
 
@@ -99,9 +111,30 @@ final class FoldQueue {
     getQueue(lane).waiters.add(callback);
   }
 
-  /** Returns the batches that need not be requested: folded, queued or declared lost. */
+  /** Returns the batches that need not be requested: folded, queued, deferred or declared lost. */
   Coverage getReceived() {
-    return context.getSettledCoverage().union(queued);
+    return context.getSettledCoverage().union(queued).union(deferred);
+  }
+
+  /**
+   * Returns the batches that have rows in a damaged day. They are requested again after a repair.
+   */
+  Coverage getDeferred() {
+    return deferred;
+  }
+
+  /**
+   * Lets the deferred batches be requested again, if a day has been repaired since the last call.
+   */
+  void resumeDeferred() {
+    Set<Long> days =
+        context.store().listDamagedDays().stream()
+            .map(DamagedDay::dayStartMs)
+            .collect(Collectors.toSet());
+    if (days.isEmpty() || !days.containsAll(damagedDays)) {
+      deferred = Coverage.EMPTY;
+    }
+    damagedDays = days;
   }
 
   /** Returns the batches that are still missing because they could not be decoded. */
@@ -179,9 +212,11 @@ final class FoldQueue {
                   .thenCompose(_ -> decodeBatches(task))
                   .thenCompose(batches -> foldUnlessSlow(queue, task, batches))
                   .handle(
-                      (folded, failure) -> {
-                        if (failure == null && !folded) {
+                      (disposition, failure) -> {
+                        if (disposition == Disposition.NEEDS_ARCHIVE) {
                           moveToBacklog(task);
+                        } else if (disposition == Disposition.NEEDS_REPAIR) {
+                          deferTask(queue, task);
                         } else {
                           finishTask(queue, task, failure);
                         }
@@ -208,12 +243,32 @@ final class FoldQueue {
         .offload(WorkerPool.FOLD, () -> task.batches().stream().map(BatchCodec::decode).toList());
   }
 
-  /** Completes with false, without folding, if the fresh lane would wait for the archive. */
-  private CompletableFuture<Boolean> foldUnlessSlow(
+  /**
+   * Does not fold if a day must be repaired first, or the fresh lane would wait for the archive.
+   */
+  private CompletableFuture<Disposition> foldUnlessSlow(
       LaneQueue queue, Task task, List<EventBatch> batches) {
+    if (context.store().needsRepair(batches)) {
+      return CompletableFuture.completedFuture(Disposition.NEEDS_REPAIR);
+    }
     return queue == freshQueue && context.store().needsArchive(batches)
-        ? CompletableFuture.completedFuture(false)
-        : context.store().fold(batches, task.run().toCoverage(), Map.of()).thenApply(_ -> true);
+        ? CompletableFuture.completedFuture(Disposition.NEEDS_ARCHIVE)
+        : context
+            .store()
+            .fold(batches, task.run().toCoverage(), Map.of())
+            .thenApply(_ -> Disposition.FOLDED);
+  }
+
+  /** Defers only single batches, so that their neighbors are folded. */
+  private void deferTask(LaneQueue queue, Task task) {
+    queue.activeRows -= task.rowCount();
+    if (task.batches().size() > 1) {
+      addTasks(queue, task.run(), task.batches(), 1);
+    } else {
+      queued = queued.difference(task.run().toCoverage());
+      deferred = deferred.union(task.run().toCoverage());
+    }
+    startTasks(queue);
   }
 
   /** Moves only single batches, so that their neighbors stay in the fresh lane. */

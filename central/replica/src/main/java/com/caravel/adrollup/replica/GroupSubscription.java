@@ -109,6 +109,11 @@ final class GroupSubscription {
     if (!undecodable.isEmpty()) {
       return "the batches %s cannot be decoded".formatted(undecodable);
     }
+    long deferredCount = foldQueue.getDeferred().filterByGroup(group.name()).getBatchCount();
+    if (deferredCount > 0) {
+      return "%s defers %d batches until a damaged day is repaired"
+          .formatted(context.environment().nodeName(), deferredCount);
+    }
     Coverage unsupported = foldQueue.getUnsupported().filterByGroup(group.name());
     if (!unsupported.isEmpty()) {
       return "the batches %s have the format of a later release; upgrade %s"

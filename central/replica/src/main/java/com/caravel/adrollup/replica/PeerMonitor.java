@@ -24,7 +24,9 @@ final class PeerMonitor {
       Coverage durable,
       Map<String, Long> watermarksMs,
       @Nullable Coverage initialCoverage,
-      List<TimeRange> clockCorrections) {}
+      List<TimeRange> clockCorrections,
+      boolean corrupt,
+      List<Long> damagedDays) {}
 
   private final ReplicaContext context;
   private final WatermarkTracker watermarks;
@@ -65,13 +67,16 @@ final class PeerMonitor {
     }
   }
 
-  /** Passes the peer's current state to callback; null if the peer is unreachable or corrupt. */
+  /**
+   * Passes the peer's current state to callback; null if the peer is unreachable or its manifest is
+   * corrupt.
+   */
   void requestState(Consumer<@Nullable State> callback) {
     CoverageDelta.Base requestBase = base;
     context.sendRequest(
         nodeName,
         Lane.CONTROL,
-        ReplicaProtocol.GET_STATE,
+        ReplicaProtocol.POLL_STATE,
         new StateRequest(requestBase.id()),
         REQUEST_TIMEOUT_MS,
         message -> {
@@ -79,7 +84,7 @@ final class PeerMonitor {
             callback.accept(null);
             return;
           }
-          StateResponse response = message.body();
+          StateResponse response = message.body().state();
           base = response.coverage().resolveBase(requestBase);
           Coverage coverage = response.coverage().decodeCoverage(requestBase);
           callback.accept(
@@ -89,7 +94,9 @@ final class PeerMonitor {
                   coverage.difference(response.unflushed()),
                   response.watermarksMs(),
                   response.initialCoverage(),
-                  response.clockCorrections()));
+                  response.clockCorrections(),
+                  message.body().corrupt(),
+                  message.body().damagedDays()));
         });
   }
 
@@ -115,9 +122,26 @@ final class PeerMonitor {
     return state != null;
   }
 
-  /** Returns the peer's coverage; empty unless it is reachable. */
+  /** Returns whether the peer is reachable and has a corrupt file. */
+  boolean isDamaged() {
+    return state != null && state.corrupt();
+  }
+
+  /** Returns whether the peer is reachable and can supply all of its coverage. */
+  boolean isIntact() {
+    return isReachable() && !isDamaged();
+  }
+
+  /** Returns whether the peer is reachable and can supply all rows of required in one UTC day. */
+  boolean hasIntactDay(long dayStartMs, Coverage required) {
+    return state != null
+        && !state.damagedDays().contains(dayStartMs)
+        && state.coverage().containsAll(required);
+  }
+
+  /** Returns the peer's coverage; empty unless it is intact. */
   Coverage getCoverage() {
-    return state == null ? Coverage.EMPTY : state.coverage();
+    return state == null || state.corrupt() ? Coverage.EMPTY : state.coverage();
   }
 
   Map<String, Long> getWatermarksMs() {
@@ -141,10 +165,9 @@ final class PeerMonitor {
     return state == null ? null : state.initialCoverage();
   }
 
-  /** Discards what is known about the peer, as a restart of this replica would. */
-  void restartCatchUp() {
-    catchUpTarget = null;
-    attempted = false;
+  /** Replaces the catch-up target by what the peer holds now, or at its next answer. */
+  void raiseCatchUpTarget() {
+    catchUpTarget = state == null ? null : state.coverage();
   }
 
   ReplicaStatus.Peer createStatus() {

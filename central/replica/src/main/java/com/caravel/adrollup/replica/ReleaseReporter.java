@@ -70,7 +70,9 @@ final class ReleaseReporter implements Handler<ReleasableRequest, ReleasableResp
 
   private static CompletableFuture<Coverage> requestDurableCoverage(PeerMonitor peer) {
     CompletableFuture<Coverage> result = new CompletableFuture<>();
-    peer.requestState(state -> result.complete(state == null ? Coverage.EMPTY : state.durable()));
+    peer.requestState(
+        state ->
+            result.complete(state == null || state.corrupt() ? Coverage.EMPTY : state.durable()));
     return result;
   }
 }

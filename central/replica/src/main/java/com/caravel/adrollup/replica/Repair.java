@@ -1,60 +1,50 @@
 package com.caravel.adrollup.replica;
 
+import com.caravel.adrollup.model.batch.BatchCodec;
 import com.caravel.adrollup.model.coverage.Coverage;
-import com.caravel.adrollup.model.error.ServiceException;
-import com.caravel.adrollup.replica.ReplicaProtocol.SessionRequest;
-import com.caravel.adrollup.transport.Endpoint;
+import com.caravel.adrollup.store.Retention;
+import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.transport.Futures;
-import com.caravel.adrollup.transport.Lane;
 import com.caravel.adrollup.transport.Message;
+import com.caravel.adrollup.transport.WorkerPool;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 
-/** One copy from a snapshot that a peer has pinned. Event loop only. */
-abstract sealed class Repair permits FileRepair, RowRepair {
-  private static final long INITIAL_TIMEOUT_MS = 3_000;
-  private static final int MAX_RETRY_COUNT = 8;
+/** One attempt to obtain what a replica lacks, with its progress. Event loop only. */
+abstract sealed class Repair permits CubeRemoval, DayRebuild, FileRepair, RowRepair {
+  /** How a repair has ended, unless it has failed. */
+  enum Result {
+    COMPLETED,
+    /** The source lacks batches or files that this replica needs. */
+    REJECTED,
+    /** The source holds missing events only as rollups, so only its whole store can supply them. */
+    STORE_REQUIRED
+  }
 
   final ReplicaContext context;
-  final long sessionId;
-  private final PeerMonitor source;
+
+  private final String sourceName;
   private final String unit;
   private final DrainEstimator drainEstimator = new DrainEstimator();
-  private Coverage coverage;
   private long completedCount;
   private long totalCount;
 
-  Repair(ReplicaContext context, PeerMonitor source, String unit) {
+  Repair(ReplicaContext context, String sourceName, String unit) {
     this.context = context;
-    this.source = source;
+    this.sourceName = sourceName;
     this.unit = unit;
-    sessionId = context.environment().random().nextLong();
-    coverage = source.getCoverage();
   }
 
-  /** Completes with whether the store now contains the snapshot's coverage. */
-  final CompletableFuture<Boolean> run() {
-    return Futures.invokeSafely(this::copySnapshot)
-        .whenComplete(
-            (_, _) ->
-                // If this request is lost, the session expires.
-                context.sendRequest(
-                    source.getNodeName(),
-                    Lane.BACKLOG,
-                    ReplicaProtocol.CLOSE_SESSION,
-                    new SessionRequest(sessionId),
-                    INITIAL_TIMEOUT_MS,
-                    _ -> {}));
-  }
-
-  /** Returns the batches that this copy is expected to supply. */
-  final Coverage getCoverage() {
-    return coverage;
-  }
+  abstract CompletableFuture<Result> run();
 
   final ReplicaStatus.Repair createStatus() {
     return new ReplicaStatus.Repair(
-        source.getNodeName(),
+        sourceName,
         unit,
         completedCount,
         totalCount,
@@ -62,39 +52,53 @@ abstract sealed class Repair permits FileRepair, RowRepair {
             context.getNowMs(), Math.max(0, totalCount - completedCount)));
   }
 
-  abstract CompletableFuture<Boolean> copySnapshot();
-
-  final void recordSnapshot(Coverage snapshotCoverage, long snapshotCount) {
-    coverage = snapshotCoverage;
-    totalCount += snapshotCount;
+  final void recordWork(long count) {
+    totalCount += count;
   }
 
   final void recordProgress(long count) {
     completedCount += count;
   }
 
-  /** Calls an idempotent endpoint, with longer and longer timeouts while the peer is reachable. */
-  final <Q, R> CompletableFuture<Message<R>> callSource(Endpoint<Q, R> endpoint, Q request) {
-    return callSource(endpoint, request, INITIAL_TIMEOUT_MS, 0);
+  /** Returns whether a source with the given retention may hold missing events only as rollups. */
+  final boolean requiresStore(Retention source) {
+    return source.rawFloorMs() > source.rollupFloorMs() && lacksFloorOf(source);
   }
 
-  private <Q, R> CompletableFuture<Message<R>> callSource(
-      Endpoint<Q, R> endpoint, Q request, long timeoutMs, int retryCount) {
-    Lane lane = endpoint.equals(ReplicaProtocol.READ_FILE) ? Lane.FILES : Lane.BACKLOG;
-    return context
-        .environment()
-        .rpc()
-        .call(source.getNodeName(), lane, endpoint, Message.of(request), timeoutMs)
-        .exceptionallyCompose(
-            failure -> {
-              Throwable cause = Futures.unwrap(failure);
-              // A refused connection fails at once. If it doubled the timeout, a message that was
-              // lost after a few of those would stall the copy for minutes.
-              long nextTimeoutMs = cause instanceof TimeoutException ? 2 * timeoutMs : timeoutMs;
-              boolean alive = retryCount == 0 || source.isReachable();
-              return alive && retryCount < MAX_RETRY_COUNT && !(cause instanceof ServiceException)
-                  ? callSource(endpoint, request, nextTimeoutMs, retryCount + 1)
-                  : CompletableFuture.failedFuture(failure);
-            });
+  /** Returns whether this replica cannot yet raise its raw floor to that of source. */
+  final boolean lacksFloorOf(Retention source) {
+    return source.rawFloorMs() > context.getRetention().rawFloorMs()
+        && !context.holdsRetentionBarrier();
+  }
+
+  /** Folds all pages of reader into target, each while the next is read. Returns the final page. */
+  final CompletableFuture<ReplicaProtocol.RowPage> foldPages(
+      Supplier<CompletableFuture<Message<ReplicaProtocol.RowPage>>> reader, ShardStore target) {
+    AtomicReference<CompletableFuture<Message<ReplicaProtocol.RowPage>>> read =
+        new AtomicReference<>(reader.get());
+    return Futures.repeatWhile(
+            context.getLoop(),
+            () ->
+                Objects.requireNonNull(read.get())
+                    .thenCompose(
+                        page -> {
+                          if (!page.payload().hasRemaining()) {
+                            return CompletableFuture.completedFuture(false);
+                          }
+                          read.set(reader.get());
+                          return foldPage(page.payload(), target);
+                        }))
+        .thenCompose(_ -> Objects.requireNonNull(read.get()))
+        .thenApply(Message::body);
+  }
+
+  private CompletableFuture<Boolean> foldPage(ByteBuffer payload, ShardStore target) {
+    recordProgress(BatchCodec.readRowCount(payload));
+    return target
+        .waitForCapacity()
+        .thenCompose(
+            _ -> context.getLoop().offload(WorkerPool.FOLD, () -> BatchCodec.decode(payload)))
+        .thenCompose(batch -> target.fold(List.of(batch), Coverage.EMPTY, Map.of()))
+        .thenApply(_ -> true);
   }
 }

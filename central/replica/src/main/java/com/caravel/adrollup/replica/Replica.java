@@ -58,6 +58,7 @@ public final class Replica {
             WorkerPool.DISK,
             () -> {
               RangeMarker.claimDirectory(environment.disk(), shard);
+              DayRebuild.deleteStore(environment.disk());
               return ClockCorrections.readRanges(environment.disk());
             })
         .thenComposeAsync(
@@ -87,22 +88,18 @@ public final class Replica {
   }
 
   /**
-   * Pins the current contents for a query. The caller closes the snapshot.
+   * Pins the current contents for a query. The caller closes the snapshot. Reading a damaged day of
+   * it throws {@link CorruptStoreException}.
    *
    * @throws ServiceException {@code replica_catching_up} or {@code replica_corrupt}
    */
   public StoreSnapshot pinSnapshot() {
     ReplicaNode current = getNode();
-    current.getContext().checkIntact();
+    current.getContext().checkReadable();
     if (!current.isAnswering()) {
       throw createCatchingUpError();
     }
-    try {
-      return current.getContext().store().pinSnapshot();
-    } catch (CorruptStoreException e) {
-      current.getContext().checkIntact();
-      throw e;
-    }
+    return current.getContext().store().pinSnapshot();
   }
 
   /**

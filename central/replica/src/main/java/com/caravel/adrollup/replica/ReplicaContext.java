@@ -7,6 +7,8 @@ import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.ShardState;
+import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.store.ImportScope;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.store.StoreSnapshot;
@@ -15,6 +17,7 @@ import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.Lane;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +38,7 @@ record ReplicaContext(NodeEnvironment environment, int shardId, HashRange range,
     return MirrorSettings.scaleTimeoutMs(environment.topology(), defaultMs);
   }
 
+  /** Returns whether the manifest or any other file is corrupt. */
   boolean isCorrupt() {
     return store.getCorruption() != null;
   }
@@ -60,9 +64,25 @@ record ReplicaContext(NodeEnvironment environment, int shardId, HashRange range,
    * rollups of all events before the raw floor, so folding such an event would count it twice.
    */
   boolean awaitsInheritance() {
-    return environment.settings().get(RetentionSettings.INHERITING_SHARDS).contains((long) shardId)
-        && !isCorrupt()
+    return isInheriting()
+        && store.isReadable()
         && getRetention().rawFloorMs() == RetentionSettings.NO_FLOOR;
+  }
+
+  /** Describes this shard's part of its parent, which must exist. */
+  ImportScope.Inheritance describeInheritance() {
+    Topology topology = environment.topology();
+    Shard parent =
+        Objects.requireNonNull(
+            topology.findParent(Objects.requireNonNull(topology.findShard(shardId))));
+    return new ImportScope.Inheritance(
+        range,
+        range.start() == parent.range().start(),
+        isInheriting() ? environment.settings().get(RetentionSettings.RAW_FLOOR) : null);
+  }
+
+  private boolean isInheriting() {
+    return environment.settings().get(RetentionSettings.INHERITING_SHARDS).contains((long) shardId);
   }
 
   Retention getRetention() {
@@ -75,11 +95,22 @@ record ReplicaContext(NodeEnvironment environment, int shardId, HashRange range,
   void checkIntact() {
     String corruption = store.getCorruption();
     if (corruption != null) {
-      throw ServiceException.unavailable(
-          "replica_corrupt",
-          "node=%s awaits repair from a peer: %s".formatted(environment.nodeName(), corruption),
-          RETRY_AFTER_MS);
+      throw createCorruptionError(corruption);
     }
+  }
+
+  /** Throws if the manifest is corrupt, so that no day can be read. Thread-safe. */
+  void checkReadable() {
+    if (!store.isReadable()) {
+      checkIntact();
+    }
+  }
+
+  ServiceException createCorruptionError(String corruption) {
+    return ServiceException.unavailable(
+        "replica_corrupt",
+        "node=%s awaits repair from a peer: %s".formatted(environment.nodeName(), corruption),
+        RETRY_AFTER_MS);
   }
 
   /** Calls endpoint, and passes the response, or null after a failure, to callback. */

@@ -8,6 +8,7 @@ import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.replica.ReplicaProtocol.StateRequest;
 import com.caravel.adrollup.replica.ReplicaProtocol.StateResponse;
+import com.caravel.adrollup.store.DamagedDay;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.ArrayList;
@@ -58,8 +59,16 @@ final class ReplicaNode {
         .rpc()
         .register(
             ReplicaProtocol.GET_STATE,
+            (_, request) -> {
+              context.checkIntact();
+              return CompletableFuture.completedFuture(Message.of(describeState(request.body())));
+            });
+    environment
+        .rpc()
+        .register(
+            ReplicaProtocol.POLL_STATE,
             (_, request) ->
-                CompletableFuture.completedFuture(Message.of(describeState(request.body()))));
+                CompletableFuture.completedFuture(Message.of(answerPoll(request.body()))));
     environment.rpc().register(MirrorProtocol.GET_RELEASABLE, releaseReporter);
     snapshotServer.start();
     sealCoordinator.start();
@@ -109,6 +118,7 @@ final class ReplicaNode {
     watermarks.discardFutureTimes();
     peersByNode.values().forEach(peer -> peer.runMaintenance(this::updateRecovery));
     subscriptionsByGroup.values().forEach(GroupSubscription::runMaintenance);
+    foldQueue.resumeDeferred();
     snapshotServer.runMaintenance();
     releaseReporter.runMaintenance();
     retentionEnforcer.runMaintenance();
@@ -131,8 +141,15 @@ final class ReplicaNode {
     antiEntropy.runMaintenance(subscriptionsByGroup);
   }
 
+  private ReplicaProtocol.PollResponse answerPoll(StateRequest request) {
+    context.checkReadable();
+    return new ReplicaProtocol.PollResponse(
+        describeState(request),
+        context.isCorrupt(),
+        context.store().listDamagedDays().stream().map(DamagedDay::dayStartMs).toList());
+  }
+
   private StateResponse describeState(StateRequest request) {
-    context.checkIntact();
     // All three only grow, so in this order the response never overstates a watermark or
     // durability.
     Map<String, Long> watermarksMs = watermarks.getValidWatermarksMs();

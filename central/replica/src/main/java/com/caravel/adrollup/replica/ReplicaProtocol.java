@@ -4,8 +4,10 @@ import com.caravel.adrollup.mirror.CoverageDelta;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.model.topology.HashRange;
-import com.caravel.adrollup.store.HourDigest;
+import com.caravel.adrollup.store.DaySalvage;
+import com.caravel.adrollup.store.ImportScope;
 import com.caravel.adrollup.store.Retention;
+import com.caravel.adrollup.store.RowSummary;
 import com.caravel.adrollup.store.SnapshotDescriptor;
 import com.caravel.adrollup.transport.Access;
 import com.caravel.adrollup.transport.Empty;
@@ -20,6 +22,10 @@ public final class ReplicaProtocol {
   public static final Endpoint<StateRequest, StateResponse> GET_STATE =
       new Endpoint<>("replica.get_state", StateRequest.class, StateResponse.class, Access.CENTRAL);
 
+  /** Works like {@link #GET_STATE}, also while some of the replica's files are corrupt. */
+  static final Endpoint<StateRequest, PollResponse> POLL_STATE =
+      new Endpoint<>("replica.poll_state", StateRequest.class, PollResponse.class, Access.CENTRAL);
+
   /** The backup service of the replica's node serves this. */
   public static final Endpoint<Empty, BackupState> GET_BACKUP =
       new Endpoint<>("replica.get_backup", Empty.class, BackupState.class, Access.CENTRAL);
@@ -28,9 +34,13 @@ public final class ReplicaProtocol {
       new Endpoint<>(
           "replica.open_rows", OpenRowsRequest.class, OpenRowsResponse.class, Access.CENTRAL);
 
+  /** Opens a session with one cursor, over the readable rows of a day. */
+  static final Endpoint<OpenSalvageRequest, Empty> OPEN_SALVAGE =
+      new Endpoint<>("replica.open_salvage", OpenSalvageRequest.class, Empty.class, Access.CENTRAL);
+
   /** The payload is one encoded batch, or empty after the last page. */
-  static final Endpoint<ReadRowsRequest, Empty> READ_ROWS =
-      new Endpoint<>("replica.read_rows", ReadRowsRequest.class, Empty.class, Access.CENTRAL);
+  static final Endpoint<ReadRowsRequest, RowPage> READ_ROWS =
+      new Endpoint<>("replica.read_rows", ReadRowsRequest.class, RowPage.class, Access.CENTRAL);
 
   static final Endpoint<OpenFilesRequest, SnapshotDescriptor> OPEN_FILES =
       new Endpoint<>(
@@ -47,18 +57,19 @@ public final class ReplicaProtocol {
           SnapshotDescriptor.class,
           Access.CENTRAL);
 
-  /** Like {@link #OPEN_FILES}, for a child shard that has yet to fold anything. */
-  static final Endpoint<InheritanceRequest, SnapshotDescriptor> OPEN_INHERITANCE =
-      new Endpoint<>(
-          "replica.open_inheritance",
-          InheritanceRequest.class,
-          SnapshotDescriptor.class,
-          Access.CENTRAL);
-
   static final Endpoint<ReadFileRequest, Empty> READ_FILE =
       new Endpoint<>("replica.read_file", ReadFileRequest.class, Empty.class, Access.CENTRAL);
-  static final Endpoint<SessionRequest, Empty> CLOSE_SESSION =
-      new Endpoint<>("replica.close_session", SessionRequest.class, Empty.class, Access.CENTRAL);
+  static final Endpoint<SessionRequest, Empty> EXTEND_SESSION =
+      new Endpoint<>("replica.extend_session", SessionRequest.class, Empty.class, Access.CENTRAL);
+
+  static final Endpoint<CloseRequest, Empty> CLOSE_SESSION =
+      new Endpoint<>("replica.close_session", CloseRequest.class, Empty.class, Access.CENTRAL);
+
+  /** A session ends after this time without a request. */
+  static final long SESSION_TIMEOUT_MS = 60_000;
+
+  /** The number of cursors of {@link #OPEN_ROWS}, which are read in parallel. */
+  static final int ROW_CURSOR_COUNT = 4;
 
   /** Below half of the smallest G1 region, so that no block is a humongous allocation. */
   static final int FILE_BLOCK_BYTES = 480 << 10;
@@ -84,24 +95,40 @@ public final class ReplicaProtocol {
       @Nullable Coverage initialCoverage,
       List<TimeRange> clockCorrections) {}
 
+  /**
+   * A replica's state for its peers.
+   *
+   * @param corrupt whether any file is corrupt
+   * @param damagedDays the starts of the UTC days for which the coverage does not hold
+   */
+  record PollResponse(StateResponse state, boolean corrupt, List<Long> damagedDays) {}
+
+  /** Names the session's files whose checksum the caller found wrong. */
+  record CloseRequest(long sessionId, List<String> rejectedFiles) {}
+
   /** Identifies a pinned snapshot by a random number that the caller chose. */
   record SessionRequest(long sessionId) {}
 
   /** Waits for a flush only if the files lack part of localCoverage. */
-  record OpenFilesRequest(long sessionId, Coverage localCoverage) {}
+  record OpenFilesRequest(long sessionId, ImportScope scope, Coverage localCoverage) {}
 
   /** A repeated round, counted from 1, changes nothing. */
   record AdvanceFilesRequest(long sessionId, int round) {}
 
-  record InheritanceRequest(long sessionId, HashRange range) {}
+  record OpenSalvageRequest(long sessionId, long dayStartMs) {}
 
-  /** Selects the rows of range in every hour for which digests has no equal digest. */
-  record OpenRowsRequest(long sessionId, HashRange range, List<HourDigest> digests) {}
+  /**
+   * Selects the rows of range in every hour and bucket whose digest differs from that in summary.
+   */
+  record OpenRowsRequest(long sessionId, HashRange range, RowSummary summary) {}
 
   record OpenRowsResponse(Coverage coverage, long estimatedRowCount, Retention retention) {}
 
   /** Pages are read in order; the latest one may be read again. */
-  record ReadRowsRequest(long sessionId, long pageIndex) {}
+  record ReadRowsRequest(long sessionId, int cursorIndex, long pageIndex) {}
+
+  /** Has a report after the last page of {@link #OPEN_SALVAGE}. */
+  record RowPage(DaySalvage.@Nullable Report salvageReport) {}
 
   record ReadFileRequest(long sessionId, String name, long offset) {}
 

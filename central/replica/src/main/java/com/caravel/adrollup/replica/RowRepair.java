@@ -1,94 +1,107 @@
 package com.caravel.adrollup.replica;
 
-import com.caravel.adrollup.model.batch.BatchCodec;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.replica.ReplicaProtocol.OpenRowsRequest;
-import com.caravel.adrollup.replica.ReplicaProtocol.ReadRowsRequest;
-import com.caravel.adrollup.store.HourDigest;
-import com.caravel.adrollup.store.Retention;
+import com.caravel.adrollup.replica.ReplicaProtocol.OpenRowsResponse;
+import com.caravel.adrollup.replica.ReplicaProtocol.RowPage;
+import com.caravel.adrollup.store.RowSummary;
 import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.transport.Futures;
-import com.caravel.adrollup.transport.WorkerPool;
+import com.caravel.adrollup.transport.Message;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
- * Folds a peer's rows of every hour whose digest differs, and then adopts the peer's coverage. It
- * is a union, so it runs beside the normal fold, and an interruption harms nothing.
+ * Folds the rows in which a peer's {@link RowSummary} differs, and then adopts the peer's coverage.
+ * It is a union, so it runs beside the normal fold, and an interruption harms nothing.
  */
 final class RowRepair extends Repair {
-  private long nextPageIndex;
-  private boolean filesRequired;
-  private CompletableFuture<?> previousFold = CompletableFuture.allOf();
+  /**
+   * Allows for skewed clocks, and for the time between the saving of a batch and its
+   * acknowledgement.
+   */
+  private static final long SAVED_TIME_MARGIN_MS = 120_000;
+
+  private final PeerMonitor source;
+  private final PeerSession session;
+  private Coverage coverage;
 
   RowRepair(ReplicaContext context, PeerMonitor source) {
-    super(context, source, "rows");
+    super(context, source.getNodeName(), "rows");
+    this.source = source;
+    session = new PeerSession(context, source);
+    coverage = source.getCoverage();
+  }
+
+  /** Returns the batches that this repair is expected to supply. */
+  Coverage getCoverage() {
+    return coverage;
   }
 
   @Override
-  CompletableFuture<Boolean> copySnapshot() {
+  CompletableFuture<Result> run() {
+    RowSummary.Buckets buckets = selectBuckets();
+    StoreSnapshot snapshot = context.store().pinSnapshot();
     return context
         .getLoop()
-        .offload(WorkerPool.FOLD, this::computeDigests)
+        .offload(RowPager.selectPool(snapshot), () -> snapshot.summarizeRows(buckets))
+        .whenComplete((_, _) -> snapshot.close())
         .thenCompose(
-            digests ->
-                callSource(
+            summary ->
+                session.callPeer(
                     ReplicaProtocol.OPEN_ROWS,
-                    new OpenRowsRequest(sessionId, context.range(), digests)))
-        .thenCompose(
-            response -> {
-              checkRowsSuffice(response.body().retention());
-              recordSnapshot(response.body().coverage(), response.body().estimatedRowCount());
-              return Futures.repeatWhile(context.getLoop(), this::copyPage);
-            })
+                    new OpenRowsRequest(session.getId(), context.range(), summary)))
+        .thenCompose(response -> copyRows(response.body()))
+        .whenComplete((_, _) -> session.close(List.of()));
+  }
+
+  /**
+   * Both replicas have all batches of a group that were saved before both watermarks. A wrong
+   * choice costs only time, because the digests of hours cover all earlier rows.
+   */
+  private RowSummary.Buckets selectBuckets() {
+    long nowMs = context.environment().clock().getWallTimeMs();
+    long fromMs = nowMs;
+    Coverage local = context.store().getCoverage();
+    for (Map<String, Long> watermarksMs :
+        List.of(context.store().getWatermarksMs(), source.getWatermarksMs())) {
+      for (var entry : watermarksMs.entrySet()) {
+        if (!local.filterByGroup(entry.getKey()).equals(coverage.filterByGroup(entry.getKey()))) {
+          fromMs = Math.min(fromMs, entry.getValue());
+        }
+      }
+    }
+    return RowSummary.Buckets.divideRange(
+        fromMs - SAVED_TIME_MARGIN_MS, nowMs + SAVED_TIME_MARGIN_MS);
+  }
+
+  private CompletableFuture<Result> copyRows(OpenRowsResponse snapshot) {
+    if (requiresStore(snapshot.retention())) {
+      return CompletableFuture.completedFuture(Result.STORE_REQUIRED);
+    }
+    coverage = snapshot.coverage();
+    recordWork(snapshot.estimatedRowCount());
+    return session
+        .keepOpenDuring(
+            Futures.collectAll(
+                IntStream.range(0, ReplicaProtocol.ROW_CURSOR_COUNT)
+                    .mapToObj(this::copyCursor)
+                    .toList()))
         // Only now does the store hold every event of that coverage.
-        .thenCompose(_ -> context.store().fold(List.of(), getCoverage(), Map.of()))
-        .thenApply(_ -> true);
+        .thenCompose(_ -> context.store().fold(List.of(), coverage, Map.of()))
+        .thenApply(_ -> Result.COMPLETED);
   }
 
-  /** Returns whether the copy failed because the peer holds missing events only as rollups. */
-  boolean requiresFiles() {
-    return filesRequired;
-  }
-
-  private void checkRowsSuffice(Retention peer) {
-    filesRequired =
-        peer.rawFloorMs() > peer.rollupFloorMs()
-            && peer.rawFloorMs() > context.getRetention().rawFloorMs()
-            && !context.holdsRetentionBarrier();
-    if (filesRequired) {
-      throw new IllegalStateException(
-          "The peer has only rollups before rawFloorMs=" + peer.rawFloorMs());
-    }
-  }
-
-  private List<HourDigest> computeDigests() {
-    try (StoreSnapshot snapshot = context.store().pinSnapshot()) {
-      return snapshot.computeHourDigests();
-    }
-  }
-
-  /** Reads a page while the previous one is folded. Returns false once nothing is left to fold. */
-  private CompletableFuture<Boolean> copyPage() {
-    if (context.store().getCoverage().containsAll(getCoverage())) {
-      return CompletableFuture.completedFuture(false);
-    }
-    return callSource(ReplicaProtocol.READ_ROWS, new ReadRowsRequest(sessionId, nextPageIndex++))
-        .thenCombine(
-            previousFold,
-            (page, _) -> {
-              if (page.payload().hasRemaining()) {
-                recordProgress(BatchCodec.readRowCount(page.payload()));
-                previousFold =
-                    context
-                        .getLoop()
-                        .offload(WorkerPool.FOLD, () -> BatchCodec.decode(page.payload()))
-                        .thenCompose(
-                            batch ->
-                                context.store().fold(List.of(batch), Coverage.EMPTY, Map.of()));
-              }
-              return page.payload().hasRemaining();
-            });
+  /** Stops early once mirrors have supplied the coverage. */
+  private CompletableFuture<RowPage> copyCursor(int cursorIndex) {
+    var reader = session.createPageReader(cursorIndex);
+    return foldPages(
+        () ->
+            context.store().getCoverage().containsAll(coverage)
+                ? CompletableFuture.completedFuture(Message.of(new RowPage(null)))
+                : reader.get(),
+        context.store());
   }
 }

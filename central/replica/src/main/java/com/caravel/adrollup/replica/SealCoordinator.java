@@ -269,8 +269,7 @@ final class SealCoordinator {
                       new FileCopier(
                               context.getLoop(),
                               (name, offset) -> readBlock(source, day, name, offset),
-                              target,
-                              _ -> CompletableFuture.allOf())
+                              target)
                           .copyFiles(files));
             });
   }

@@ -1,49 +1,67 @@
 package com.caravel.adrollup.replica;
 
+import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
-import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.topology.HashRange;
+import com.caravel.adrollup.replica.ReplicaProtocol.AdvanceFilesRequest;
+import com.caravel.adrollup.replica.ReplicaProtocol.OpenFilesRequest;
 import com.caravel.adrollup.replica.ReplicaProtocol.OpenRowsRequest;
 import com.caravel.adrollup.replica.ReplicaProtocol.OpenRowsResponse;
+import com.caravel.adrollup.replica.ReplicaProtocol.OpenSalvageRequest;
 import com.caravel.adrollup.replica.ReplicaProtocol.ReadFileRequest;
 import com.caravel.adrollup.replica.ReplicaProtocol.ReadRowsRequest;
+import com.caravel.adrollup.replica.ReplicaProtocol.RowPage;
+import com.caravel.adrollup.store.CorruptStoreException;
+import com.caravel.adrollup.store.DaySalvage;
 import com.caravel.adrollup.store.FileSnapshot;
+import com.caravel.adrollup.store.ImportScope;
+import com.caravel.adrollup.store.RowSummary;
 import com.caravel.adrollup.store.SnapshotDescriptor;
+import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.transport.Empty;
+import com.caravel.adrollup.transport.Endpoint;
+import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Message;
-import com.caravel.adrollup.transport.Rpc;
 import com.caravel.adrollup.transport.WorkerPool;
-import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Pins snapshots for repairing peers, and serves their rows and files. Event loop only. */
 final class SnapshotServer {
   private static final int MAX_SESSION_COUNT = 32;
-  private static final long SESSION_TIMEOUT_MS = 60_000;
 
   /** A pinned snapshot. */
-  interface Source {
+  private sealed interface Source {
     void close();
   }
 
-  /** Holds files, and the flush that began with their session. */
-  private record FileSource(FileSnapshot files, CompletableFuture<?> flush) implements Source {
+  /** Holds the files of scope, and the flush that began with their session. */
+  private record FileSource(ImportScope scope, FileSnapshot files, CompletableFuture<?> flush)
+      implements Source {
     @Override
     public void close() {
       files.close();
     }
   }
 
+  private record RowSource(List<RowPager> pagers, OpenRowsResponse description, Runnable release)
+      implements Source {
+    @Override
+    public void close() {
+      release.run();
+    }
+  }
+
   private static final class Session {
     final CompletableFuture<Source> source;
     CompletableFuture<?> allReads;
-    CompletableFuture<ByteBuffer> latestPage =
-        CompletableFuture.completedFuture(ByteBuffer.allocate(0));
-    long latestPageIndex = -1;
     int round;
     long expiryMs;
 
@@ -52,9 +70,10 @@ final class SnapshotServer {
       allReads = source;
     }
 
-    CompletableFuture<Message<Empty>> trackRead(CompletableFuture<ByteBuffer> read) {
+    <T> CompletableFuture<T> startRead(Function<Source, CompletableFuture<T>> reader) {
+      CompletableFuture<T> read = source.thenCompose(reader);
       allReads = CompletableFuture.allOf(allReads, read);
-      return read.thenApply(payload -> new Message<>(new Empty(), payload));
+      return read;
     }
 
     /** Unpins the snapshot once no worker reads it. */
@@ -71,17 +90,25 @@ final class SnapshotServer {
   }
 
   void start() {
-    Rpc rpc = context.environment().rpc();
-    rpc.register(ReplicaProtocol.OPEN_ROWS, (_, request) -> openRows(request.body()));
-    rpc.register(ReplicaProtocol.READ_ROWS, (_, request) -> readRows(request.body()));
-    rpc.register(ReplicaProtocol.OPEN_FILES, (_, request) -> openFiles(request.body()));
-    rpc.register(ReplicaProtocol.ADVANCE_FILES, (_, request) -> advanceFiles(request.body()));
-    rpc.register(ReplicaProtocol.OPEN_INHERITANCE, (_, request) -> openInheritance(request.body()));
-    rpc.register(ReplicaProtocol.READ_FILE, (_, request) -> readFile(request.body()));
-    rpc.register(
+    registerHandler(ReplicaProtocol.OPEN_ROWS, this::openRows);
+    registerHandler(ReplicaProtocol.OPEN_SALVAGE, this::openSalvage);
+    registerHandler(ReplicaProtocol.READ_ROWS, this::readRows);
+    registerHandler(ReplicaProtocol.OPEN_FILES, this::openFiles);
+    registerHandler(ReplicaProtocol.ADVANCE_FILES, this::advanceFiles);
+    registerHandler(ReplicaProtocol.READ_FILE, this::readFile);
+    registerHandler(
+        ReplicaProtocol.EXTEND_SESSION,
+        request -> {
+          getSession(request.sessionId());
+          return CompletableFuture.completedFuture(Empty.MESSAGE);
+        });
+    registerHandler(
         ReplicaProtocol.CLOSE_SESSION,
-        (_, request) -> {
-          closeSession(request.body().sessionId());
+        request -> {
+          closeSession(request.sessionId());
+          if (!request.rejectedFiles().isEmpty()) {
+            var _ = context.store().verifyFiles(request.rejectedFiles());
+          }
           return CompletableFuture.completedFuture(Empty.MESSAGE);
         });
   }
@@ -98,90 +125,147 @@ final class SnapshotServer {
         .forEach(this::closeSession);
   }
 
+  private <Q, R> void registerHandler(
+      Endpoint<Q, R> endpoint, Function<Q, CompletableFuture<Message<R>>> handler) {
+    context
+        .environment()
+        .rpc()
+        .register(
+            endpoint,
+            (_, request) ->
+                Futures.invokeSafely(() -> handler.apply(request.body()))
+                    .exceptionallyCompose(
+                        failure ->
+                            CompletableFuture.failedFuture(
+                                Futures.unwrap(failure) instanceof CorruptStoreException cause
+                                    ? context.createCorruptionError(
+                                        String.valueOf(cause.getMessage()))
+                                    : failure)));
+  }
+
   private CompletableFuture<Message<OpenRowsResponse>> openRows(OpenRowsRequest request) {
     HashRange range = request.range();
-    // The caller adopts this coverage, which says nothing about rows outside this range.
+    checkRange(range);
+    return openSession(request.sessionId(), () -> pinRows(request.summary(), range))
+        .thenApply(source -> Message.of(((RowSource) source).description()));
+  }
+
+  /** The caller adopts this replica's coverage, which says nothing about rows outside its range. */
+  private void checkRange(HashRange range) {
     if (!context.range().equals(range) && !context.range().isProperSupersetOf(range)) {
       throw ServiceException.invalidRequest(
           "wrong_shard", "range=%s is not within %s".formatted(range, context.range()));
     }
+  }
+
+  private CompletableFuture<Source> pinRows(RowSummary summary, HashRange range) {
+    StoreSnapshot snapshot = context.store().pinSnapshot();
+    WorkerPool pool = RowPager.selectPool(snapshot);
+    double selectedFraction =
+        (double) (range.end() - range.start()) / (context.range().end() - context.range().start());
+    return context
+        .getLoop()
+        .offload(
+            pool,
+            () ->
+                snapshot.exportDifference(
+                    summary, range.equals(context.range()) ? HashRange.FULL : range))
+        .<Source>thenApply(
+            difference ->
+                new RowSource(
+                    Stream.generate(
+                            () -> new RowPager(context.getLoop(), pool, difference.openCursor()))
+                        .limit(ReplicaProtocol.ROW_CURSOR_COUNT)
+                        .toList(),
+                    new OpenRowsResponse(
+                        snapshot.getCoverage(),
+                        Math.round(difference.estimateRowCount() * selectedFraction),
+                        snapshot.getRetention()),
+                    snapshot::close))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                snapshot.close();
+              }
+            });
+  }
+
+  private CompletableFuture<Message<Empty>> openSalvage(OpenSalvageRequest request) {
     return openSession(
             request.sessionId(),
-            () -> context.getLoop().offload(WorkerPool.FOLD, () -> RowPager.open(context, request)))
-        .thenApply(source -> Message.of(((RowPager) source).describeSnapshot()));
+            () -> context.store().flush().thenApply(_ -> pinSalvage(request.dayStartMs())))
+        .thenApply(_ -> Empty.MESSAGE);
   }
 
-  private CompletableFuture<Message<Empty>> readRows(ReadRowsRequest request) {
-    Session session = getSession(request.sessionId());
-    if (request.pageIndex() == session.latestPageIndex + 1) {
-      session.latestPageIndex++;
-      session.latestPage =
-          session
-              .latestPage
-              .thenCompose(_ -> session.source)
-              .thenCompose(
-                  source ->
-                      context
-                          .getLoop()
-                          .offload(
-                              ((RowPager) source).getWorkerPool(), ((RowPager) source)::readPage));
-    } else if (request.pageIndex() != session.latestPageIndex) {
-      throw ServiceException.invalidRequest(
-          "stale_page",
-          "page_index=%d does not follow %d"
-              .formatted(request.pageIndex(), session.latestPageIndex));
-    }
-    return session.trackRead(session.latestPage);
+  private Source pinSalvage(long dayStartMs) {
+    DaySalvage salvage = context.store().openSalvage(dayStartMs);
+    return new RowSource(
+        List.of(RowPager.ofSalvage(context.getLoop(), salvage)),
+        new OpenRowsResponse(Coverage.EMPTY, 0, salvage.getReport().retention()),
+        salvage::close);
   }
 
-  private CompletableFuture<Message<SnapshotDescriptor>> openInheritance(
-      ReplicaProtocol.InheritanceRequest request) {
-    long rawFloorMs = context.environment().settings().get(RetentionSettings.RAW_FLOOR);
-    boolean firstChild = request.range().start() == context.range().start();
-    return pinFiles(request.sessionId(), true)
-        .thenApply(files -> Message.of(files.describeInheritance(rawFloorMs, firstChild)));
+  private CompletableFuture<Message<RowPage>> readRows(ReadRowsRequest request) {
+    return getSession(request.sessionId())
+        .startRead(
+            source ->
+                ((RowSource) source)
+                    .pagers()
+                    .get(request.cursorIndex())
+                    .readPage(request.pageIndex()));
   }
 
-  private CompletableFuture<Message<SnapshotDescriptor>> openFiles(
-      ReplicaProtocol.OpenFilesRequest request) {
-    boolean waitsForFlush =
-        !context.store().getDurableCoverage().containsAll(request.localCoverage());
-    return pinFiles(request.sessionId(), waitsForFlush)
-        .thenApply(files -> Message.of(files.getDescriptor()));
-  }
-
-  private CompletableFuture<FileSnapshot> pinFiles(long sessionId, boolean waitsForFlush) {
+  private CompletableFuture<Message<SnapshotDescriptor>> openFiles(OpenFilesRequest request) {
+    ImportScope scope = request.scope();
+    Optional.ofNullable(scope.inheritance())
+        .ifPresent(inheritance -> checkRange(inheritance.range()));
     return openSession(
-            sessionId,
+            request.sessionId(),
             () -> {
-              CompletableFuture<?> flush = context.store().flush();
+              CompletableFuture<?> flush =
+                  scope.kind() == ImportScope.Kind.CORRUPT_FILES
+                      ? CompletableFuture.allOf()
+                      : context.store().flush();
+              boolean waitsForFlush =
+                  !context.store().getDurableCoverage().containsAll(request.localCoverage());
               return (waitsForFlush ? flush : CompletableFuture.allOf())
-                  .thenApply(_ -> new FileSource(context.store().pinFiles(), flush));
+                  .thenApply(_ -> new FileSource(scope, context.store().pinFiles(scope), flush));
             })
-        .thenApply(source -> ((FileSource) source).files());
+        .thenApply(SnapshotServer::describeFiles);
   }
 
-  private CompletableFuture<Message<SnapshotDescriptor>> advanceFiles(
-      ReplicaProtocol.AdvanceFilesRequest request) {
+  private CompletableFuture<Message<SnapshotDescriptor>> advanceFiles(AdvanceFilesRequest request) {
     Session earlier = getSession(request.sessionId());
     if (request.round() > earlier.round) {
-      CompletableFuture<?> flush =
-          earlier.source.thenCompose(source -> ((FileSource) source).flush());
       Session later =
-          new Session(flush.thenApply(_ -> new FileSource(context.store().pinFiles(), flush)));
+          new Session(
+              earlier
+                  .source
+                  .thenApply(FileSource.class::cast)
+                  .thenCompose(
+                      source ->
+                          source
+                              .flush()
+                              .thenApply(
+                                  _ ->
+                                      new FileSource(
+                                          source.scope(),
+                                          context.store().pinFiles(source.scope()),
+                                          source.flush()))));
       later.round = request.round();
       sessionsById.put(request.sessionId(), later);
       earlier.close();
     }
-    return getSession(request.sessionId())
-        .source
-        .thenApply(source -> Message.of(((FileSource) source).files().getDescriptor()));
+    return getSession(request.sessionId()).source.thenApply(SnapshotServer::describeFiles);
+  }
+
+  private static Message<SnapshotDescriptor> describeFiles(Source source) {
+    return Message.of(((FileSource) source).files().getDescriptor());
   }
 
   private CompletableFuture<Message<Empty>> readFile(ReadFileRequest request) {
-    Session session = getSession(request.sessionId());
-    return session.trackRead(
-        session.source.thenCompose(
+    return getSession(request.sessionId())
+        .startRead(
             source ->
                 context
                     .getLoop()
@@ -193,26 +277,26 @@ final class SnapshotServer {
                                 .readFile(
                                     request.name(),
                                     request.offset(),
-                                    ReplicaProtocol.FILE_BLOCK_BYTES))));
+                                    ReplicaProtocol.FILE_BLOCK_BYTES)))
+        .thenApply(block -> new Message<>(new Empty(), block));
   }
 
   private CompletableFuture<Source> openSession(
       long sessionId, Supplier<CompletableFuture<Source>> opener) {
-    context.checkIntact();
     if (!sessionsById.containsKey(sessionId)) {
       if (sessionsById.size() >= MAX_SESSION_COUNT) {
         throw ServiceException.overloaded(
             "too_many_repairs",
             "%d snapshots are pinned for peers".formatted(sessionsById.size()),
-            SESSION_TIMEOUT_MS);
+            ReplicaProtocol.SESSION_TIMEOUT_MS);
       }
       sessionsById.put(sessionId, new Session(opener.get()));
     }
     return getSession(sessionId).source;
   }
 
+  /** Also postpones the session's expiry. */
   private Session getSession(long sessionId) {
-    context.checkIntact();
     Session session = sessionsById.get(sessionId);
     if (session == null) {
       throw new ServiceException(
@@ -220,7 +304,7 @@ final class SnapshotServer {
           "unknown_session",
           "session_id=%d is closed or has expired".formatted(sessionId));
     }
-    session.expiryMs = context.getNowMs() + SESSION_TIMEOUT_MS;
+    session.expiryMs = context.getNowMs() + ReplicaProtocol.SESSION_TIMEOUT_MS;
     return session;
   }
 

@@ -95,7 +95,7 @@ final class WatermarkTracker {
 
   /** Only completed folds count, so no snapshot or manifest has a watermark without its events. */
   private void advanceGroups(Map<String, PendingCheckpoints> groups) {
-    if (context.isCorrupt()) {
+    if (!context.store().isReadable()) {
       return;
     }
     Coverage settled = context.getSettledCoverage();

@@ -137,7 +137,7 @@ class RepairTest {
     machine.getDisk().delete(largestFile.getKey());
     fixture.startNode(nodeName);
     assertThatThrownBy(fixture.getReplica(nodeName)::pinSnapshot)
-        .hasMessageContaining("awaits repair");
+        .hasMessageContaining("must be repaired");
     fixture.writeFor(2_000);
     fixture.awaitConvergence(5_000);
   }

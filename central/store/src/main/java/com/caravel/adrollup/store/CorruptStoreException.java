@@ -1,6 +1,6 @@
 package com.caravel.adrollup.store;
 
-/** A file of the store is corrupt or missing, so this replica must not answer. */
+/** A file of the store is corrupt or missing, so another replica must answer for its days. */
 public final class CorruptStoreException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 

@@ -39,6 +39,13 @@ public record Retention(long rawFloorMs, long rollupFloorMs, Set<Long> purgedAdv
         advertisers);
   }
 
+  /** Returns whether this drops everything of one UTC day that other drops. */
+  public boolean dropsAllOf(Retention other, long dayStartMs) {
+    return purgedAdvertisers.containsAll(other.purgedAdvertisers)
+        && (dayStartMs < rawFloorMs || dayStartMs >= other.rawFloorMs)
+        && (dayStartMs < rollupFloorMs || dayStartMs >= other.rollupFloorMs);
+  }
+
   public boolean isPurged(long advertiser) {
     return !purgedAdvertisers.isEmpty() && purgedAdvertisers.contains(advertiser);
   }

@@ -18,14 +18,15 @@ import org.jspecify.annotations.Nullable;
  * correspond to. The store flushes, compacts and builds rollups by itself.
  *
  * <p>Call methods on the event loop unless they are marked thread-safe. Futures complete on the
- * loop. Once {@link #getCorruption} is set, folds, flushes and pins fail with {@link
- * CorruptStoreException} until {@link #installImport} succeeds.
+ * loop.
+ *
+ * <p>A corrupt file makes its UTC days {@linkplain DamagedDay damaged}. Reads and folds of those
+ * fail with {@link CorruptStoreException} until an import has repaired them. All others go on.
  */
 public interface ShardStore {
   /**
    * Opens or creates the store in the directory {@code store}. A corrupt or missing file does not
-   * fail the result: the store opens with {@link #getCorruption} set, and with the coverage that it
-   * had, if its manifest is readable.
+   * fail the result: the store opens with {@link #getCorruption} set.
    */
   static CompletableFuture<ShardStore> open(
       NodeEnvironment environment, ObjectStorage.Factory storageFactory) {
@@ -81,11 +82,26 @@ public interface ShardStore {
   /** Returns the watermarks by site group, in epoch milliseconds. Thread-safe. */
   Map<String, Long> getWatermarksMs();
 
-  /** Describes the first corrupt or missing file found, or returns null. Thread-safe. */
+  /** Describes a corrupt or missing file, or wrong rows, or returns null. Thread-safe. */
   @Nullable String getCorruption();
 
-  /** Marks the store as corrupt for a reason that no checksum shows. Thread-safe. */
-  void reportCorruption(String description);
+  /**
+   * Returns false if the manifest is corrupt. All folds, flushes and pins then fail until a whole
+   * store is imported. Thread-safe.
+   */
+  boolean isReadable();
+
+  /** Marks a file as corrupt, unless the store no longer uses it. Thread-safe. */
+  void reportCorruptFile(String fileName, String description);
+
+  /** Marks a UTC day as damaged for a reason that no checksum shows. Thread-safe. */
+  void reportWrongRows(long dayStartMs, String description);
+
+  /** Returns the damaged days in ascending order. */
+  List<DamagedDay> listDamagedDays();
+
+  /** Returns whether a fold of batches would fail, because they have rows in a damaged day. */
+  boolean needsRepair(List<EventBatch> batches);
 
   /** Thread-safe. */
   StoreStatus getStatus();
@@ -110,38 +126,28 @@ public interface ShardStore {
   /** Pins the result of all completed folds, in constant time. Thread-safe. */
   StoreSnapshot pinSnapshot();
 
-  /** Pins the files of the last flush, to copy them to a peer or a backup. Thread-safe. */
-  FileSnapshot pinFiles();
-
-  /** Prepares to receive the files of another store's {@link FileSnapshot}. Does not block. */
-  SnapshotImport beginImport(SnapshotDescriptor descriptor);
-
-  /**
-   * Verifies all files if the store is corrupt, so that an import need replace only the UTC days
-   * with a corrupt one. Installing such an import returns the store to its durable coverage, as a
-   * restart does.
-   */
-  CompletableFuture<RepairPlan> planRepair();
-
-  /**
-   * Verifies a completely received import and durably replaces the store's contents with it, which
-   * clears any corruption. Folds wait meanwhile. Closes snapshotImport in every case.
-   *
-   * @return false, with nothing changed, unless the import's coverage contains the store's at the
-   *     moment of the swap; fails, with nothing changed, if a received file is incomplete or
-   *     corrupt
-   */
-  default CompletableFuture<Boolean> installImport(SnapshotImport snapshotImport) {
-    return installImport(snapshotImport, false);
+  /** Pins the files of the last flush, or throws if one is corrupt. Thread-safe. */
+  default FileSnapshot pinFiles() {
+    return pinFiles(ImportScope.STORE);
   }
 
+  /** Works like {@link #pinFiles()} for the files that another store's import of scope may need. */
+  FileSnapshot pinFiles(ImportScope scope);
+
+  /** Pins the flushed rows of a UTC day, which may be damaged. */
+  DaySalvage openSalvage(long dayStartMs);
+
+  /** Prepares to receive the files of another store's {@link FileSnapshot}. */
+  SnapshotImport beginImport(ImportScope scope);
+
   /**
-   * Works like {@link #installImport(SnapshotImport)}.
-   *
-   * @param discardLocal whether a corrupt store accepts any coverage. Its coverage and watermarks
-   *     may then go back
+   * Removes those corrupt cubes of a day that compaction can build again. Returns whether it had
+   * any.
    */
-  CompletableFuture<Boolean> installImport(SnapshotImport snapshotImport, boolean discardLocal);
+  CompletableFuture<Boolean> removeCorruptCubes(long dayStartMs);
+
+  /** Deletes the files of abandoned imports in the background. No import may be running. */
+  void deleteStagedFiles();
 
   /**
    * Rebuilds from raw rows the rollups of the UTC days that overlap [fromMs, toMs), and swaps each
@@ -158,6 +164,9 @@ public interface ShardStore {
 
   /** Verifies every file's checksum, one file at a time. Returns false if the store is corrupt. */
   CompletableFuture<Boolean> scrub();
+
+  /** Works like {@link #scrub} for the files with the given names. */
+  CompletableFuture<Boolean> verifyFiles(List<String> names);
 
   /**
    * Stops background work without flushing. The result completes once no task of the store uses its

@@ -4,16 +4,23 @@ import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.store.archive.ArchiveId;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The JSON-mappable description of a {@link FileSnapshot}.
  *
+ * @param digestsByDay by the start of each UTC day none of whose raw rows have expired
  * @param archiveIds the archived segments that files refer to
  * @param manifest the store's manifest, which is opaque to callers
  */
 public record SnapshotDescriptor(
-    Coverage coverage, List<FileEntry> files, List<ArchiveId> archiveIds, String manifest) {
+    Coverage coverage,
+    Retention retention,
+    Map<Long, RowDigest> digestsByDay,
+    List<FileEntry> files,
+    List<ArchiveId> archiveIds,
+    String manifest) {
   /**
    * The first sizeBytes bytes of a file. Within one store's history they never change.
    *

@@ -1,26 +1,45 @@
 package com.caravel.adrollup.store;
 
+import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import java.util.List;
-import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 
-/** Receives the files of a {@link SnapshotDescriptor}, for {@link ShardStore#installImport}. */
-public interface SnapshotImport extends FileReceiver, AutoCloseable {
-  /** Returns the files of the descriptor that are not complete yet, in the best order to copy. */
-  List<SnapshotDescriptor.FileEntry> getRequiredFiles();
+/**
+ * Receives another store's files. Call {@link #selectSnapshot}, write the files that it returns,
+ * and call {@link #finishRound}; repeat that with later snapshots if needed; then call {@link
+ * #installFiles}. These three are for the event loop.
+ *
+ * <p>A store runs one import at a time. The files of an abandoned one stay on the disk, also after
+ * a crash, and the next import continues with them.
+ */
+public interface SnapshotImport extends FileReceiver {
+  /** What {@link #installFiles} has done. */
+  enum Outcome {
+    INSTALLED,
+    /** Some days of a whole store were installed, to bound the disk space. Import it again. */
+    PARTLY_INSTALLED,
+    /** Nothing has changed, because the source lacks batches or files, or has another retention. */
+    REJECTED
+  }
 
   /**
-   * Changes to a later snapshot from the same running store, and keeps the received files that it
-   * shares. No write may be running.
+   * Plans the import of descriptor, and returns its incomplete files in the best order to copy. A
+   * further call must pass a later snapshot of the same running store. No write may be running.
    */
-  void advanceSnapshot(SnapshotDescriptor later);
+  CompletableFuture<List<FileEntry>> selectSnapshot(SnapshotDescriptor descriptor);
 
   /**
-   * Returns optional tasks that do in advance the computation that installing needs for name, a
-   * complete file. They may run concurrently with each other, writes and {@link #advanceSnapshot}.
+   * Returns whether the planned import takes the source's coverage, so that a later snapshot adds
+   * to it.
    */
-  List<Callable<Boolean>> createPreloadTasks(String name);
+  boolean takesCoverage();
 
-  /** Deletes the received files in the background, unless they were installed. Idempotent. */
-  @Override
-  void close();
+  /** Removes the rows of other hash ranges from the received files, if the source is a parent. */
+  CompletableFuture<?> finishRound();
+
+  /** Durably replaces local files with the received ones, in one step. Folds wait meanwhile. */
+  CompletableFuture<Outcome> installFiles();
+
+  /** Returns the source's names of the received files whose checksum was wrong. */
+  List<String> listRejectedFiles();
 }

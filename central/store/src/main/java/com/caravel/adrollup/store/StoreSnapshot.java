@@ -1,6 +1,7 @@
 package com.caravel.adrollup.store;
 
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.topology.HashRange;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An immutable view of a store, readable by any number of threads until it is closed. Methods that
  * read rows may block on the disk, and throw {@link CorruptStoreException} on a checksum mismatch,
- * which also marks the store as corrupt.
+ * which also marks the file's day as damaged, and for any day that was damaged at the pin.
  */
 public interface StoreSnapshot extends ScanSource, AutoCloseable {
   Coverage getCoverage();
@@ -96,6 +97,17 @@ public interface StoreSnapshot extends ScanSource, AutoCloseable {
 
   /** Returns the starts of the UTC days that have flushed raw rows or long-term rollups. */
   Set<Long> listFlushedDays();
+
+  /**
+   * Returns the digests that another store's {@link #exportDifference} needs. Call it on a worker.
+   */
+  RowSummary summarizeRows(RowSummary.Buckets buckets);
+
+  /**
+   * Selects bodies of range whose folding gives the store of other all of this one's. Call it on a
+   * worker.
+   */
+  DifferenceExport exportDifference(RowSummary other, HashRange range);
 
   /** Releases the files. No read may be running or follow. Idempotent. */
   @Override

@@ -116,8 +116,8 @@ class ArchiveTest {
     try (FileSnapshot files = fixture.getStore().pinFiles()) {
       fixture = new StoreFixture(-seed, settings);
       fixture.setArchiveStorage(storage);
-      assertThat(fixture.await(fixture.getStore().installImport(fixture.importFiles(files))))
-          .isTrue();
+      assertThat(fixture.importFiles(files, ImportScope.STORE))
+          .isEqualTo(SnapshotImport.Outcome.INSTALLED);
       assertThat(fixture.getStore().listArchiveReferences())
           .hasSameElementsAs(files.getDescriptor().archiveIds());
     }

@@ -170,7 +170,7 @@ class ShardStoreTest {
     fixture.foldEvents(0, createEvents(500, 1000));
     var _ = fixture.getStore().compact();
     fixture.getSimulation().runFor(delayMs);
-    fixture.getStore().reportCorruption("A test's marker");
+    fixture.getStore().reportWrongRows(0, "A test's marker");
 
     fixture.await(fixture.getStore().close());
     List<String> paths = fixture.listPaths("");

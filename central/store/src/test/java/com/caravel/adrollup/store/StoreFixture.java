@@ -1,7 +1,5 @@
 package com.caravel.adrollup.store;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
@@ -28,6 +26,7 @@ final class StoreFixture {
   private final Simulation simulation;
   private final SimulatedMachine machine;
   private ShardStore store;
+  private long copiedBytes;
   private MemoryStorage storage = new MemoryStorage();
 
   StoreFixture(long seed, Settings settings) {
@@ -101,27 +100,37 @@ final class StoreFixture {
     store = simulation.await(ShardStore.open(machine.start(), _ -> storage));
   }
 
-  /** Receives all files of source, without installing them. */
-  SnapshotImport importFiles(FileSnapshot source) throws IOException {
+  /** Imports the files of source, in as many steps as the store asks for. */
+  SnapshotImport.Outcome importFiles(FileSnapshot source, ImportScope scope) throws IOException {
+    SnapshotImport snapshotImport = store.beginImport(scope);
+    copyFiles(source, snapshotImport);
+    SnapshotImport.Outcome outcome = await(snapshotImport.installFiles());
+    return outcome == SnapshotImport.Outcome.PARTLY_INSTALLED
+        ? importFiles(source, scope)
+        : outcome;
+  }
+
+  /** Runs one round of an import. */
+  void copyFiles(FileSnapshot source, SnapshotImport target) throws IOException {
     SnapshotDescriptor descriptor =
         Json.fromBytes(
             ByteBuffer.wrap(Json.toBytes(source.getDescriptor())), SnapshotDescriptor.class);
-    SnapshotImport snapshotImport = await(store.planRepair()).beginImport(descriptor);
-    copyFiles(source, snapshotImport);
-    return snapshotImport;
-  }
-
-  static void copyFiles(FileSnapshot source, SnapshotImport target) throws IOException {
-    for (SnapshotDescriptor.FileEntry file : target.getRequiredFiles()) {
+    for (SnapshotDescriptor.FileEntry file : await(target.selectSnapshot(descriptor))) {
+      copiedBytes += file.sizeBytes() - target.getReceivedBytes(file.name());
       for (long offset = target.getReceivedBytes(file.name());
           offset < file.sizeBytes();
           offset += 5000) {
         target.writeFile(file.name(), offset, source.readFile(file.name(), offset, 5000));
       }
-      target
-          .createPreloadTasks(file.name())
-          .forEach(task -> assertThatCode(task::call).doesNotThrowAnyException());
     }
+    await(target.finishRound());
+  }
+
+  /** Returns the bytes that imports have received since the last call. */
+  long takeCopiedBytes() {
+    long byteCount = copiedBytes;
+    copiedBytes = 0;
+    return byteCount;
   }
 
   List<String> listPaths(String suffix) {

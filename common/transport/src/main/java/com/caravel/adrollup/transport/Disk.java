@@ -18,6 +18,13 @@ public interface Disk {
   /** Opens an existing file for reading and appending, or throws NoSuchFileException. */
   DiskFile open(String path) throws IOException;
 
+  /**
+   * Opens an existing file for large reads that neither use nor fill the page cache, if possible.
+   */
+  default DiskFile openUncached(String path) throws IOException {
+    return open(path);
+  }
+
   /** Maps the file's present contents read-only. The mapping outlives deletion of the file. */
   MappedFile map(String path) throws IOException;
 

@@ -320,7 +320,7 @@ public final class BackupService implements AutoCloseable {
         new BackupWriter(repository, author, previous == null ? List.of() : previous.files());
     writer.addDocuments(documents);
     try (FileSnapshot snapshot = replica.getStore().pinFiles()) {
-      writer.addStore(snapshot, environment.disk(), replica.getStore()::reportCorruption);
+      writer.addStore(snapshot, environment.disk(), replica.getStore()::reportCorruptFile);
       BackupManifest manifest =
           new BackupManifest(
               id,

@@ -18,7 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,7 +66,7 @@ final class BackupWriter {
   }
 
   /** Adds the files of snapshot, which is a snapshot of the store on disk. Call this last. */
-  void addStore(FileSnapshot snapshot, Disk disk, Consumer<String> corruptionListener)
+  void addStore(FileSnapshot snapshot, Disk disk, BiConsumer<String, String> corruptionListener)
       throws IOException {
     for (FileEntry entry : snapshot.getDescriptor().files()) {
       String path = StoreDirectory.getPath(entry.name());
@@ -77,7 +77,7 @@ final class BackupWriter {
       try {
         Manifest.verifyFile(disk, entry);
       } catch (CorruptFileException e) {
-        corruptionListener.accept(String.valueOf(e.getMessage()));
+        corruptionListener.accept(entry.name(), String.valueOf(e.getMessage()));
         throw e;
       } catch (NoSuchFileException e) {
         LOGGER.debug("Compaction has read and deleted {}; uploading its mapping", path, e);

@@ -95,9 +95,9 @@ final class ReplicaPass {
       String discrepancy = recount.findRawDiscrepancy(snapshot, hours);
       if (discrepancy != null) {
         repairs.openRepair(dayStartMs);
-        // A union cannot remove a doubled row, so the replica is rebuilt from a peer's files.
+        // A union cannot remove a doubled row, so the day is replaced by a peer's files.
         if (request.peersAreVerified()) {
-          replica.getStore().reportCorruption(discrepancy);
+          replica.getStore().reportWrongRows(dayStartMs, discrepancy);
         }
         return List.of();
       }

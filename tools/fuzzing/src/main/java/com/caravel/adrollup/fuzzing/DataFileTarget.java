@@ -10,6 +10,7 @@ import com.caravel.adrollup.store.column.Table;
 import com.caravel.adrollup.store.column.TableLocation;
 import com.caravel.adrollup.store.cube.CubeFile;
 import com.caravel.adrollup.store.dictionary.Dictionary;
+import com.caravel.adrollup.store.file.CorruptionListener;
 import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.row.Sections;
@@ -44,7 +45,8 @@ final class DataFileTarget implements FuzzTarget {
         throws IOException;
   }
 
-  private final StoreDirectory directory = new StoreDirectory(Samples.createStore(), _ -> {});
+  private final StoreDirectory directory =
+      new StoreDirectory(Samples.createStore(), CorruptionListener.NONE);
   private final FileDecoder decoder;
   private final Dictionary dictionary;
   private final byte[] originalBytes;

@@ -10,6 +10,7 @@ import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.rollup.RollupInput;
 import com.caravel.adrollup.store.rollup.RollupWriter;
 import com.caravel.adrollup.store.row.DigestAccumulator;
+import com.caravel.adrollup.store.row.Grain;
 import com.caravel.adrollup.store.row.RowRun;
 import com.caravel.adrollup.store.row.Sections;
 import com.caravel.adrollup.store.segment.Segment;
@@ -103,6 +104,7 @@ public record JobRunner(
       // Digests are additive, so one output that has all the rows inherits their sum.
       Segment merged = writer.writeSegment(dictionary, runs, inputDigests);
       checkOutput(
+          inputs,
           "eventCount",
           merged.getMetadata().eventCount(),
           inputs.stream().mapToLong(input -> input.getMetadata().eventCount()).sum());
@@ -112,14 +114,17 @@ public record JobRunner(
         writer.writeSegments(dictionary, runs, boundariesMs, new DigestAccumulator());
     DigestAccumulator digests = Segment.sumDigests(segments);
     digests.addRuns(purgedRuns);
-    checkOutput("digests", digests.getDigests(), inputDigests);
+    checkOutput(inputs, "digests", digests.getDigests(), inputDigests);
     return segments;
   }
 
-  private <T> void checkOutput(String name, T actual, T expected) {
+  private <T> void checkOutput(List<Segment> inputs, String name, T actual, T expected) {
     if (!actual.equals(expected)) {
       String message = "Merged segments have %s=%s, expected %s".formatted(name, actual, expected);
-      directory.corruptionListener().accept(message);
+      directory
+          .corruptionListener()
+          .reportWrongRows(
+              Grain.DAY.getCellStart(inputs.getFirst().getMetadata().minTimeMs()), message);
       throw new CorruptStoreException(message);
     }
   }

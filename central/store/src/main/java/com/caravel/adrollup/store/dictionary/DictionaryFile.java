@@ -84,19 +84,28 @@ public final class DictionaryFile {
   }
 
   /**
-   * Opens the files of a manifest. Of its logs, all but the newest few are converted at once, as
-   * they might not fit in memory together. Only earlier releases wrote that many.
+   * Opens one of a manifest's entries. Of its logs, all but the newest few are converted at once,
+   * as they might not fit in memory together. Only earlier releases wrote that many.
    */
+  public static DictionaryFile openGeneration(
+      StoreDirectory directory, List<FileEntry> entries, int index) throws IOException {
+    DictionaryFile file = open(directory, entries.get(index));
+    if (file.isLog()
+        && entries.stream().skip(index).filter(DictionaryFile::isLog).count()
+            > MAX_LOADED_LOG_COUNT) {
+      file.freeDirectMemory(directory);
+    }
+    return file;
+  }
+
+  /** Opens the files of a manifest. */
   public static List<DictionaryFile> openAll(StoreDirectory directory, List<FileEntry> entries)
       throws IOException {
     List<DictionaryFile> files = new ArrayList<>();
-    long logCount = entries.stream().filter(DictionaryFile::isLog).count();
+
     try {
-      for (FileEntry entry : entries) {
-        files.add(open(directory, entry));
-        if (isLog(entry) && logCount-- > MAX_LOADED_LOG_COUNT) {
-          files.getLast().freeDirectMemory(directory);
-        }
+      for (int index = 0; index < entries.size(); index++) {
+        files.add(openGeneration(directory, entries, index));
       }
     } catch (IOException | RuntimeException e) {
       files.forEach(DictionaryFile::closeIfUnused);
@@ -180,7 +189,7 @@ public final class DictionaryFile {
     }
   }
 
-  private static boolean isLog(FileEntry entry) {
+  public static boolean isLog(FileEntry entry) {
     return entry.name().endsWith(EXTENSION);
   }
 

@@ -58,7 +58,8 @@ public final class DataFile {
         new ByteSource(
             StoreDirectory.getPath(entry.name()),
             mapping.segment(),
-            directory.corruptionListener());
+            description ->
+                directory.corruptionListener().reportCorruptFile(entry.name(), description));
     source.disableReadAhead();
   }
 
@@ -85,37 +86,28 @@ public final class DataFile {
 
   /** Reads the whole file by its name, and throws unless its size and checksum are right. */
   public static void verifyFile(Disk disk, FileEntry entry) throws IOException {
-    String path = StoreDirectory.getPath(entry.name());
-    long end = entry.sizeBytes() - Integer.BYTES;
-    CRC32C checksum = new CRC32C();
-    readChunks(disk, entry, end, checksum::update);
-    try (DiskFile file = disk.open(path)) {
-      ByteBuffer stored = ByteBuffer.allocate(Integer.BYTES);
-      file.read(end, stored);
-      checkChecksum(path, (int) checksum.getValue(), LittleEndian.getInt(stored.array(), 0));
+    try (DiskFile file = disk.open(StoreDirectory.getPath(entry.name()))) {
+      new ChecksumVerifier(entry).verifyNextBytes(file, Long.MAX_VALUE);
     }
   }
 
   /** Reads the whole file by its name, and returns what its content hash must be. */
   public static String computeContentHash(Disk disk, FileEntry entry) throws IOException {
     MessageDigest digest = Checksums.createSha256();
-    readChunks(disk, entry, entry.sizeBytes(), digest::update);
+    try (DiskFile file = disk.open(StoreDirectory.getPath(entry.name()))) {
+      checkSize(entry, file.size());
+      readChunks(file, 0, entry.sizeBytes(), digest::update);
+    }
     return HexFormat.of().formatHex(digest.digest());
   }
 
-  /** Checks the size of a file, and passes its first byteCount bytes to consumer. */
-  private static void readChunks(
-      Disk disk, FileEntry entry, long byteCount, Consumer<ByteBuffer> consumer)
+  /** Passes the bytes [start, end) of file to consumer. */
+  static void readChunks(DiskFile file, long start, long end, Consumer<ByteBuffer> consumer)
       throws IOException {
-    try (DiskFile file = disk.open(StoreDirectory.getPath(entry.name()))) {
-      checkSize(entry, file.size());
-      ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(READ_BUFFER_BYTES, byteCount));
-      for (long position = 0; position < byteCount; position += buffer.limit()) {
-        file.read(
-            position,
-            buffer.clear().limit((int) Math.min(buffer.capacity(), byteCount - position)));
-        consumer.accept(buffer.flip());
-      }
+    ByteBuffer buffer = ByteBuffer.allocate((int) Math.min(READ_BUFFER_BYTES, end - start));
+    for (long position = start; position < end; position += buffer.limit()) {
+      file.read(position, buffer.clear().limit((int) Math.min(buffer.capacity(), end - position)));
+      consumer.accept(buffer.flip());
     }
   }
 
@@ -193,7 +185,7 @@ public final class DataFile {
     Optional.ofNullable(archiveId).ifPresent(directory.archive()::removeReference);
   }
 
-  private static void checkSize(FileEntry entry, long actualSize) throws CorruptFileException {
+  static void checkSize(FileEntry entry, long actualSize) throws CorruptFileException {
     if (actualSize != entry.sizeBytes() || actualSize < TRAILER_BYTES) {
       throw new CorruptFileException(
           StoreDirectory.getPath(entry.name()),

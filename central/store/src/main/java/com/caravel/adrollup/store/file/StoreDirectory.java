@@ -9,32 +9,30 @@ import com.caravel.adrollup.transport.WorkerPool;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.HexFormat;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The directory of a store's files. Thread-safe.
  *
- * @param corruptionListener receives a description of each checksum mismatch, on any thread
  * @param hashesFiles whether the files written through this instance get a content hash
  */
 public record StoreDirectory(
     NodeEnvironment environment,
     Archive archive,
-    Consumer<String> corruptionListener,
+    CorruptionListener corruptionListener,
     boolean hashesFiles) {
   public static final String PATH = "store";
 
   private static final Logger LOG = LoggerFactory.getLogger(StoreDirectory.class);
 
   /** Creates a directory without access to an archive. */
-  public StoreDirectory(NodeEnvironment environment, Consumer<String> corruptionListener) {
+  public StoreDirectory(NodeEnvironment environment, CorruptionListener corruptionListener) {
     this(environment, new Archive(environment, ObjectStorage.Factory.NONE), corruptionListener);
   }
 
   public StoreDirectory(
-      NodeEnvironment environment, Archive archive, Consumer<String> corruptionListener) {
+      NodeEnvironment environment, Archive archive, CorruptionListener corruptionListener) {
     this(environment, archive, corruptionListener, /* hashesFiles= */ false);
   }
 

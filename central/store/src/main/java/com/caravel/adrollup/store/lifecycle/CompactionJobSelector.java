@@ -136,7 +136,10 @@ final class CompactionJobSelector {
     return partitions.size() == getDay(partitions.getFirst().getDayStartMs()).size();
   }
 
+  /** A damaged day keeps its files until it is repaired. */
   private List<Partition> getDay(long dayStartMs) {
-    return state.getView().version().getDay(dayStartMs);
+    return state.getQuarantine().isDamaged(dayStartMs)
+        ? List.of()
+        : state.getView().version().getDay(dayStartMs);
   }
 }

@@ -189,7 +189,7 @@ final class Compactor {
 
   /** Returns whether the day has no job, and will get none until it changes. */
   boolean isSettled(long dayStartMs) {
-    return !activityByDay.containsKey(dayStartMs);
+    return !activityByDay.containsKey(dayStartMs) && !state.getQuarantine().isDamaged(dayStartMs);
   }
 
   /** Reserves from now on each day whose sealing is due. */

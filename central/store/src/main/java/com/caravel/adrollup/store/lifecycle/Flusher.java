@@ -61,16 +61,16 @@ final class Flusher {
   }
 
   /**
-   * Returns whether the dictionary generation is from another UTC day. Ending it at midnight keeps
-   * nearly all rows of a day in one generation.
+   * Returns whether the dictionary generation is from another UTC day, or its log is corrupt.
+   * Ending it at midnight keeps nearly all rows of a day in one generation.
    */
   boolean isGenerationDue() {
     StoreView view = state.getView();
-    return generationDayMs != getCurrentDayMs()
-        && view.version()
-            .getContents()
-            .findDictionaryFile(view.active().getDictionary())
-            .isPresent();
+    return view.version()
+        .getContents()
+        .findDictionaryFile(view.active().getDictionary())
+        .filter(file -> generationDayMs != getCurrentDayMs() || isCorrupt(file))
+        .isPresent();
   }
 
   private long getCurrentDayMs() {
@@ -202,6 +202,7 @@ final class Flusher {
             .version()
             .getContents()
             .findDictionaryFile(dictionary)
+            .filter(file -> !isCorrupt(file))
             .orElseGet(() -> DictionaryFile.createEmpty(state.getDirectory(), dictionary));
     return state
         .getLoop()
@@ -225,9 +226,14 @@ final class Flusher {
       if (file.entry().sizeBytes() == 0) {
         state.getDirectory().deleteLater(List.of(file.entry().name()));
       }
-      state.reportCorruption(Recovery.describeCorruption(e));
-      return file;
+      // The next attempt writes a new file.
+      state.getQuarantine().reportCorruptFile(file.entry().name(), Recovery.describeCorruption(e));
+      throw e;
     }
+  }
+
+  private boolean isCorrupt(DictionaryFile file) {
+    return state.getQuarantine().isCorrupt(file.entry().name());
   }
 
   private CompletableFuture<Boolean> commitManifest(

@@ -3,6 +3,7 @@ package com.caravel.adrollup.store.lifecycle;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.store.Conflict;
+import com.caravel.adrollup.store.CorruptStoreException;
 import com.caravel.adrollup.store.FoldResult;
 import com.caravel.adrollup.store.fold.ArchivedCopies;
 import com.caravel.adrollup.store.fold.BatchPreparer;
@@ -137,7 +138,11 @@ final class FoldExecutor {
     int start = 0;
     for (FoldRequest request : requests) {
       int end = start + request.groupBatches(MIN_TASK_ROWS).size();
-      results.add(inserter.insertChunks(concatenateLists(chunksByGroup.subList(start, end))));
+      try {
+        results.add(inserter.insertChunks(concatenateLists(chunksByGroup.subList(start, end))));
+      } catch (CorruptStoreException e) {
+        throw new IllegalStateException("A fold found corruption after it changed the memtable", e);
+      }
       start = end;
     }
     return new Outcome(memtable.createView(), results, inserter.getConflicts());

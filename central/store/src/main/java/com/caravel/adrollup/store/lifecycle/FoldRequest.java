@@ -2,10 +2,13 @@ package com.caravel.adrollup.store.lifecycle;
 
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.store.FoldResult;
+import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.fold.ArchivedCopies;
+import com.caravel.adrollup.store.fold.BatchFilters;
 import com.caravel.adrollup.store.version.Progress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
 
@@ -21,6 +24,13 @@ record FoldRequest(
 
   long getRowCount() {
     return countRows(batches);
+  }
+
+  /** Coverage without batches stands for rows of any day, which were folded or compared earlier. */
+  boolean mayHaveRowsIn(Set<Long> dayStartsMs, Retention retention) {
+    return batches.isEmpty()
+        ? !dayStartsMs.isEmpty() && !progress.coverage().isEmpty()
+        : BatchFilters.hasRowsIn(batches, dayStartsMs, retention);
   }
 
   static long countRows(List<EventBatch> batches) {

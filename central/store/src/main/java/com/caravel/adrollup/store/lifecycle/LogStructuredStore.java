@@ -3,26 +3,26 @@ package com.caravel.adrollup.store.lifecycle;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.store.AdvertiserZones;
+import com.caravel.adrollup.store.DamagedDay;
+import com.caravel.adrollup.store.DaySalvage;
 import com.caravel.adrollup.store.DaySealer;
 import com.caravel.adrollup.store.FileSnapshot;
 import com.caravel.adrollup.store.FoldResult;
-import com.caravel.adrollup.store.RepairPlan;
+import com.caravel.adrollup.store.ImportScope;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.ShardStore;
-import com.caravel.adrollup.store.SnapshotDescriptor;
 import com.caravel.adrollup.store.SnapshotImport;
 import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.store.StoreStatus;
 import com.caravel.adrollup.store.archive.ArchiveId;
 import com.caravel.adrollup.store.archive.ArchiveStatus;
 import com.caravel.adrollup.store.compaction.CompactionJob;
-import com.caravel.adrollup.store.file.StoreDirectory;
+import com.caravel.adrollup.store.fold.BatchFilters;
 import com.caravel.adrollup.store.memtable.MemtableView;
 import com.caravel.adrollup.store.read.PinnedSnapshot;
+import com.caravel.adrollup.store.read.SegmentSalvage;
 import com.caravel.adrollup.store.row.Grain;
-import com.caravel.adrollup.store.transfer.CorruptDays;
 import com.caravel.adrollup.store.transfer.PinnedFiles;
-import com.caravel.adrollup.store.transfer.StagedImport;
 import com.caravel.adrollup.store.version.Contents;
 import com.caravel.adrollup.store.version.Manifest;
 import com.caravel.adrollup.store.version.Partition;
@@ -35,33 +35,35 @@ import com.caravel.adrollup.transport.ObjectStorage;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The implementation of {@link ShardStore}: memtables above immutable, compacted segments. */
 public final class LogStructuredStore implements ShardStore {
 
   private final StoreState state;
-  private final Set<String> unusableFileNames;
+
   private final FoldExecutor foldExecutor;
   private final Compactor compactor;
   private final Flusher flusher;
   private final WriteScheduler scheduler;
+  private final Importer importer;
   private CompletableFuture<?> lastExclusiveTask = CompletableFuture.completedFuture(true);
 
-  private LogStructuredStore(StoreState state, List<String> unusableFileNames) {
-    this.unusableFileNames = new TreeSet<>(unusableFileNames);
+  private LogStructuredStore(StoreState state) {
     this.state = state;
     foldExecutor = new FoldExecutor(state);
     compactor = new Compactor(state);
     flusher = new Flusher(state, compactor::addPartitions);
     scheduler = new WriteScheduler(state, foldExecutor, flusher, compactor);
+    importer =
+        new Importer(
+            state, new ImportInstaller(state, scheduler, compactor), this::runWithoutCompaction);
     compactor.start();
     new PeriodicTask(
             state,
@@ -83,37 +85,30 @@ public final class LogStructuredStore implements ShardStore {
       NodeEnvironment environment, ObjectStorage.Factory storageFactory) {
     StoreState state = new StoreState(environment, storageFactory);
     AtomicBoolean hasConflictFiles = new AtomicBoolean();
-    CompletableFuture<Recovery> recovered =
+    CompletableFuture<Boolean> recovered =
         environment
             .loop()
             .offload(
                 WorkerPool.DISK,
                 () -> {
-                  Recovery recovery = Recovery.recoverStore(state.getDirectory());
-                  Contents contents = recovery.contents();
-                  state.setView(
-                      StoreView.createFlushed(new Version(contents), contents.progress()));
-                  contents.releaseFiles();
-                  Optional.ofNullable(recovery.corruption()).ifPresent(state::reportCorruption);
+                  state.addRecovery(Recovery.recoverStore(state.getDirectory()));
                   hasConflictFiles.set(
                       !environment.disk().list(ConflictFileMigration.DIRECTORY).isEmpty());
-                  return recovery;
+                  return true;
                 });
-    return recovered
-        .thenApply(Recovery::unusableFileNames)
-        .thenApplyAsync(
-            names -> {
-              ShardStore store = new LogStructuredStore(state, names);
-              if (hasConflictFiles.get()) {
-                new PeriodicTask(
-                        state,
-                        "migration of conflict files",
-                        new ConflictFileMigration(store, state)::runStep)
-                    .runStep();
-              }
-              return store;
-            },
-            environment.loop());
+    return recovered.thenApplyAsync(
+        _ -> {
+          ShardStore store = new LogStructuredStore(state);
+          if (hasConflictFiles.get()) {
+            new PeriodicTask(
+                    state,
+                    "migration of conflict files",
+                    new ConflictFileMigration(store, state)::runStep)
+                .runStep();
+          }
+          return store;
+        },
+        environment.loop());
   }
 
   @Override
@@ -181,8 +176,31 @@ public final class LogStructuredStore implements ShardStore {
   }
 
   @Override
-  public void reportCorruption(String description) {
-    state.reportCorruption(description);
+  public void reportCorruptFile(String fileName, String description) {
+    state.getQuarantine().reportCorruptFile(fileName, description);
+  }
+
+  @Override
+  public void reportWrongRows(long dayStartMs, String description) {
+    state.getQuarantine().reportWrongRows(dayStartMs, description);
+  }
+
+  @Override
+  public boolean isReadable() {
+    return state.hasManifest();
+  }
+
+  @Override
+  public List<DamagedDay> listDamagedDays() {
+    return state.getQuarantine().listDamagedDays();
+  }
+
+  @Override
+  public boolean needsRepair(List<EventBatch> batches) {
+    return BatchFilters.hasRowsIn(
+        batches,
+        state.getQuarantine().getProblemsByDay().keySet(),
+        state.getView().progress().retention());
   }
 
   @Override
@@ -234,72 +252,58 @@ public final class LogStructuredStore implements ShardStore {
 
   @Override
   public StoreSnapshot pinSnapshot() {
-    return new PinnedSnapshot(state.pinView());
+    // A repair removes a day from these only after it has published the day's files.
+    NavigableMap<Long, String> problemsByDay = state.getQuarantine().getProblemsByDay();
+    StoreView view = state.pinView();
+    return new PinnedSnapshot(view.withVersion(view.version().excludeDays(problemsByDay)));
   }
 
   @Override
-  public FileSnapshot pinFiles() {
-    return new PinnedFiles(state.getDirectory(), state.pinView().version());
-  }
-
-  @Override
-  public SnapshotImport beginImport(SnapshotDescriptor descriptor) {
-    return new StagedImport(state.getDirectory(), descriptor);
-  }
-
-  @Override
-  public CompletableFuture<RepairPlan> planRepair() {
-    String corruption = getCorruption();
-    if (corruption == null) {
-      return CompletableFuture.completedFuture(this::beginImport);
+  public FileSnapshot pinFiles(ImportScope scope) {
+    Quarantine quarantine = state.getQuarantine();
+    // No commit may come between the version and the partitions that it lacks.
+    synchronized (quarantine) {
+      state.checkUsable();
+      boolean isWholeStore = scope.kind() == ImportScope.Kind.STORE;
+      Manifest manifest =
+          isWholeStore
+              ? quarantine.describeManifest()
+              : quarantine.describeManifest().selectDays(scope.dayStartsMs()::contains);
+      if (scope.kind() != ImportScope.Kind.CORRUPT_FILES) {
+        quarantine.checkIntact(manifest);
+      }
+      return new PinnedFiles(
+          state.getDirectory(),
+          state.pinView().version(),
+          manifest,
+          quarantine.getFindings().problemsByFile().keySet());
     }
-    StoreDirectory directory = state.getDirectory();
-    return state
-        .getLoop()
-        .offload(
-            WorkerPool.BACKGROUND,
-            () -> CorruptDays.findCorruptDays(directory.getDisk(), corruption))
-        .thenApply(
-            corruptDays ->
-                corruptDays.isEmpty()
-                    ? this::beginImport
-                    : descriptor ->
-                        StagedImport.createForCorruptDays(
-                            directory, descriptor, corruptDays.get()));
   }
 
   @Override
-  public CompletableFuture<Boolean> installImport(
-      SnapshotImport snapshotImport, boolean discardLocal) {
-    if (!(snapshotImport instanceof StagedImport staged) || !staged.claimFiles()) {
-      return CompletableFuture.failedFuture(
-          new IllegalArgumentException("snapshotImport is closed or not a result of beginImport"));
-    }
-    return state
-        .getLoop()
-        .offload(WorkerPool.DISK, staged::openFiles)
-        .whenComplete(
-            (_, failure) -> {
-              if (failure != null) {
-                staged.deleteFiles();
-              }
-            })
-        .thenCompose(
-            contents ->
-                runWithoutCompaction(
-                    () ->
-                        scheduler
-                            .pause()
-                            .thenCompose(_ -> replaceIfCurrent(staged, contents, discardLocal))
-                            .thenApply(
-                                installed -> {
-                                  scheduler.resume();
-                                  contents.releaseFiles();
-                                  if (!installed) {
-                                    staged.deleteFiles();
-                                  }
-                                  return installed;
-                                })));
+  public DaySalvage openSalvage(long dayStartMs) {
+    Quarantine quarantine = state.getQuarantine();
+    return new SegmentSalvage(
+        state.getDirectory(),
+        state.pinView().version(),
+        quarantine.describeManifest(),
+        quarantine.getFindings(),
+        dayStartMs);
+  }
+
+  @Override
+  public SnapshotImport beginImport(ImportScope scope) {
+    return importer.beginImport(scope);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> removeCorruptCubes(long dayStartMs) {
+    return importer.removeCorruptCubes(dayStartMs);
+  }
+
+  @Override
+  public void deleteStagedFiles() {
+    importer.deleteStagedFiles();
   }
 
   @Override
@@ -353,7 +357,16 @@ public final class LogStructuredStore implements ShardStore {
 
   @Override
   public CompletableFuture<Boolean> scrub() {
-    return Scrubber.scrubFiles(state);
+    if (state.isUsable()) {
+      // Rewriting the manifest from memory repairs any corruption of it.
+      var _ = state.commitChange(UnaryOperator.identity(), UnaryOperator.identity());
+    }
+    return Scrubber.scrubFiles(state, _ -> true);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> verifyFiles(List<String> names) {
+    return Scrubber.scrubFiles(state, names::contains);
   }
 
   @Override
@@ -372,49 +385,5 @@ public final class LogStructuredStore implements ShardStore {
             .whenComplete((_, _) -> compactor.resume());
     lastExclusiveTask = result.handle((_, _) -> true);
     return result;
-  }
-
-  private CompletableFuture<Boolean> replaceIfCurrent(
-      StagedImport staged, Contents contents, boolean discardLocal) {
-    return state
-        .getLoop()
-        .offload(WorkerPool.DISK, staged::isCurrent)
-        .thenCompose(
-            current -> {
-              boolean sourceContainsLocal = staged.getSourceCoverage().containsAll(getCoverage());
-              return current
-                  ? replaceContents(contents, discardLocal || sourceContainsLocal)
-                  : CompletableFuture.completedFuture(false);
-            });
-  }
-
-  /**
-   * Replaces everything by contents, if they cover it. No fold, flush or compaction may be running.
-   */
-  private CompletableFuture<Boolean> replaceContents(Contents contents, boolean discardLocal) {
-    boolean containsLocal = contents.progress().coverage().containsAll(getCoverage());
-    if (!containsLocal && !(discardLocal && getCorruption() != null)) {
-      return CompletableFuture.completedFuture(false);
-    }
-    return state
-        .commitChange(
-            _ -> contents,
-            view ->
-                StoreView.createFlushed(
-                    view.version(),
-                    containsLocal
-                        ? view.progress().union(contents.progress())
-                        : contents.progress()))
-        .thenCompose(_ -> state.clearCorruption())
-        .thenApply(
-            _ -> {
-              Manifest.describeContents(contents)
-                  .listFiles()
-                  .forEach(file -> unusableFileNames.remove(file.name()));
-              state.getDirectory().deleteLater(List.copyOf(unusableFileNames));
-              unusableFileNames.clear();
-              compactor.addPartitions(contents.partitions());
-              return true;
-            });
   }
 }

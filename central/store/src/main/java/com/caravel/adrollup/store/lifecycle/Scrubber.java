@@ -1,82 +1,96 @@
 package com.caravel.adrollup.store.lifecycle;
 
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
+import com.caravel.adrollup.store.dictionary.DictionaryFile;
+import com.caravel.adrollup.store.file.ChecksumVerifier;
+import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.version.Manifest;
 import com.caravel.adrollup.store.version.Recovery;
+import com.caravel.adrollup.transport.Disk;
+import com.caravel.adrollup.transport.DiskFile;
+import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.io.IOException;
-import java.util.Iterator;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.UnaryOperator;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Verifies the files that a store has at one moment, one after another. For the event loop only.
+ * Verifies files one after another, in short, paced steps that bypass the page cache. For the event
+ * loop only.
  */
 final class Scrubber {
   /** Leaves the disk to queries, and still verifies 7 TB in half a day. */
   private static final long MAX_BYTES_PER_MS = 200_000;
 
+  private static final long STEP_BYTES = 15 << 20;
+
   private final StoreState state;
-  private final Iterator<FileEntry> remainingFiles;
-  private final CompletableFuture<Boolean> result = new CompletableFuture<>();
+  private final Deque<FileEntry> remainingFiles;
+  private @Nullable ChecksumVerifier verifier;
 
-  private Scrubber(StoreState state) {
+  private Scrubber(StoreState state, List<FileEntry> files) {
     this.state = state;
-    remainingFiles = listCurrentFiles(state).iterator();
+    remainingFiles = new ArrayDeque<>(files);
   }
 
-  /** Returns false if the store is corrupt. */
-  static CompletableFuture<Boolean> scrubFiles(StoreState state) {
-    if (state.isUsable()) {
-      // Rewriting the manifest from memory repairs any corruption of it.
-      var _ = state.commitChange(UnaryOperator.identity(), UnaryOperator.identity());
+  /**
+   * Verifies the present files whose names meet condition. Returns false if the store is corrupt.
+   */
+  static CompletableFuture<Boolean> scrubFiles(StoreState state, Predicate<String> condition) {
+    Scrubber scrubber =
+        new Scrubber(
+            state,
+            state.getQuarantine().describeManifest().listFiles().stream()
+                .filter(file -> condition.test(file.name()))
+                .toList());
+    return Futures.repeatWhile(state.getLoop(), scrubber::runStep)
+        .thenApply(_ -> state.getCorruption() == null);
+  }
+
+  /** Completes with whether another step follows. */
+  private CompletableFuture<Boolean> runStep() {
+    FileEntry entry = remainingFiles.peek();
+    if (entry == null || !state.isUsable()) {
+      return CompletableFuture.completedFuture(false);
     }
-    Scrubber scrubber = new Scrubber(state);
-    scrubber.verifyNextFile();
-    return scrubber.result;
+    ChecksumVerifier current = verifier == null ? new ChecksumVerifier(entry) : verifier;
+    return state
+        .getLoop()
+        .offload(WorkerPool.BACKGROUND, () -> verifyNextBytes(entry, current))
+        .thenCompose(
+            hasRemaining -> {
+              verifier = hasRemaining ? current : null;
+              if (!hasRemaining) {
+                remainingFiles.remove();
+              }
+              CompletableFuture<Boolean> delay = new CompletableFuture<>();
+              state
+                  .getLoop()
+                  .schedule(
+                      Math.min(STEP_BYTES, entry.sizeBytes()) / MAX_BYTES_PER_MS,
+                      () -> delay.complete(true));
+              return delay;
+            });
   }
 
-  private static List<FileEntry> listCurrentFiles(StoreState state) {
-    return Manifest.describeContents(state.getView().version().getContents()).listFiles();
-  }
-
-  private void verifyNextFile() {
-    if (!remainingFiles.hasNext() || !state.isUsable()) {
-      result.complete(state.getCorruption() == null);
-      return;
-    }
-    FileEntry entry = remainingFiles.next();
-    var _ =
-        state
-            .getLoop()
-            .offload(WorkerPool.BACKGROUND, () -> findCorruption(entry))
-            .thenAccept(
-                corruption -> {
-                  // A file that compaction has replaced meanwhile is rightly missing.
-                  if (corruption.isPresent()
-                      && listCurrentFiles(state).stream()
-                          .anyMatch(current -> current.name().equals(entry.name()))) {
-                    state.reportCorruption(corruption.get());
-                  }
-                  state
-                      .getLoop()
-                      .schedule(entry.sizeBytes() / MAX_BYTES_PER_MS, this::verifyNextFile);
-                })
-            .exceptionally(
-                failure -> {
-                  result.completeExceptionally(failure);
-                  return null;
-                });
-  }
-
-  private Optional<String> findCorruption(FileEntry entry) throws IOException {
+  private boolean verifyNextBytes(FileEntry entry, ChecksumVerifier current) throws IOException {
+    Disk disk = state.getDirectory().getDisk();
     try {
-      Manifest.verifyFile(state.getDirectory().getDisk(), entry);
-      return Optional.empty();
+      if (DictionaryFile.isLog(entry)) {
+        Manifest.verifyFile(disk, entry);
+        return false;
+      }
+      try (DiskFile file = disk.openUncached(StoreDirectory.getPath(entry.name()))) {
+        return current.verifyNextBytes(file, STEP_BYTES);
+      }
     } catch (IOException e) {
-      return Optional.of(Recovery.describeCorruption(e));
+      // The report is ignored if compaction has replaced the file meanwhile.
+      state.getQuarantine().reportCorruptFile(entry.name(), Recovery.describeCorruption(e));
+      return false;
     }
   }
 }

@@ -3,16 +3,15 @@ package com.caravel.adrollup.store.lifecycle;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.store.AdvertiserZones;
 import com.caravel.adrollup.store.CorruptStoreException;
-import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.archive.Archive;
 import com.caravel.adrollup.store.cube.CubeFactory;
 import com.caravel.adrollup.store.cube.CubeLimits;
 import com.caravel.adrollup.store.file.ParallelTasks;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.version.Contents;
-import com.caravel.adrollup.store.version.CorruptionMarker;
 import com.caravel.adrollup.store.version.Manifest;
 import com.caravel.adrollup.store.version.Progress;
+import com.caravel.adrollup.store.version.Recovery;
 import com.caravel.adrollup.store.version.StoreView;
 import com.caravel.adrollup.store.version.Version;
 import com.caravel.adrollup.transport.EventLoop;
@@ -21,14 +20,11 @@ import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.ObjectStorage;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.io.IOException;
-import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,15 +44,16 @@ final class StoreState {
   private final NodeEnvironment environment;
   private final TrackedLoop loop;
   private final StoreDirectory directory;
-  private final Runnable mappingErrorListener = this::recordMappingError;
+  private final Quarantine quarantine;
+  private final Runnable mappingErrorListener;
   private volatile StoreView view =
       StoreView.createFlushed(new Version(Contents.createEmpty(Progress.EMPTY)), Progress.EMPTY);
-  private volatile @Nullable String corruption;
+  private volatile @Nullable String manifestProblem;
   private volatile @Nullable String commitError;
   private volatile boolean closed;
   private volatile AdvertiserZones advertiserZones = AdvertiserZones.UTC;
   private CompletableFuture<?> lastCommit = CompletableFuture.completedFuture(true);
-  private CompletableFuture<?> markerWrite = CompletableFuture.completedFuture(true);
+
   private Settings settings;
   private StoreLimits limits;
 
@@ -72,8 +69,9 @@ final class StoreState {
             environment.rpc(),
             environment.topologyStore(),
             environment.random());
-    directory =
-        new StoreDirectory(tracked, new Archive(tracked, storageFactory), this::reportCorruption);
+    quarantine = new Quarantine(tracked, this::getView, this::isClosed);
+    mappingErrorListener = quarantine::recordMappingError;
+    directory = new StoreDirectory(tracked, new Archive(tracked, storageFactory), quarantine);
     settings = environment.settings();
     limits = StoreLimits.fromSettings(settings);
     environment.loop().addMappingErrorListener(mappingErrorListener);
@@ -89,6 +87,10 @@ final class StoreState {
 
   StoreDirectory getDirectory() {
     return directory;
+  }
+
+  Quarantine getQuarantine() {
+    return quarantine;
   }
 
   void setAdvertiserZones(AdvertiserZones zones) {
@@ -168,6 +170,14 @@ final class StoreState {
    */
   CompletableFuture<?> commitChange(
       UnaryOperator<Contents> change, UnaryOperator<StoreView> viewChange) {
+    return commitChange(change, UnaryOperator.identity(), viewChange);
+  }
+
+  /** Works like the other overload, and also changes the partitions that cannot be opened. */
+  CompletableFuture<?> commitChange(
+      UnaryOperator<Contents> change,
+      UnaryOperator<Manifest> unopenedChange,
+      UnaryOperator<StoreView> viewChange) {
     lastCommit =
         lastCommit.thenCompose(
             _ -> {
@@ -176,10 +186,12 @@ final class StoreState {
               }
               Contents oldContents = view.version().getContents();
               Version version = new Version(change.apply(oldContents));
-              return writeManifestWithRetries(oldContents, version.getContents())
+              Manifest unopened = unopenedChange.apply(quarantine.getUnopened());
+              return writeManifestWithRetries(version.getContents(), unopened)
                   .thenAccept(
                       unusedNames -> {
-                        setView(viewChange.apply(view.withVersion(version)));
+                        quarantine.publishCommit(
+                            () -> setView(viewChange.apply(view.withVersion(version))), unopened);
                         directory.deleteLater(unusedNames);
                       });
             });
@@ -197,7 +209,7 @@ final class StoreState {
   }
 
   boolean isUsable() {
-    return !closed && corruption == null;
+    return !closed && manifestProblem == null;
   }
 
   /** Throws unless the store is usable. Thread-safe. */
@@ -209,48 +221,42 @@ final class StoreState {
 
   /** Returns the exception for an operation on a store that is not usable. */
   RuntimeException createFailure() {
-    String message = corruption;
+    String message = manifestProblem;
     return message == null
         ? new IllegalStateException("The store is closed")
         : new CorruptStoreException(message);
   }
 
+  /** Describes the corruption of the manifest or another file, or returns null. Thread-safe. */
   @Nullable String getCorruption() {
-    return corruption;
+    String problem = manifestProblem;
+    return problem == null ? quarantine.describeProblem() : problem;
   }
 
-  synchronized void reportCorruption(String message) {
-    if (corruption == null) {
-      corruption = message;
+  /** Thread-safe. */
+  boolean hasManifest() {
+    return manifestProblem == null;
+  }
+
+  /** Takes over the files and findings of recovery. */
+  void addRecovery(Recovery recovery) {
+    Contents contents = recovery.files().contents();
+    setView(StoreView.createFlushed(new Version(contents), contents.progress()));
+    recovery.files().releaseFiles();
+    manifestProblem = recovery.manifestProblem();
+    if (manifestProblem != null) {
       LOG.error(
-          "node={} stops answering until its store is repaired: {}",
+          "node={} answers nothing until it has copied the store of a peer: {}",
           environment.nodeName(),
-          message);
-      if (!closed) {
-        markerWrite = getLoop().offload(WorkerPool.DISK, () -> writeMarker(message));
-      }
+          manifestProblem);
     }
+    quarantine.addRecovery(recovery);
   }
 
-  /** Makes the store usable, once a restart would also find it so. */
-  synchronized CompletableFuture<?> clearCorruption() {
-    if (corruption == null) {
-      return CompletableFuture.completedFuture(true);
-    }
-    CompletableFuture<?> cleared =
-        markerWrite
-            .thenCompose(
-                _ ->
-                    getLoop()
-                        .offload(
-                            WorkerPool.DISK,
-                            () -> {
-                              CorruptionMarker.delete(environment.disk());
-                              return true;
-                            }))
-            .thenRun(() -> corruption = null);
-    getLoop().haltOnFailure(cleared);
-    return cleared;
+  /** Records that the coverage of another store has been committed. */
+  void recordStoreImport() {
+    manifestProblem = null;
+    quarantine.resetDayCoverages();
   }
 
   /** Makes the store unusable. The result completes once its tasks have ended. */
@@ -264,9 +270,10 @@ final class StoreState {
   }
 
   private CompletableFuture<Set<String>> writeManifestWithRetries(
-      Contents oldContents, Contents newContents) {
+      Contents contents, Manifest unopened) {
     CompletableFuture<Set<String>> result = new CompletableFuture<>();
-    attemptWrite(() -> writeManifest(oldContents, newContents), result);
+    attemptWrite(
+        () -> writeManifest(Manifest.describeContents(contents).prependFiles(unopened)), result);
     return result;
   }
 
@@ -291,33 +298,11 @@ final class StoreState {
                 });
   }
 
-  /** Writes the manifest of newContents, and returns the names that only oldContents has. */
-  private Set<String> writeManifest(Contents oldContents, Contents newContents) throws IOException {
-    Manifest manifest = Manifest.describeContents(newContents);
+  /** Writes manifest, and returns the names that only the current one has. */
+  private Set<String> writeManifest(Manifest manifest) throws IOException {
     Manifest.FILE.write(environment.disk(), manifest);
-    Set<String> unusedNames =
-        Manifest.describeContents(oldContents).listFiles().stream()
-            .map(FileEntry::name)
-            .collect(Collectors.toCollection(TreeSet::new));
-    manifest.listFiles().forEach(entry -> unusedNames.remove(entry.name()));
+    Set<String> unusedNames = quarantine.describeManifest().listFileNames();
+    unusedNames.removeAll(manifest.listFileNames());
     return unusedNames;
-  }
-
-  /** Makes the next start verify every file, and so find the unreadable one. */
-  private synchronized void recordMappingError() {
-    writeMarker(
-        Objects.requireNonNullElse(
-            corruption,
-            CorruptionMarker.describeReadError("a page of a mapped file is unreadable")));
-  }
-
-  private boolean writeMarker(String description) {
-    try {
-      new CorruptionMarker(description).write(environment.disk());
-      return true;
-    } catch (IOException e) {
-      LOG.error("Cannot record the corruption of node={} on its disk", environment.nodeName(), e);
-      return false;
-    }
   }
 }

@@ -1,12 +1,15 @@
 package com.caravel.adrollup.store.lifecycle;
 
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.store.CorruptStoreException;
 import com.caravel.adrollup.store.memtable.MemtableView;
 import com.caravel.adrollup.store.version.StoreView;
+import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Timer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -82,12 +85,7 @@ final class WriteScheduler {
   void startWork() {
     if (pause != null) {
       if (!folding && !flushing) {
-        CompletableFuture<Boolean> paused = pause;
-        if (!state.isUsable()) {
-          // A repair can reduce the coverage, which a waiting fold's watermarks rely on.
-          failWaitingCalls(state.createFailure());
-        }
-        paused.complete(true);
+        pause.complete(true);
       }
     } else if (!state.isUsable()) {
       failWaitingCalls(state.createFailure());
@@ -138,6 +136,7 @@ final class WriteScheduler {
   }
 
   private void startFold() {
+    Set<Long> damagedDays = state.getQuarantine().stopFolds();
     List<FoldRequest> requests = new ArrayList<>();
     long maxRowCount = Math.min(MAX_STEP_ROWS, state.getLimits().memtableRows());
     for (long rowCount = 0;
@@ -145,7 +144,11 @@ final class WriteScheduler {
             && requests.size() < MAX_STEP_REQUESTS
             && !pendingFolds.isEmpty(); ) {
       FoldRequest request = pendingFolds.remove();
-      if (!archiveLookups.deferRequest(request)) {
+      if (request.mayHaveRowsIn(damagedDays, state.getView().progress().retention())) {
+        var failure =
+            new CorruptStoreException("The fold needs a damaged day: " + state.getCorruption());
+        state.getLoop().execute(() -> request.result().completeExceptionally(failure));
+      } else if (!archiveLookups.deferRequest(request)) {
         requests.add(request);
         rowCount += request.getRowCount();
       }
@@ -161,7 +164,9 @@ final class WriteScheduler {
                 .foldRequests(requests)
                 .handleAsync(
                     (results, failure) -> {
-                      if (failure != null && state.isUsable()) {
+                      if (failure != null
+                          && state.isUsable()
+                          && !(Futures.unwrap(failure) instanceof CorruptStoreException)) {
                         throw new IllegalStateException(
                             "A fold failed, possibly after it changed the memtable", failure);
                       }
@@ -169,7 +174,13 @@ final class WriteScheduler {
                         if (failure == null) {
                           requests.get(index).result().complete(results.get(index));
                         } else {
-                          requests.get(index).result().completeExceptionally(state.createFailure());
+                          requests
+                              .get(index)
+                              .result()
+                              .completeExceptionally(
+                                  state.isUsable()
+                                      ? Futures.unwrap(failure)
+                                      : state.createFailure());
                         }
                       }
                       folding = false;
@@ -245,7 +256,7 @@ final class WriteScheduler {
     waiters.clear();
   }
 
-  private void failWaitingCalls(RuntimeException failure) {
+  void failWaitingCalls(RuntimeException failure) {
     List<CompletableFuture<?>> results = new ArrayList<>(activeWaiters);
     results.addAll(frozenWaiters);
     pendingFolds.forEach(request -> results.add(request.result()));

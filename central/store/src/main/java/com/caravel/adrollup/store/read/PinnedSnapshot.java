@@ -2,7 +2,9 @@ package com.caravel.adrollup.store.read;
 
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.store.BodyProbes;
+import com.caravel.adrollup.store.DifferenceExport;
 import com.caravel.adrollup.store.ExportRequest;
 import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.ReadBuffers;
@@ -11,6 +13,7 @@ import com.caravel.adrollup.store.RollupSet;
 import com.caravel.adrollup.store.RowExport;
 import com.caravel.adrollup.store.RowFilter;
 import com.caravel.adrollup.store.RowHashes;
+import com.caravel.adrollup.store.RowSummary;
 import com.caravel.adrollup.store.SavedTimeScan;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.ScanRequest;
@@ -157,6 +160,16 @@ public final class PinnedSnapshot implements StoreSnapshot {
   @Override
   public Set<Long> listFlushedDays() {
     return view.version().getDays(getRetention().rollupFloorMs(), Long.MAX_VALUE).keySet();
+  }
+
+  @Override
+  public RowSummary summarizeRows(RowSummary.Buckets buckets) {
+    return RowSummarizer.summarizeRows(view, buckets);
+  }
+
+  @Override
+  public DifferenceExport exportDifference(RowSummary other, HashRange range) {
+    return new ViewDifference(view, other, range);
   }
 
   @Override

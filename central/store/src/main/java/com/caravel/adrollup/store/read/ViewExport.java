@@ -2,8 +2,6 @@ package com.caravel.adrollup.store.read;
 
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.batch.EventBatchBuilder;
-import com.caravel.adrollup.model.event.IdentityHash;
-import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.store.ExportRequest;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.RowExport;
@@ -131,22 +129,13 @@ final class ViewExport implements RowExport {
         && (codedFilter == null || codedFilter.getDictionary() != source.dictionary())) {
       codedFilter = new CodedRowFilter(filter, source.dictionary());
     }
-    boolean selectsAllHashes = request.hashRange().equals(HashRange.FULL);
+
     for (int row = 0; row < block.getRowCount(); row++) {
-      if ((selectsAllHashes || isInHashRange(block, row, source.advertiser()))
+      if (RowCodec.isInHashRange(block, row, source.advertiser(), request.hashRange())
           && (codedFilter == null || codedFilter.acceptsRow(block, row, source.advertiser()))) {
         RowCodec.decodeRow(block, row, source.dictionary(), builder);
       }
     }
-  }
-
-  private boolean isInHashRange(RowBuffer block, int row, long advertiser) {
-    byte[] id = RowCodec.decodeId(block, row);
-    return request
-        .hashRange()
-        .contains(
-            IdentityHash.compute(
-                advertiser, block.getTypeCode(row), block.getTimeMs(row), id, 0, id.length));
   }
 
   private boolean startNextWindow() {

@@ -4,6 +4,8 @@ import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.batch.EventBatchBuilder;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.event.IdentityHash;
+import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.store.column.LittleEndian;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import java.util.stream.IntStream;
@@ -126,6 +128,17 @@ public final class RowCodec {
         rows.setTupleCode(row, group.getIndex(), target.getGroup(group).internTuple(tuple));
       }
     }
+  }
+
+  /** Returns whether a row of advertiser belongs to the shard of range. */
+  public static boolean isInHashRange(RowBuffer rows, int row, long advertiser, HashRange range) {
+    if (range.equals(HashRange.FULL)) {
+      return true;
+    }
+    byte[] id = decodeId(rows, row);
+    return range.contains(
+        IdentityHash.compute(
+            advertiser, rows.getTypeCode(row), rows.getTimeMs(row), id, 0, id.length));
   }
 
   private static void encodeHeadersAndIds(

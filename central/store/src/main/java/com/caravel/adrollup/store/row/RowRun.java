@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.row;
 
+import com.caravel.adrollup.store.column.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -58,6 +59,19 @@ public record RowRun(SortedRows source, int sectionId, int startRow, int endRow)
       }
     }
     return parts;
+  }
+
+  /** Returns up to maxRowCount of the first rows, all from one block of the source. */
+  public RowRun takeBlock(int maxRowCount) {
+    int count =
+        Math.min(
+            Math.min(maxRowCount, getRowCount()),
+            Table.BLOCK_ROW_COUNT - startRow % Table.BLOCK_ROW_COUNT);
+    return new RowRun(source, sectionId, startRow, startRow + count);
+  }
+
+  public RowRun skipRows(int count) {
+    return new RowRun(source, sectionId, startRow + count, endRow);
   }
 
   public int getRowCount() {

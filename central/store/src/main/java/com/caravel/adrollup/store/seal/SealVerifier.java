@@ -12,6 +12,7 @@ import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.cube.CubeFile;
 import com.caravel.adrollup.store.cube.CubeVerifier;
 import com.caravel.adrollup.store.dictionary.Dictionary;
+import com.caravel.adrollup.store.file.CorruptionListener;
 import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.file.ParallelTasks;
 import com.caravel.adrollup.store.file.StoreDirectory;
@@ -53,7 +54,8 @@ public final class SealVerifier {
     tasks.processAll(day.listFiles(), file -> verifyContentHash(environment.disk(), file));
     // A mismatch in these files says nothing about the store.
     Contents contents =
-        Manifest.describeSealedDay(day, 0).openFiles(new StoreDirectory(environment, _ -> {}));
+        Manifest.describeSealedDay(day, 0)
+            .openFiles(new StoreDirectory(environment, CorruptionListener.NONE));
     try {
       verifyDictionary(contents.dictionaries().getFirst().dictionary(), day, tasks);
       tasks.processAll(

@@ -1,7 +1,9 @@
 package com.caravel.adrollup.store.segment;
 
 import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.store.HourDigest;
+import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.column.ByteSink;
 import com.caravel.adrollup.store.column.Table;
 import com.caravel.adrollup.store.column.TableLocation;
@@ -11,6 +13,7 @@ import com.caravel.adrollup.store.file.DataFileWriter;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.row.DigestAccumulator;
 import com.caravel.adrollup.store.row.RowBuffer;
+import com.caravel.adrollup.store.row.RowCodec;
 import com.caravel.adrollup.store.row.RowDifference;
 import com.caravel.adrollup.store.row.RowRun;
 import com.caravel.adrollup.store.row.Sections;
@@ -24,6 +27,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges runs into segment files, cancelling retractions against the rows that they retract. Its
@@ -31,6 +35,7 @@ import java.util.stream.Collectors;
  */
 public final class SegmentWriter {
   private final Dictionary dictionary;
+  private final HashRange range;
   private final int idWordCount;
   private final boolean computesDigests;
   private final TableWriter table;
@@ -49,7 +54,9 @@ public final class SegmentWriter {
   private long eventCount;
   private long retractionCount;
 
-  private SegmentWriter(Dictionary dictionary, List<RowRun> runs, List<HourDigest> knownDigests) {
+  private SegmentWriter(
+      Dictionary dictionary, List<RowRun> runs, List<HourDigest> knownDigests, HashRange range) {
+    this.range = range;
     computesDigests = knownDigests.isEmpty();
     digests.addDigests(knownDigests);
     this.dictionary = dictionary;
@@ -58,7 +65,10 @@ public final class SegmentWriter {
     table = new TableWriter(getSavedTimeColumn() + 1, maxRowCount);
     hashes = new long[(int) Math.min(maxRowCount, Table.BLOCK_ROW_COUNT)];
     block = new RowBuffer(idWordCount, hashes.length);
-    filter = new FilterBuilder(maxRowCount);
+    // A child shard has half of its parent's rows.
+    filter =
+        new FilterBuilder(
+            range.equals(HashRange.FULL) ? maxRowCount : Math.ceilDiv(maxRowCount, 2));
   }
 
   /**
@@ -75,8 +85,19 @@ public final class SegmentWriter {
       throws IOException {
     try (DataFileWriter file = new DataFileWriter(directory, Segment.EXTENSION)) {
       SegmentMetadata metadata =
-          new SegmentWriter(dictionary, runs, knownDigests).writeBody(runs, file);
+          new SegmentWriter(dictionary, runs, knownDigests, HashRange.FULL).writeBody(runs, file);
       return Segment.open(directory, file.finishFile(metadata), dictionary);
+    }
+  }
+
+  /** Writes and syncs the rows of input that belong to range. Returns null if there are none. */
+  public static @Nullable FileEntry writeHashRange(
+      StoreDirectory directory, Segment input, HashRange range) throws IOException {
+    List<RowRun> runs = input.createRuns(null);
+    try (DataFileWriter file = new DataFileWriter(directory, Segment.EXTENSION)) {
+      SegmentMetadata metadata =
+          new SegmentWriter(input.getDictionary(), runs, List.of(), range).writeBody(runs, file);
+      return metadata.rows().rowCount() == 0 ? null : file.finishFile(metadata);
     }
   }
 
@@ -164,8 +185,7 @@ public final class SegmentWriter {
       RowDifference difference =
           new RowDifference(runs, subtractedRuns, part, advertiser, dictionary, idWordCount);
       while (difference.readRows(block, table.getFreeRowCount())) {
-        indexBlock(sectionId, advertiser);
-        appendBlock();
+        writeBlock(sectionId, advertiser);
       }
       if (difference.hasFoundPairs()) {
         groupsWithPairs.add(group);
@@ -181,8 +201,24 @@ public final class SegmentWriter {
   }
 
   private void copyRun(RowRun run, int sectionId, long advertiser) throws IOException {
-    for (int row = run.startRow(); row < run.endRow(); row += block.getRowCount()) {
+    for (int row = run.startRow(); row < run.endRow(); ) {
       run.source().readRows(row, Math.min(table.getFreeRowCount(), run.endRow() - row), block);
+      row += block.getRowCount();
+      writeBlock(sectionId, advertiser);
+    }
+  }
+
+  private void writeBlock(int sectionId, long advertiser) throws IOException {
+    if (!range.equals(HashRange.FULL)) {
+      int count = 0;
+      for (int row = 0; row < block.getRowCount(); row++) {
+        if (RowCodec.isInHashRange(block, row, advertiser, range)) {
+          block.setRows(count++, block, row, 1);
+        }
+      }
+      block.setRowCount(count);
+    }
+    if (block.getRowCount() > 0) {
       indexBlock(sectionId, advertiser);
       appendBlock();
     }

@@ -1,24 +1,20 @@
 package com.caravel.adrollup.store.transfer;
 
-import com.caravel.adrollup.model.coverage.Coverage;
-import com.caravel.adrollup.model.error.ErrorCategory;
-import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.store.FileSnapshot;
-import com.caravel.adrollup.store.Retention;
+import com.caravel.adrollup.store.RowDigest;
 import com.caravel.adrollup.store.SnapshotDescriptor;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.archive.ArchivedRange;
 import com.caravel.adrollup.store.column.ByteSource;
-import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.file.StoreDirectory;
-import com.caravel.adrollup.store.version.Contents;
+import com.caravel.adrollup.store.segment.Segment;
 import com.caravel.adrollup.store.version.Manifest;
 import com.caravel.adrollup.store.version.Partition;
-import com.caravel.adrollup.store.version.Progress;
 import com.caravel.adrollup.store.version.Recovery;
 import com.caravel.adrollup.store.version.Version;
 import com.caravel.adrollup.transport.DiskFile;
 import com.caravel.adrollup.transport.UnreadableFileException;
+import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -29,8 +25,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A {@link FileSnapshot} that owns one reference to a version. */
@@ -42,12 +38,16 @@ public final class PinnedFiles implements FileSnapshot {
   private final Map<String, ByteSource> mappedFilesByName = new HashMap<>();
   private final AtomicBoolean closed = new AtomicBoolean();
 
-  public PinnedFiles(StoreDirectory directory, Version version) {
+  /** Offers the files of manifest, which is a part of the store, apart from corruptNames. */
+  public PinnedFiles(
+      StoreDirectory directory, Version version, Manifest manifest, Set<String> corruptNames) {
     this.directory = directory;
     this.version = version;
-    descriptor = describeContents(version.getContents());
+    List<Partition> partitions =
+        manifest.listDays().stream().flatMap(day -> version.getDay(day).stream()).toList();
+    descriptor = describeFiles(manifest, partitions, corruptNames);
     descriptor.files().forEach(entry -> entriesByName.put(entry.name(), entry));
-    Partition.listFiles(version.getContents().partitions())
+    Partition.listFiles(partitions)
         .forEach(file -> mappedFilesByName.put(file.getEntry().name(), file.getSource()));
     version
         .getContents()
@@ -55,39 +55,28 @@ public final class PinnedFiles implements FileSnapshot {
         .forEach(file -> mappedFilesByName.put(file.entry().name(), file.getSource()));
   }
 
-  static Manifest decodeManifest(SnapshotDescriptor descriptor) throws IOException {
+  /** Returns the digest of each day of partitions that has only raw rows, by the day's start. */
+  public static Map<Long, RowDigest> computeDigests(List<Partition> partitions) {
+    Map<Long, RowDigest> digestsByDay = new TreeMap<>();
+    partitions.forEach(
+        partition ->
+            digestsByDay.merge(
+                partition.getDayStartMs(),
+                Segment.computeRowDigest(partition.segments()),
+                RowDigest::plus));
+    partitions.stream()
+        .filter(Partition::hasExpired)
+        .forEach(partition -> digestsByDay.remove(partition.getDayStartMs()));
+    return digestsByDay;
+  }
+
+  public static Manifest decodeManifest(SnapshotDescriptor descriptor) throws IOException {
     return Manifest.FILE.decode(Base64.getDecoder().decode(descriptor.manifest()));
   }
 
   @Override
   public SnapshotDescriptor getDescriptor() {
     return descriptor;
-  }
-
-  @Override
-  public SnapshotDescriptor describeInheritance(long rawFloorMs, boolean includesRollups) {
-    Contents contents = version.getContents();
-    Retention retention = contents.progress().retention();
-    if (retention.rawFloorMs() != rawFloorMs
-        || !version.findSegments(Long.MIN_VALUE, rawFloorMs).isEmpty()) {
-      throw new ServiceException(
-          ErrorCategory.CONFLICT,
-          "retention_pending",
-          "The store has yet to expire the raw rows before rawFloorMs=" + rawFloorMs);
-    }
-    List<Partition> partitions =
-        contents.partitions().stream()
-            .filter(partition -> includesRollups && partition.hasExpired())
-            .toList();
-    Set<Dictionary> dictionaries =
-        partitions.stream().map(Partition::getDictionary).collect(Collectors.toSet());
-    return describeContents(
-        new Contents(
-            new Progress(Coverage.EMPTY, Map.of(), retention),
-            contents.dictionaries().stream()
-                .filter(file -> dictionaries.contains(file.dictionary()))
-                .toList(),
-            partitions));
   }
 
   @Override
@@ -99,11 +88,11 @@ public final class PinnedFiles implements FileSnapshot {
               .formatted(name, offset, length));
     }
     byte[] contents = new byte[(int) Math.min(length, entry.sizeBytes() - offset)];
-    // Unlike the mapping, a descriptor reads ahead, and reports errors as exceptions.
-    try (DiskFile file = directory.getDisk().open(StoreDirectory.getPath(name))) {
+    // Unlike the mapping, this leaves the page cache to queries, and reports errors as exceptions.
+    try (DiskFile file = directory.getDisk().openUncached(StoreDirectory.getPath(name))) {
       file.read(offset, ByteBuffer.wrap(contents));
-    } catch (UnreadableFileException e) {
-      directory.corruptionListener().accept(Recovery.describeCorruption(e));
+    } catch (UnreadableFileException | EOFException e) {
+      directory.corruptionListener().reportCorruptFile(name, Recovery.describeCorruption(e));
       throw e;
     } catch (NoSuchFileException e) {
       // Compaction has deleted the file, but the version keeps its mapping.
@@ -125,12 +114,14 @@ public final class PinnedFiles implements FileSnapshot {
     }
   }
 
-  private static SnapshotDescriptor describeContents(Contents contents) {
-    Manifest manifest = Manifest.describeContents(contents);
+  private static SnapshotDescriptor describeFiles(
+      Manifest manifest, List<Partition> partitions, Set<String> corruptNames) {
     return new SnapshotDescriptor(
         manifest.progress().coverage(),
-        manifest.listFiles(),
-        Partition.listSegments(contents.partitions()).stream()
+        manifest.progress().retention(),
+        computeDigests(partitions),
+        manifest.listFiles().stream().filter(file -> !corruptNames.contains(file.name())).toList(),
+        Partition.listSegments(partitions).stream()
             .flatMap(segment -> Stream.ofNullable(segment.getMetadata().archivedRows()))
             .map(ArchivedRange::id)
             .toList(),

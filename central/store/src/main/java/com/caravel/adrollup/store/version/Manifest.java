@@ -14,15 +14,26 @@ import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.StateFile;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The stored form of {@link Contents}. Replacing its file commits a flush or compaction. */
 public record Manifest(
     Progress progress, List<FileEntry> dictionaries, List<PartitionEntry> partitions) {
+  public static final Manifest EMPTY = new Manifest(Progress.EMPTY, List.of(), List.of());
+
   static final String FILE_NAME = "manifest";
 
   /**
@@ -42,6 +53,44 @@ public record Manifest(
       @Nullable FileEntry rollups,
       int purgedCount,
       boolean sealed) {
+    /** Returns the files without the dictionary. */
+    public List<FileEntry> listFiles() {
+      return Stream.concat(segments.stream(), Stream.ofNullable(rollups)).toList();
+    }
+
+    /** Returns a partition of newSegments that has no cube, and so is not sealed. */
+    public PartitionEntry withSegmentsOnly(List<FileEntry> newSegments) {
+      return new PartitionEntry(
+          dayStartMs, dictionaryIndex, newSegments, null, purgedCount, /* sealed= */ false);
+    }
+
+    /**
+     * Opens the files, each with one reference for the caller, and first passes each to listener.
+     */
+    Partition openFiles(
+        StoreDirectory directory, Dictionary dictionary, Consumer<FileEntry> listener)
+        throws IOException {
+      List<Segment> opened = new ArrayList<>();
+      try {
+        for (FileEntry entry : segments) {
+          listener.accept(entry);
+          opened.add(Segment.open(directory, entry, dictionary));
+        }
+        SummaryFile summary = null;
+        if (rollups != null) {
+          listener.accept(rollups);
+          summary =
+              rollups.name().endsWith(CubeFile.EXTENSION)
+                  ? CubeFile.open(directory, rollups, dictionary)
+                  : RollupFile.open(directory, rollups, dictionary);
+        }
+        return new Partition(List.copyOf(opened), summary, purgedCount, sealed);
+      } catch (IOException e) {
+        opened.forEach(segment -> segment.getFile().release());
+        throw e;
+      }
+    }
+
     PartitionEntry withDictionaryIndex(int newIndex) {
       return new PartitionEntry(dayStartMs, newIndex, segments, rollups, purgedCount, sealed);
     }
@@ -90,13 +139,25 @@ public record Manifest(
   /** Returns the dictionary files, then the other files from oldest to newest. */
   public List<FileEntry> listFiles() {
     List<FileEntry> files = new ArrayList<>(dictionaries);
-    for (PartitionEntry partition : partitions) {
-      files.addAll(partition.segments);
-      if (partition.rollups != null) {
-        files.add(partition.rollups);
-      }
-    }
+    partitions.forEach(partition -> files.addAll(partition.listFiles()));
     return files;
+  }
+
+  public Set<String> listFileNames() {
+    return listFiles().stream()
+        .map(FileEntry::name)
+        .collect(Collectors.toCollection(LinkedHashSet::new));
+  }
+
+  /** Returns the starts of the UTC days that have partitions, ascending. */
+  public Set<Long> listDays() {
+    return partitions.stream()
+        .map(PartitionEntry::dayStartMs)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  public Manifest mapPartitions(UnaryOperator<PartitionEntry> mapping) {
+    return new Manifest(progress, dictionaries, partitions.stream().map(mapping).toList());
   }
 
   public Manifest renameFiles(UnaryOperator<FileEntry> renaming) {
@@ -118,8 +179,12 @@ public record Manifest(
    * Returns the partitions whose UTC day's start meets condition, and the dictionaries they use.
    */
   public Manifest selectDays(LongPredicate condition) {
-    List<PartitionEntry> selected =
-        partitions.stream().filter(partition -> condition.test(partition.dayStartMs)).toList();
+    return selectPartitions(partition -> condition.test(partition.dayStartMs));
+  }
+
+  /** Returns the partitions that meet condition, and the dictionaries they use. */
+  public Manifest selectPartitions(Predicate<PartitionEntry> condition) {
+    List<PartitionEntry> selected = partitions.stream().filter(condition).toList();
     List<Integer> usedIndexes =
         selected.stream().map(PartitionEntry::dictionaryIndex).distinct().sorted().toList();
     return new Manifest(
@@ -132,45 +197,46 @@ public record Manifest(
             .toList());
   }
 
-  /** Returns this manifest with the dictionaries and partitions of other before its own. */
+  /**
+   * Returns this manifest with the dictionaries and partitions of other before its own. If both
+   * name a dictionary, this one's entry applies.
+   */
   public Manifest prependFiles(Manifest other) {
-    Stream<PartitionEntry> renumbered =
-        partitions.stream()
-            .map(
-                partition ->
-                    partition.withDictionaryIndex(
-                        other.dictionaries.size() + partition.dictionaryIndex));
-    return new Manifest(
-        progress,
-        Stream.concat(other.dictionaries.stream(), dictionaries.stream()).toList(),
-        Stream.concat(other.partitions.stream(), renumbered).toList());
+    if (other.partitions.isEmpty()) {
+      return this;
+    }
+    Set<String> ownNames = dictionaries.stream().map(FileEntry::name).collect(Collectors.toSet());
+    List<FileEntry> united =
+        Stream.concat(
+                other.dictionaries.stream().filter(file -> !ownNames.contains(file.name())),
+                dictionaries.stream())
+            .toList();
+    Map<String, Integer> indexesByName = new HashMap<>();
+    united.forEach(file -> indexesByName.put(file.name(), indexesByName.size()));
+    List<PartitionEntry> renumbered = new ArrayList<>();
+    for (Manifest part : List.of(other, this)) {
+      for (PartitionEntry partition : part.partitions) {
+        renumbered.add(
+            partition.withDictionaryIndex(
+                Objects.requireNonNull(
+                    indexesByName.get(part.dictionaries.get(partition.dictionaryIndex).name()))));
+      }
+    }
+    return new Manifest(progress, united, renumbered);
   }
 
   /** Opens the files. The caller has one reference to each but the dictionaries. */
   public Contents openFiles(StoreDirectory directory) throws IOException {
     List<DictionaryFile> generations = DictionaryFile.openAll(directory, dictionaries);
     List<Partition> opened = new ArrayList<>();
-    List<Segment> segments = new ArrayList<>();
     try {
       for (PartitionEntry partition : partitions) {
-        Dictionary dictionary = generations.get(partition.dictionaryIndex).dictionary();
-        for (FileEntry entry : partition.segments) {
-          segments.add(Segment.open(directory, entry, dictionary));
-        }
         opened.add(
-            new Partition(
-                List.copyOf(segments),
-                partition.rollups == null
-                    ? null
-                    : partition.rollups.name().endsWith(CubeFile.EXTENSION)
-                        ? CubeFile.open(directory, partition.rollups, dictionary)
-                        : RollupFile.open(directory, partition.rollups, dictionary),
-                partition.purgedCount,
-                partition.sealed));
-        segments.clear();
+            partition.openFiles(
+                directory, generations.get(partition.dictionaryIndex).dictionary(), _ -> {}));
       }
     } catch (IOException e) {
-      opened.add(new Partition(segments, null, 0));
+
       Partition.listFiles(opened).forEach(DataFile::release);
       generations.forEach(DictionaryFile::closeIfUnused);
       throw e;

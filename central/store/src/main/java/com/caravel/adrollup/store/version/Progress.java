@@ -25,6 +25,12 @@ public record Progress(Coverage coverage, Map<String, Long> watermarksMs, Retent
     return new Progress(coverage.union(other.coverage), result, retention.union(other.retention));
   }
 
+  /** Returns a copy without batches, and without the watermarks of their groups. */
+  public Progress removeBatches(Coverage batches) {
+    return new Progress(coverage.difference(batches), watermarksMs, retention)
+        .removeWatermarks((group, _) -> !batches.filterByGroup(group).isEmpty());
+  }
+
   /** Returns a copy without the watermarks whose group and time satisfy condition. */
   public Progress removeWatermarks(BiPredicate<String, Long> condition) {
     Map<String, Long> result = new TreeMap<>(watermarksMs);

@@ -9,21 +9,29 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a store finds on its disk at startup.
  *
- * @param corruption the reason why the files cannot be used, in which case contents has none
- * @param unusableFileNames the files of a corrupt store, to be deleted once it is repaired
+ * @param manifestProblem why the manifest cannot be read, in which case there are no files
+ * @param findings the corrupt files, and the days with wrong rows
+ * @param storedMarker what the disk had recorded of them
  */
 public record Recovery(
-    Contents contents, @Nullable String corruption, List<String> unusableFileNames) {
+    OpenedFiles files,
+    @Nullable String manifestProblem,
+    CorruptionMarker findings,
+    CorruptionMarker storedMarker) {
   /** The directory in which release 0.1.0 kept conflicts. */
   public static final String CONFLICT_DIRECTORY_NAME = "conflicts";
+
+  /** Starts the names of imported files. Startup keeps them, so that an import can resume. */
+  public static final String STAGED_PREFIX = "copy-";
 
   /** Startup verifies the newest files up to this size. Reads and scrubs verify the rest. */
   private static final long VERIFIED_BYTES = 256 << 20;
@@ -31,29 +39,43 @@ public record Recovery(
   private static final Set<String> STATE_FILE_NAMES =
       Set.of(Manifest.FILE_NAME, CONFLICT_DIRECTORY_NAME, CorruptionMarker.FILE_NAME);
 
-  /** Opens the files that the manifest names, and deletes all others. */
+  /** Opens the intact files that the manifest names, and deletes those that it does not name. */
   public static Recovery recoverStore(StoreDirectory directory) throws IOException {
     Disk disk = directory.getDisk();
     disk.createDirectory(StoreDirectory.PATH);
     // A process that was killed may have renamed the manifest without making that durable.
     disk.syncDirectory(StoreDirectory.PATH);
-    Manifest manifest = new Manifest(Progress.EMPTY, List.of(), List.of());
+    CorruptionMarker marker = CorruptionMarker.read(disk);
+    Manifest manifest;
     try {
-      manifest = Objects.requireNonNullElse(Manifest.FILE.read(disk), manifest);
-      deleteUnusedFiles(disk, manifest);
-      CorruptionMarker marker = CorruptionMarker.read(disk);
-      if (marker == null) {
-        verifyNewestFiles(disk, manifest, VERIFIED_BYTES);
-      } else if (marker.isReadError()) {
-        verifyNewestFiles(disk, manifest, Long.MAX_VALUE);
-        CorruptionMarker.delete(disk);
-      } else {
-        return createCorrupt(disk, manifest, marker.description());
-      }
-      return new Recovery(manifest.openFiles(directory), null, List.of());
+      manifest = Objects.requireNonNullElse(Manifest.FILE.read(disk), Manifest.EMPTY);
     } catch (IOException e) {
-      return createCorrupt(disk, manifest, describeCorruption(e));
+      return new Recovery(
+          new OpenedFiles(Contents.createEmpty(Progress.EMPTY), Manifest.EMPTY, Map.of()),
+          describeCorruption(e),
+          CorruptionMarker.NONE,
+          marker);
     }
+    deleteUnusedFiles(disk, manifest);
+    Map<String, String> problemsByFile = new TreeMap<>(marker.problemsByFile());
+    Map<Long, String> problemsByDay = new TreeMap<>(marker.problemsByDay());
+    String problem = marker.description();
+    boolean hasUnlocatedReadError = problem != null && CorruptionMarker.isReadError(problem);
+    if (problem != null && !hasUnlocatedReadError) {
+      manifest.listFileNames().stream()
+          .filter(problem::contains)
+          .findFirst()
+          .ifPresentOrElse(
+              name -> problemsByFile.put(name, problem),
+              () -> manifest.listDays().forEach(day -> problemsByDay.put(day, problem)));
+    }
+    verifyFiles(
+        disk, manifest, hasUnlocatedReadError ? Long.MAX_VALUE : VERIFIED_BYTES, problemsByFile);
+    OpenedFiles files =
+        OpenedFiles.openIntact(directory, manifest, problemsByFile.keySet(), List.of());
+    problemsByFile.putAll(files.problemsByFile());
+    return new Recovery(
+        files, null, new CorruptionMarker(null, problemsByFile, problemsByDay), marker);
   }
 
   /**
@@ -70,32 +92,37 @@ public record Recovery(
     };
   }
 
-  private static Recovery createCorrupt(Disk disk, Manifest manifest, String corruption)
-      throws IOException {
-    return new Recovery(Contents.createEmpty(manifest.progress()), corruption, listDataFiles(disk));
-  }
-
-  private static List<String> listDataFiles(Disk disk) throws IOException {
-    return disk.list(StoreDirectory.PATH).stream()
-        .filter(name -> !STATE_FILE_NAMES.contains(name))
-        .toList();
-  }
-
-  private static void deleteUnusedFiles(Disk disk, Manifest manifest) throws IOException {
-    Set<String> unusedNames = new TreeSet<>(listDataFiles(disk));
-    manifest.listFiles().forEach(entry -> unusedNames.remove(entry.name()));
-    for (String name : unusedNames) {
-      disk.delete(StoreDirectory.getPath(name));
+  /** Deletes the data files that neither manifest names nor an import has staged. Blocks. */
+  public static void deleteUnusedFiles(Disk disk, Manifest manifest) throws IOException {
+    Set<String> usedNames = manifest.listFileNames();
+    for (String name : disk.list(StoreDirectory.PATH)) {
+      if (!usedNames.contains(name)
+          && !STATE_FILE_NAMES.contains(name)
+          && !name.startsWith(STAGED_PREFIX)) {
+        disk.delete(StoreDirectory.getPath(name));
+      }
     }
   }
 
-  private static void verifyNewestFiles(Disk disk, Manifest manifest, long maxBytes)
+  /**
+   * Verifies the newest files up to maxBytes, and those whose read error may have been transient.
+   */
+  private static void verifyFiles(
+      Disk disk, Manifest manifest, long maxBytes, Map<String, String> problemsByFile)
       throws IOException {
     long remainingBytes = maxBytes;
     for (FileEntry entry : manifest.listFiles().reversed()) {
-      if (entry.sizeBytes() <= remainingBytes) {
-        Manifest.verifyFile(disk, entry);
+      String problem = problemsByFile.get(entry.name());
+      if (problem == null
+          ? entry.sizeBytes() <= remainingBytes
+          : CorruptionMarker.isReadError(problem)) {
         remainingBytes -= entry.sizeBytes();
+        try {
+          Manifest.verifyFile(disk, entry);
+          problemsByFile.remove(entry.name());
+        } catch (IOException e) {
+          problemsByFile.put(entry.name(), describeCorruption(e));
+        }
       }
     }
   }

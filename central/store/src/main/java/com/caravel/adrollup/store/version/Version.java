@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.version;
 
+import com.caravel.adrollup.store.CorruptStoreException;
 import com.caravel.adrollup.store.archive.ArchivedRange;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.dictionary.DictionaryFile;
@@ -9,6 +10,7 @@ import com.caravel.adrollup.store.segment.Segment;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -31,14 +33,23 @@ public final class Version {
   private final Contents contents;
   private final Sizes sizes;
   private final List<DataFile> files;
-  private final List<ArchivedRange> archivedRanges = new ArrayList<>();
-  private final NavigableSet<Long> archivedDayEndsMs = new TreeSet<>();
-  private final NavigableMap<Long, List<Partition>> partitionsByDay = new TreeMap<>();
-  private final Set<Dictionary> memtableDictionaries = new CopyOnWriteArraySet<>();
-  private final AtomicInteger referenceCount = new AtomicInteger(1);
+  private final List<ArchivedRange> archivedRanges;
+  private final NavigableSet<Long> archivedDayEndsMs;
+  private final NavigableMap<Long, List<Partition>> partitionsByDay;
+  private final Set<Dictionary> memtableDictionaries;
+  private final AtomicInteger referenceCount;
+
+  /** The days that must not be read, by their start, each with the reason. */
+  private final NavigableMap<Long, String> excludedDays;
 
   /** Creates a version with one reference, which takes its own reference to each file. */
   public Version(Contents contents) {
+    archivedRanges = new ArrayList<>();
+    archivedDayEndsMs = new TreeSet<>();
+    partitionsByDay = new TreeMap<>();
+    memtableDictionaries = new CopyOnWriteArraySet<>();
+    referenceCount = new AtomicInteger(1);
+    excludedDays = Collections.emptyNavigableMap();
     this.contents = contents;
     files = Partition.listFiles(contents.partitions());
     files.forEach(DataFile::retain);
@@ -58,6 +69,25 @@ public final class Version {
     }
   }
 
+  private Version(Version original, NavigableMap<Long, String> excludedDays) {
+    this.excludedDays = excludedDays;
+    contents = original.contents;
+    sizes = original.sizes;
+    files = original.files;
+    archivedRanges = original.archivedRanges;
+    archivedDayEndsMs = original.archivedDayEndsMs;
+    partitionsByDay = original.partitionsByDay;
+    memtableDictionaries = original.memtableDictionaries;
+    referenceCount = original.referenceCount;
+  }
+
+  /**
+   * Returns this version, with the same references, but {@link #getDays} throws for the given days.
+   */
+  public Version excludeDays(NavigableMap<Long, String> problemsByDay) {
+    return problemsByDay.isEmpty() ? this : new Version(this, problemsByDay);
+  }
+
   public Sizes getSizes() {
     return sizes;
   }
@@ -68,6 +98,10 @@ public final class Version {
 
   /** Returns the partitions of each UTC day that overlaps [fromMs, toMs), by the day's start. */
   public NavigableMap<Long, List<Partition>> getDays(long fromMs, long toMs) {
+    Map.Entry<Long, String> excluded = excludedDays.lowerEntry(toMs);
+    if (excluded != null && Grain.DAY.getCellEnd(excluded.getKey()) > fromMs) {
+      throw new CorruptStoreException(excluded.getValue());
+    }
     Long firstDayMs = partitionsByDay.floorKey(fromMs);
     long startMs =
         firstDayMs != null && Grain.DAY.getCellEnd(firstDayMs) > fromMs ? firstDayMs : fromMs;

@@ -11,6 +11,7 @@ import com.caravel.adrollup.store.CorruptStoreException;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.column.ByteOutput;
 import com.caravel.adrollup.store.column.ByteSource;
+import com.caravel.adrollup.store.file.CorruptionListener;
 import com.caravel.adrollup.store.file.DataFileWriter;
 import com.caravel.adrollup.store.file.ParallelTasks;
 import com.caravel.adrollup.store.file.StoreDirectory;
@@ -41,7 +42,7 @@ class ImmutableDictionaryTest {
       new Simulation(1, Simulation.createTopology(List.of("us-east"), 1, Settings.DEFAULTS))
           .getMachine("central-1")
           .start();
-  private final StoreDirectory directory = new StoreDirectory(environment, _ -> {});
+  private final StoreDirectory directory = new StoreDirectory(environment, CorruptionListener.NONE);
   private final ParallelTasks tasks = new ParallelTasks(environment.loop(), 1, () -> {});
   private final SplittableRandom random = new SplittableRandom(1);
 

@@ -10,6 +10,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -18,6 +19,8 @@ import java.util.stream.Stream;
 
 /** A directory of the local file system. */
 public final class LocalDisk implements Disk {
+  private static final OpenOption DIRECT_OPTION = findDirectOption();
+
   private record Mapping(MemorySegment segment, Arena arena) implements MappedFile {
     @Override
     public void close() {
@@ -26,11 +29,13 @@ public final class LocalDisk implements Disk {
   }
 
   private final Path root;
+  private final int blockBytes;
 
   /** Opens root, creating it durably if it does not exist. */
   public LocalDisk(Path root) throws IOException {
     this.root = root.toAbsolutePath().normalize();
     createDurably(this.root);
+    blockBytes = readBlockBytes(this.root);
   }
 
   @Override
@@ -51,6 +56,18 @@ public final class LocalDisk implements Disk {
     return new LocalFile(
         path,
         FileChannel.open(resolvePath(path), StandardOpenOption.READ, StandardOpenOption.WRITE));
+  }
+
+  @Override
+  public DiskFile openUncached(String path) throws IOException {
+    try {
+      return blockBytes == 0
+          ? openReadOnly(path)
+          : new LocalFile(path, FileChannel.open(resolvePath(path), DIRECT_OPTION), blockBytes);
+    } catch (IOException | UnsupportedOperationException e) {
+      // Not every file system has direct I/O. Any other failure recurs here.
+      return openReadOnly(path);
+    }
   }
 
   @Override
@@ -137,6 +154,30 @@ public final class LocalDisk implements Disk {
       throw new IllegalArgumentException("path=%s is outside data_dir=%s".formatted(path, root));
     }
     return resolved;
+  }
+
+  /**
+   * The JDK exports this option, but naming its class causes a warning that cannot be suppressed.
+   */
+  private static OpenOption findDirectOption() {
+    try {
+      return (OpenOption)
+          Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("The JVM lacks the module jdk.unsupported", e);
+    }
+  }
+
+  /**
+   * Returns the alignment of direct I/O, or 0 if it is unknown, as for a directory without a mount
+   * entry.
+   */
+  private static int readBlockBytes(Path directory) {
+    try {
+      return Math.toIntExact(Files.getFileStore(directory).getBlockSize());
+    } catch (IOException e) {
+      return 0;
+    }
   }
 
   private static void createDurably(Path directory) throws IOException {

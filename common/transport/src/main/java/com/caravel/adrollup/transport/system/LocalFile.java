@@ -16,8 +16,15 @@ final class LocalFile implements DiskFile {
 
   private final String path;
   private final FileChannel channel;
+  private final int alignmentBytes;
 
   LocalFile(String path, FileChannel channel) throws IOException {
+    this(path, channel, 1);
+  }
+
+  /** Creates a file whose channel reads only whole blocks of alignmentBytes, as direct I/O does. */
+  LocalFile(String path, FileChannel channel, int alignmentBytes) throws IOException {
+    this.alignmentBytes = alignmentBytes;
     this.path = path;
     this.channel = channel.position(channel.size());
   }
@@ -33,7 +40,11 @@ final class LocalFile implements DiskFile {
   public void read(long position, ByteBuffer target) throws IOException {
     long endPosition = position + target.remaining();
     while (target.hasRemaining()) {
-      int byteCount = readTransfer(endPosition - target.remaining(), sliceTransfer(target));
+      long start = endPosition - target.remaining();
+      int byteCount =
+          alignmentBytes == 1
+              ? readTransfer(start, sliceTransfer(target))
+              : readBlocks(start, sliceTransfer(target));
       if (byteCount < 0) {
         throw new EOFException("File %s ends before position=%d".formatted(path, endPosition));
       }
@@ -60,6 +71,24 @@ final class LocalFile implements DiskFile {
   @Override
   public void close() throws IOException {
     channel.close();
+  }
+
+  /** Works like {@link #readTransfer}, through the whole blocks around target. */
+  private int readBlocks(long position, ByteBuffer target) throws IOException {
+    int skippedBytes = (int) (position % alignmentBytes);
+    if (skippedBytes == 0 && target.remaining() % alignmentBytes == 0 && !target.isDirect()) {
+      return readTransfer(position, target);
+    }
+    ByteBuffer blocks =
+        ByteBuffer.allocate(
+            Math.ceilDiv(skippedBytes + target.remaining(), alignmentBytes) * alignmentBytes);
+    int byteCount =
+        Math.min(target.remaining(), readTransfer(position - skippedBytes, blocks) - skippedBytes);
+    if (byteCount <= 0) {
+      return -1;
+    }
+    target.put(blocks.slice(skippedBytes, byteCount));
+    return byteCount;
   }
 
   private int readTransfer(long position, ByteBuffer target) throws IOException {

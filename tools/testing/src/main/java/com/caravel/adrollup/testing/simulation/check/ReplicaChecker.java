@@ -62,6 +62,9 @@ public final class ReplicaChecker {
             Invariant.DURABILITY,
             "node=%s has an intact disk, but: %s".formatted(node.getName(), store.getCorruption()));
       }
+      checkWatermarks(node, store.getCoverage(), store.getWatermarksMs());
+      // What a corrupt store folds counts toward no release until it is repaired.
+      observations.remove(node);
       return;
     }
     Observation current =
