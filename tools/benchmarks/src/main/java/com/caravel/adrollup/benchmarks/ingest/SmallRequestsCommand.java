@@ -28,6 +28,7 @@ import picocli.CommandLine.Option;
     description = "Measures the cost and latency of small requests to one site group over TLS.",
     showDefaultValues = true)
 public final class SmallRequestsCommand implements Callable<Integer> {
+  private static final String SITE = "us-east";
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
   private static final Duration LOG_STATUS_DELAY = Duration.ofMillis(1200);
   private static final long PEAK_EVENTS_PER_HOUR = 450_000L * 3600;
@@ -42,7 +43,8 @@ public final class SmallRequestsCommand implements Callable<Integer> {
       defaultValue = "h2:1:96:0,h2:10:96:0,h1:1:3000:0,h1:1:3000:5000,h1:1:3000:5000:paused",
       description =
           "HTTP version, events per request, connections, and requests per second (0: as many as"
-              + " possible). An HTTP/2 connection has 32 streams. 'paused' pauses one node.")
+              + " possible). An HTTP/2 connection has 32 streams. 'paused' and 'stopped' apply to one"
+              + " node. 'cut' cuts the site's link, and then times the replay.")
   private List<String> loadTexts;
 
   @Option(
@@ -67,6 +69,7 @@ public final class SmallRequestsCommand implements Callable<Integer> {
   private long seed = System.currentTimeMillis();
 
   private final AtomicLong nextEventIndex = new AtomicLong();
+  private List<Integer> cpus = List.of();
 
   @Override
   public Integer call()
@@ -80,19 +83,19 @@ public final class SmallRequestsCommand implements Callable<Integer> {
         .addShutdownHook(
             new Thread(
                 () -> ProcessHandle.current().children().forEach(ProcessHandle::destroyForcibly)));
+    cpus = CpuAffinity.readAllowedCpus();
     LocalCluster cluster = new LocalCluster(dataDirectory);
-    cluster.openConfiguration().initializeCluster(List.of("us-east"), 1, Map.of(), true);
+    cluster.openConfiguration().initializeCluster(List.of(SITE), 1, Map.of(), true);
     try {
       startNodes(cluster);
       long nowMs = System.currentTimeMillis();
       EventGenerator generator =
           new EventGenerator(seed, PEAK_EVENTS_PER_HOUR, nowMs, nowMs + TimeUnit.HOURS.toMillis(1));
-      ClusterFile clusterFile = cluster.readClusterFile();
-      try (ClusterClient client = new ClusterClient(clusterFile)) {
+      try (ClusterClient client = new ClusterClient(cluster.readClusterFile())) {
         for (RequestLoad load : loads) {
-          runLoad(load, clusterFile, client, generator);
+          runLoad(load, cluster, client, generator);
         }
-        checkTotal(clusterFile, client);
+        checkTotal(cluster.readClusterFile(), client);
       }
     } finally {
       cluster.stopAll();
@@ -102,12 +105,12 @@ public final class SmallRequestsCommand implements Callable<Integer> {
 
   /** Starts the site nodes without a local cluster's JIT options. A process inherits its CPUs. */
   private void startNodes(LocalCluster cluster) throws IOException, InterruptedException {
-    List<Integer> cpus = CpuAffinity.readAllowedCpus();
+
     boolean pinsCpus = cpus.size() > siteCpuCount;
     long pid = ProcessHandle.current().pid();
     CpuAffinity.pinProcess(pid, pinsCpus ? cpus.subList(0, siteCpuCount) : cpus);
     for (NodeSpec node : cluster.getDirectory().readTopology().nodes()) {
-      if (node.role() == NodeRole.SITE) {
+      if (node.role() == NodeRole.SITE && cluster.getProcess(node.name()).findRunning().isEmpty()) {
         Path configFile = cluster.getDirectory().getNodeConfigFile(node.name());
         cluster
             .getProcess(node.name())
@@ -120,25 +123,47 @@ public final class SmallRequestsCommand implements Callable<Integer> {
   }
 
   private void runLoad(
-      RequestLoad load, ClusterFile cluster, ClusterClient client, EventGenerator generator)
+      RequestLoad load, LocalCluster cluster, ClusterClient client, EventGenerator generator)
       throws IOException, InterruptedException, TimeoutException, ExecutionException {
-    List<ClusterFile.Node> group = cluster.getNodes(NodeRole.SITE);
-    List<ClusterFile.Node> pausedNodes = group.subList(0, load.pausesPeer() ? 1 : 0);
+    List<ClusterFile.Node> group = cluster.readClusterFile().getNodes(NodeRole.SITE);
+    List<ClusterFile.Node> pausedNodes =
+        group.subList(0, load.fault() == RequestLoad.Fault.PAUSED ? 1 : 0);
+    boolean stopsNode = load.fault() == RequestLoad.Fault.STOPPED;
+    boolean cutsLink = load.fault() == RequestLoad.Fault.CUT;
+    List<ClusterFile.Node> targets =
+        group.subList(stopsNode ? 1 : pausedNodes.size(), group.size());
     long firstEventIndex = nextEventIndex.get();
     double startLogBytes = readLogBytes(client, group.getLast());
+    if (stopsNode) {
+      cluster.stopProcesses(List.of(group.getFirst().name()));
+    }
+    if (cutsLink) {
+      client.waitUntilVisible(TIMEOUT);
+      cluster.getLinks().updateConditions(SITE, conditions -> conditions.withCut(true));
+    }
     String summary;
     try (RequestDriver driver = new RequestDriver(load, generator, nextEventIndex)) {
-      driver.openConnections(cluster, group.subList(pausedNodes.size(), group.size()));
+      driver.openConnections(cluster.readClusterFile(), targets);
       sendSignal("-STOP", pausedNodes);
-      summary = measureRequests(driver, group);
+      summary = measureRequests(driver, targets);
     } finally {
       sendSignal("-CONT", pausedNodes);
     }
     Thread.sleep(LOG_STATUS_DELAY);
+    long eventCount = nextEventIndex.get() - firstEventIndex;
     double logBytes = readLogBytes(client, group.getLast()) - startLogBytes;
     System.out.printf(
-        "%s  %s, %.1f log bytes/event%n",
-        load.text(), summary, logBytes / (nextEventIndex.get() - firstEventIndex));
+        "%s  %s, %.1f log bytes/event%n", load.text(), summary, logBytes / eventCount);
+    if (cutsLink) {
+      long startNanos = System.nanoTime();
+      cluster.getLinks().updateConditions(SITE, conditions -> conditions.withCut(false));
+      client.waitUntilVisible(TIMEOUT);
+      System.out.printf(
+          "  %,d events replayed in %.1f s%n", eventCount, (System.nanoTime() - startNanos) / 1e9);
+    }
+    if (stopsNode) {
+      startNodes(cluster);
+    }
   }
 
   private String measureRequests(RequestDriver driver, List<ClusterFile.Node> group)

@@ -5,11 +5,21 @@ import com.caravel.adrollup.client.ApiClient;
 import com.caravel.adrollup.client.ApiException;
 import com.caravel.adrollup.client.ApiRequest;
 import com.caravel.adrollup.client.ConnectionConfig;
+import com.caravel.adrollup.ingest.EncodedBatch;
+import com.caravel.adrollup.ingest.EventRules;
+import com.caravel.adrollup.ingest.IngestParser;
+import com.caravel.adrollup.ingest.IngestRequest;
+import com.caravel.adrollup.ingest.ReadOptions;
+import com.caravel.adrollup.model.batch.BatchCodec;
+import com.caravel.adrollup.model.batch.BatchCompression;
+import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.workload.DeliveryPlan;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,12 +43,14 @@ public final class ClusterClient implements EventSink, QueryTarget, AutoCloseabl
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
   private static final int IDLE_POLL_COUNT = 2;
+  private static final String NDJSON_TYPE = "application/x-ndjson";
 
   private final ClusterFile cluster;
   private final Map<ClusterFile.Node, ApiClient> clients = new ConcurrentHashMap<>();
   private final List<List<ClusterFile.Node>> sites;
   private List<ClusterFile.Node> centralNodes;
   private @Nullable Path watchedDirectory;
+  private volatile boolean sendsColumns;
   private long lastRefreshNanos = System.nanoTime();
 
   public ClusterClient(ClusterFile cluster) throws IOException {
@@ -73,6 +85,11 @@ public final class ClusterClient implements EventSink, QueryTarget, AutoCloseabl
       Duration timeout = node.role() == NodeRole.SITE ? INGEST_TIMEOUT : QUERY_TIMEOUT;
       clients.put(node, new ApiClient(connection, timeout, Duration.ZERO));
     }
+  }
+
+  /** Sets whether events are converted to the columnar format, as the Java client sends them. */
+  public void setColumnar(boolean isColumnar) {
+    sendsColumns = isColumnar;
   }
 
   /** Sends live events. In a cluster of fewer than six sites, siteIndex wraps around. */
@@ -190,12 +207,29 @@ public final class ClusterClient implements EventSink, QueryTarget, AutoCloseabl
 
   private void postEvents(int siteIndex, byte[] ndjson, String token)
       throws IOException, InterruptedException {
-    selectClient(sites.get(siteIndex % sites.size()))
-        .sendRequest(
-            ApiRequest.of("POST", "/v1/events")
-                .withBody("application/x-ndjson", ndjson)
-                .withHeader("Authorization", "Bearer " + token)
-                .asIdempotent());
+    for (byte[] body : sendsColumns ? encodeColumns(ndjson) : List.of(ndjson)) {
+      selectClient(sites.get(siteIndex % sites.size()))
+          .sendRequest(
+              ApiRequest.of("POST", "/v1/events")
+                  .withBody(sendsColumns ? BatchCodec.MEDIA_TYPE : NDJSON_TYPE, body)
+                  .withHeader("Authorization", "Bearer " + token)
+                  .asIdempotent());
+    }
+  }
+
+  private static List<byte[]> encodeColumns(byte[] ndjson) throws IOException {
+    IngestRequest request =
+        IngestRequest.fromHeaders(
+            NDJSON_TYPE, null, ReadOptions.DEFAULTS, EventRules.UNRESTRICTED, Settings.DEFAULTS);
+    List<byte[]> bodies = new ArrayList<>();
+    for (EncodedBatch batch :
+        IngestParser.parse(new ByteArrayInputStream(ndjson), request).batches()) {
+      ByteBuffer encoded =
+          BatchCodec.encode(BatchCodec.decode(batch.bytes()), BatchCompression.NONE);
+      bodies.add(new byte[encoded.remaining()]);
+      encoded.get(bodies.getLast());
+    }
+    return bodies;
   }
 
   private ConnectionConfig createConnection(List<ClusterFile.Node> nodes) {

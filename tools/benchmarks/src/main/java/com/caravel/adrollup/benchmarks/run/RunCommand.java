@@ -4,6 +4,7 @@ import com.caravel.adrollup.benchmarks.load.AnswerChecker;
 import com.caravel.adrollup.benchmarks.load.ClusterClient;
 import com.caravel.adrollup.benchmarks.load.FreshnessDriver;
 import com.caravel.adrollup.benchmarks.load.IngestDriver;
+import com.caravel.adrollup.benchmarks.load.PauseMeter;
 import com.caravel.adrollup.benchmarks.load.QueryDriver;
 import com.caravel.adrollup.benchmarks.load.TimeWindow;
 import com.caravel.adrollup.benchmarks.load.WorkloadOptions;
@@ -53,6 +54,9 @@ public final class RunCommand implements Callable<Integer> {
           "Queries that are checked against the reference, during ingest and again after it (default: ${DEFAULT-VALUE}).")
   private int checkedQueryCount = 500;
 
+  @Option(names = "--columnar", description = "Sends columnar batches instead of NDJSON.")
+  private boolean isColumnar;
+
   private final AnswerChecker checker = new AnswerChecker();
   private final RunSummary summary = new RunSummary();
   private final LongAdder partialAnswerCount = new LongAdder();
@@ -70,6 +74,7 @@ public final class RunCommand implements Callable<Integer> {
             "The cluster in %s must be empty for its answers to be checked"
                 .formatted(dataDirectory));
       }
+      cluster.setColumnar(isColumnar);
       loadHistory(cluster, history);
       List<AnswerChecker.Delivery> deliveries = runLoad(cluster, history.getCatalog(), queries);
       if (checkedQueryCount == 0) {
@@ -117,6 +122,7 @@ public final class RunCommand implements Callable<Integer> {
     RunSummary.Usage before = RunSummary.Usage.read(cluster);
     try (IngestDriver ingest = new IngestDriver(cluster, catalog, workload.getBatchSize());
         QueryDriver reports = new QueryDriver(cluster, queries::getQuery, this::recordAnswer);
+        PauseMeter pauses = new PauseMeter();
         FreshnessDriver freshness = new FreshnessDriver(cluster, cluster)) {
       ingest.setRate(workload.getMeanEventRate());
       reports.setRate(workload.queryRate);
@@ -136,6 +142,8 @@ public final class RunCommand implements Callable<Integer> {
       QueryDriver.describeSlowest(samples).forEach(this::printProgress);
       summary.addQueries(samples);
       summary.addIngest(ingest, freshness, window);
+      summary.addLine(
+          "longest pause of the load driver: %.0f ms".formatted(pauses.getLongestPauseMs(window)));
       cluster.waitUntilCompacted(TIMEOUT);
       summary.addUsage(
           "live with reports", ingest.getEventCount(), before, RunSummary.Usage.read(cluster));

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.benchmarks.scenario;
 
 import com.caravel.adrollup.benchmarks.load.TimeWindow;
+import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.cli.local.link.LinkConditions;
 import com.caravel.adrollup.cli.local.link.LinkControl;
 import com.caravel.adrollup.client.ApiException;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.StringJoiner;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import java.util.regex.MatchResult;
@@ -91,6 +93,30 @@ final class FaultScenarios {
                 load.getLatencies(rebuild),
                 load.getLatencies(outage),
                 load.getLatencies(afterwards));
+  }
+
+  /** Restarts a central node at once, and follows its lag for one phase after it is ready. */
+  static Supplier<String> restartReplica(ScenarioLoad load)
+      throws IOException, InterruptedException {
+    String nodeName = "central-3";
+    signalNodes(load, "KILL", List.of(nodeName));
+    load.cluster.stopProcesses(List.of(nodeName));
+    long startMs = System.currentTimeMillis();
+    restoreNodes(load);
+    long readyMs = System.currentTimeMillis();
+    ClusterFile.Node node = load.cluster.readClusterFile().getNode(nodeName);
+    StringJoiner lags = new StringJoiner(" ");
+    for (int second = 0; second < load.workload.durationSeconds; second++) {
+      lags.add(
+          "%.1f"
+              .formatted(
+                  load.getClient().readMetrics(node).getMax("adrollup_watermark_lag_seconds")));
+      Thread.sleep(1_000);
+    }
+    TimeWindow window = new TimeWindow(startMs, System.currentTimeMillis());
+    return () ->
+        "ready %.1f s after its start; its lag in each further second: %s s; %s"
+            .formatted((readyMs - startMs) / 1e3, lags, load.getLatencies(window));
   }
 
   /** Sends signal to one site node and one central node, while clients use the others. */
