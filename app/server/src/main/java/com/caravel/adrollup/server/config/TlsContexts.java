@@ -68,8 +68,7 @@ public final class TlsContexts {
   }
 
   /** Returns the context in which the node serves clients, or null for plain HTTP. */
-  public static @Nullable SslContext createHttpContext(NodeConfig config) {
-    NodeConfig.TlsFiles files = config.httpTls();
+  public static @Nullable SslContext createHttpContext(NodeConfig.@Nullable TlsFiles files) {
     if (files == null) {
       return null;
     }

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns the messages of an HTTP/1 connection into streams, one at a time. Event loop only. */
 final class Http1Handler extends ChannelInboundHandlerAdapter {
   /** The size of a receive buffer at which the socket is no longer read. */
-  private static final int MAX_BUFFERED_BYTES = 192 << 10;
+  private static final int MAX_BUFFERED_BYTES = 512 << 10;
 
   /** The time that a client which is still sending gets to read the response. */
   private static final long LINGER_MS = 2_000;

@@ -33,8 +33,7 @@ public final class HttpServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpServer.class);
   private static final int ACCEPT_QUEUE_SIZE = 1024;
   private static final int EVENT_LOOP_COUNT =
-      Integer.getInteger(
-          "loops", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 16));
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 16);
   private static final long STOP_TIMEOUT_MS = 5_000;
 
   private final Dispatcher dispatcher;

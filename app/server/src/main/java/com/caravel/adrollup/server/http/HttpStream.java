@@ -213,6 +213,7 @@ abstract class HttpStream {
   final void finishStream() {
     connection.execute(
         () -> {
+          receiveBuffer.releaseChunks();
           closeStream(isResponseComplete);
           connection.removeStream();
         });

@@ -1,6 +1,10 @@
 package com.caravel.adrollup.server.http;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -10,31 +14,41 @@ import org.jspecify.annotations.Nullable;
  * bounds their number. Thread-safe, for one reader.
  */
 final class ReceiveBuffer {
-  private static final byte[] NO_BYTES = {};
+  /** Bounds the overhead of a body that arrives in tiny parts. */
+  private static final int MIN_CHUNK_BYTES = 1 << 10;
 
-  private byte[] bytes = NO_BYTES;
-  private int start;
-  private int end;
+  /** Copies, because a slice would keep all of a socket's buffer allocated. */
+  private final Deque<ByteBuf> chunks = new ArrayDeque<>(1);
+
+  private int byteCount;
+  private boolean isReleased;
   private volatile boolean isComplete;
   private @Nullable ClientException failure;
   private @Nullable CompletableFuture<Boolean> readable;
 
   synchronized void appendBytes(ByteBuf data, boolean isLast) {
     int length = data.readableBytes();
-    if (end + length > bytes.length) {
-      int requiredLength = end - start + length;
-      byte[] target =
-          requiredLength <= bytes.length
-              ? bytes
-              : new byte[Math.max(requiredLength, 2 * bytes.length)];
-      System.arraycopy(bytes, start, target, 0, end - start);
-      bytes = target;
-      end -= start;
-      start = 0;
-    }
-    data.getBytes(data.readerIndex(), bytes, end, length);
-    end += length;
     isComplete = isLast;
+    if (length == 0 || isReleased) {
+      return;
+    }
+    if (chunks.isEmpty() || chunks.getLast().writableBytes() < length) {
+      // The only chunk of a small request is cheaper outside the pool.
+      chunks.add(
+          isLast
+              ? Unpooled.wrappedBuffer(new byte[length]).clear()
+              : ByteBufAllocator.DEFAULT.buffer(Math.max(length, MIN_CHUNK_BYTES)));
+    }
+    chunks.getLast().writeBytes(data, data.readerIndex(), length);
+    byteCount += length;
+  }
+
+  /** Drops the buffered bytes and all further ones. */
+  synchronized void releaseChunks() {
+    isReleased = true;
+    chunks.forEach(ByteBuf::release);
+    chunks.clear();
+    byteCount = 0;
   }
 
   /** Makes the read after the buffered bytes throw cause, unless the body is complete. */
@@ -48,26 +62,30 @@ final class ReceiveBuffer {
   }
 
   synchronized int getBufferedByteCount() {
-    return end - start;
+    return byteCount;
   }
 
   /** Returns the number of bytes copied, which is 0 if none is buffered, and -1 at the end. */
   synchronized int takeBytes(byte[] target, int offset, int maxLength) throws ClientException {
-    if (start == end && isComplete) {
-      return -1;
+    ByteBuf chunk = chunks.peek();
+    if (chunk == null) {
+      if (failure != null && !isComplete) {
+        throw failure;
+      }
+      return isComplete ? -1 : 0;
     }
-    if (start == end && failure != null) {
-      throw failure;
+    int length = Math.min(maxLength, chunk.readableBytes());
+    chunk.readBytes(target, offset, length);
+    byteCount -= length;
+    if (!chunk.isReadable()) {
+      chunks.remove().release();
     }
-    int length = Math.min(maxLength, end - start);
-    System.arraycopy(bytes, start, target, offset, length);
-    start += length;
     return length;
   }
 
   /** Completes at once if a read would not return 0, and otherwise with {@link #wakeReader}. */
   synchronized CompletableFuture<Boolean> waitForInput() {
-    if (start < end || isComplete || failure != null) {
+    if (byteCount > 0 || isComplete || failure != null) {
       return CompletableFuture.completedFuture(true);
     }
     readable = new CompletableFuture<>();

@@ -37,7 +37,7 @@ final class RequestBody extends InputStream {
       return super.readAllBytes();
     }
     byte[] bytes = new byte[buffer.getBufferedByteCount()];
-    var _ = read(bytes, 0, bytes.length);
+    var _ = readNBytes(bytes, 0, bytes.length);
     return bytes;
   }
 

@@ -60,7 +60,7 @@ public final class Node implements AutoCloseable {
     try {
       InetSocketAddress httpAddress = config.resolveHttpAddress();
       InetSocketAddress rpcAddress = config.resolveRpcAddress();
-      SslContext httpTls = TlsContexts.createHttpContext(config);
+      SslContext httpTls = TlsContexts.createHttpContext(config.httpTls());
       NodeContext context = createContext(config, resources, haltAction);
       installFeatures(context, features);
       context.getComponent(NettyNetwork.class).listen(rpcAddress);

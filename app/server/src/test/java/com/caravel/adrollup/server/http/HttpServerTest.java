@@ -4,14 +4,19 @@ import static com.caravel.adrollup.server.TestCluster.getOutcome;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.caravel.adrollup.client.CertificateFiles;
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.server.TestCluster;
 import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.auth.TokenVerifier;
+import com.caravel.adrollup.server.config.NodeConfig;
+import com.caravel.adrollup.server.config.TlsContexts;
 import com.caravel.adrollup.transport.Clock;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -20,8 +25,14 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -35,11 +46,17 @@ import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import javax.net.ssl.SSLParameters;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class HttpServerTest {
@@ -268,6 +285,64 @@ class HttpServerTest {
                 .results()
                 .map(match -> Integer.valueOf(match.group(1))))
         .isEqualTo(IntStream.range(0, 150).mapToObj(index -> 2 * index).toList());
+  }
+
+  @Test
+  void joinsTheChunksOfABodyAndRefusesATruncatedOne() throws IOException {
+    String start =
+        "POST /echo HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nTransfer-Encoding: chunked\r\n\r\n%s16\r\n{\"name\":\"a\",\"count\":2}\r\n"
+            .formatted(token, ("100\r\n" + " ".repeat(256) + "\r\n").repeat(4));
+    assertThat(exchangeText(port, start + "0\r\n\r\n")).startsWith("HTTP/1.1 200");
+    assertThat(exchangeText(port, start)).contains("malformed_request");
+    assertThat(exchangeText(port, start + "x\r\n\r\n")).contains("malformed_request");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"RSA,SHA256withRSA,TLSv1.2", "EC,SHA384withECDSA,TLSv1.3", "Ed25519,Ed25519,TLSv1.3"})
+  void servesHttp2WithEachTypeOfKey(
+      String keyType, String signatureType, String protocol, @TempDir Path directory)
+      throws Exception {
+    KeyPair keys = KeyPairGenerator.getInstance(keyType).generateKeyPair();
+    X500Name name = new X500Name("CN=localhost");
+    byte[] certificate =
+        new JcaX509v3CertificateBuilder(
+                name,
+                BigInteger.ONE,
+                Date.from(Instant.EPOCH),
+                Date.from(Instant.now().plusSeconds(600)),
+                name,
+                keys.getPublic())
+            .build(new JcaContentSignerBuilder(signatureType).build(keys.getPrivate()))
+            .getEncoded();
+    Path certificateFile = writePem(directory, "CERTIFICATE", certificate);
+    var files =
+        new NodeConfig.TlsFiles(
+            certificateFile.toString(),
+            writePem(directory, "PRIVATE KEY", keys.getPrivate().getEncoded()).toString());
+    try (HttpServer secure =
+            new HttpServer(
+                new Router(), verifier, HttpLimits.fromSettings(Settings.DEFAULTS), _ -> {});
+        HttpClient client =
+            HttpClient.newBuilder()
+                .sslContext(CertificateFiles.createClientContext(certificateFile))
+                .sslParameters(new SSLParameters(null, new String[] {protocol}))
+                .build()) {
+      int securePort =
+          secure.start(
+              new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+              TlsContexts.createHttpContext(files));
+      var request = HttpRequest.newBuilder(URI.create("https://localhost:" + securePort)).build();
+      HttpResponse<String> response = client.send(request, HttpResponse.BodyHandlers.ofString());
+      assertThat(getOutcome(response)).isEqualTo("404 route_not_found");
+      assertThat(response.version()).isEqualTo(HttpClient.Version.HTTP_2);
+    }
+  }
+
+  private static Path writePem(Path directory, String label, byte[] content) throws IOException {
+    return Files.writeString(
+        directory.resolve(label),
+        "-----BEGIN %s-----\n%s\n-----END %1$s-----\n"
+            .formatted(label, Base64.getMimeEncoder().encodeToString(content)));
   }
 
   @Test
