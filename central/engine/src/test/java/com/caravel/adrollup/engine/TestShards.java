@@ -1,5 +1,6 @@
 package com.caravel.adrollup.engine;
 
+import com.caravel.adrollup.store.StoreSettings;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.event.Event;
@@ -67,6 +68,10 @@ final class TestShards {
         events.add(
             changeEvent(
                 sentEvents.get(random.nextInt(sentEvents.size())), random, hasExtremeAmounts));
+      }
+      if (step == STEP_COUNT - 1 && seed % 3 != 0 && settings.get(StoreSettings.DICTIONARY_SIZE) == 1) {
+        // The union then has all generations. Otherwise the engine must combine the latest ones.
+        simulation.runFor(settings.getMillis(StoreSettings.FLUSH_INTERVAL) + 1_000);
       }
       events.replaceAll(transform);
       sentEvents.addAll(events);

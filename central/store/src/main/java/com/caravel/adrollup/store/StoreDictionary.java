@@ -1,12 +1,12 @@
 package com.caravel.adrollup.store;
 
+import java.util.stream.IntStream;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
 
 /**
- * One generation of a replica's dense codes: a tuple code per distinct tuple of each {@link
- * DimensionGroup}, and a value code per distinct value of each {@link Dimension}. Codes follow the
- * order of first arrival, not the order of values.
+ * Dense codes: a tuple code per distinct tuple of each {@link DimensionGroup}, and a value code per
+ * distinct value of each {@link Dimension}.
  *
  * <p>Thread-safe and append-only: a code never changes its meaning within one instance, so results
  * per code may be cached by instance. A count read after pinning a snapshot exceeds every code in
@@ -16,6 +16,15 @@ public interface StoreDictionary {
   int getTupleCount(DimensionGroup group);
 
   int getValueCount(Dimension dimension);
+
+  /** Returns a number of a string dimension's first value codes whose UTF-8 values ascend. */
+  int getOrderedValueCount(Dimension dimension);
+
+  /**
+   * Returns the tuples that have a value, without reading the others. There may be some beyond an
+   * earlier {@link #getTupleCount}.
+   */
+  IntStream findTuples(Dimension dimension, int valueCode);
 
   /** Returns the code of dimension's value in a tuple of its group. */
   int getValueCode(Dimension dimension, int tupleCode);

@@ -22,4 +22,9 @@ public interface TupleSet {
    * of the dictionary.
    */
   @Nullable Exceptions findExceptions();
+
+  /** Returns the result of {@link #findExceptions} if it takes no test, and otherwise null. */
+  default @Nullable Exceptions findKnownExceptions() {
+    return null;
+  }
 }

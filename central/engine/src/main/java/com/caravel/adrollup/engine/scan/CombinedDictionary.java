@@ -1,5 +1,9 @@
 package com.caravel.adrollup.engine.scan;
 
+import com.caravel.adrollup.engine.result.GroupHash;
+import com.caravel.adrollup.model.BinarySearch;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
 import com.caravel.adrollup.engine.schedule.MemoryQuota;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
@@ -13,12 +17,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToIntFunction;
 
 /**
- * One query's view of several dictionary generations as one, which lets a retraction cancel a row
- * of another generation. The generations' code ranges are concatenated. A value's code is the one
- * in the first generation that has it, looked up on first use. Equal tuples may have different
- * codes. Thread-safe: racing threads cache the same value.
+ * One query's view of several dictionaries as one, for scans that the store could not translate to
+ * its union. The dictionaries' code ranges are concatenated. Equal values get one of their codes, on
+ * first use, so the cost depends on the rows read. Equal tuples may have different codes.
+ * Thread-safe.
  */
 final class CombinedDictionary implements StoreDictionary {
+  private static final int MAX_PROBE_COUNT = 16;
+
   private final List<StoreDictionary> generations;
   private final Map<DimensionGroup, int[]> tupleOffsets = new EnumMap<>(DimensionGroup.class);
   private final Map<Dimension, Values> valuesByDimension = new ConcurrentHashMap<>();
@@ -26,7 +32,7 @@ final class CombinedDictionary implements StoreDictionary {
   private final MemoryQuota.Account memory;
   private final long rowCount;
 
-  /** Creates the dictionary of a query that reads {@code rowCount} rows. */
+  /** Creates the dictionary of a query that reads {@code rowCount} rows, mostly of the first generation. */
   CombinedDictionary(List<StoreDictionary> generations, long rowCount, MemoryQuota.Account memory) {
     this.memory = memory;
     this.rowCount = rowCount;
@@ -66,12 +72,22 @@ final class CombinedDictionary implements StoreDictionary {
 
   @Override
   public int findValueCode(Dimension dimension, long value) {
-    return getValues(dimension).findCode(generation -> generation.findValueCode(dimension, value));
+    return getValues(dimension).findCombinedCode(generation -> generation.findValueCode(dimension, value));
   }
 
   @Override
   public int findValueCode(Dimension dimension, String value) {
-    return getValues(dimension).findCode(generation -> generation.findValueCode(dimension, value));
+    return getValues(dimension).findCombinedCode(generation -> generation.findValueCode(dimension, value));
+  }
+
+  @Override
+  public int getOrderedValueCount(Dimension dimension) {
+    return generations.isEmpty() ? 0 : generations.getFirst().getOrderedValueCount(dimension);
+  }
+
+  @Override
+  public IntStream findTuples(Dimension dimension, int valueCode) {
+    throw new UnsupportedOperationException("Conditions apply to each scan's own dictionary");
   }
 
   @Override
@@ -106,11 +122,7 @@ final class CombinedDictionary implements StoreDictionary {
   }
 
   private static int findGeneration(int[] offsets, int code) {
-    int index = 0;
-    while (code >= offsets[index + 1]) {
-      index++;
-    }
-    return index;
+    return BinarySearch.findFirst(offsets.length - 2, index -> code < offsets[index + 1]);
   }
 
   /** The combined value codes of one dimension. */
@@ -122,12 +134,24 @@ final class CombinedDictionary implements StoreDictionary {
     /** Maps a concatenated code to its combined code. */
     private final CodeCache combinedCodes;
 
+    /**
+     * A hash table of {@code (value hash << 32) | (combined code + 1)}, which saves searching every
+     * generation. Slots never change once set, so all threads agree on which values it has.
+     */
+    private final AtomicLongArray slots;
+
     Values(Dimension dimension) {
       this.dimension = dimension;
       groupOffsets = getTupleOffsets(dimension.getGroup());
       offsets = computeOffsets(generation -> generation.getValueCount(dimension));
       combinedCodes =
           new CodeCache(Math.min(rowCount, offsets[generations.size()]), memory, this::combineCode);
+      long entryCount = generations.size() <= 2 ? 0 : Math.min(rowCount, offsets[generations.size()] - offsets[1]);
+      int slotCount = Integer.highestOneBit(Math.clamp(3 * entryCount, 0, 1 << 30));
+      while (slotCount > 0 && !memory.tryReserve((long) Long.BYTES * slotCount)) {
+        slotCount /= 2;
+      }
+      slots = new AtomicLongArray(slotCount);
     }
 
     int projectCode(int tupleCode) {
@@ -138,15 +162,43 @@ final class CombinedDictionary implements StoreDictionary {
       return index == 0 ? code : combinedCodes.applyAsInt(code);
     }
 
+    int findCombinedCode(ToIntFunction<StoreDictionary> lookup) {
+      int code = findCode(lookup, generations.size());
+      return code < 0 || code < offsets[1] ? code : combinedCodes.applyAsInt(code);
+    }
+
     private int combineCode(int code) {
+      Object value = readValue(code);
+      ToIntFunction<StoreDictionary> lookup =
+          value instanceof Long id
+              ? generation -> generation.findValueCode(dimension, id)
+              : generation -> generation.findValueCode(dimension, (String) value);
+      int hash = GroupHash.hashLong(value.hashCode());
+      for (int probe = 0; probe < Math.min(MAX_PROBE_COUNT, slots.length()); probe++) {
+        int index = (hash + probe) & (slots.length() - 1);
+        if (slots.get(index) == 0) {
+          int firstCode = findCode(lookup, 1);
+          slots.compareAndSet(index, 0, ((long) hash << Integer.SIZE) | ((firstCode < 0 ? code : firstCode) + 1));
+        }
+        int candidate = (int) slots.get(index) - 1;
+        if ((int) (slots.get(index) >>> Integer.SIZE) == hash
+            && (candidate == code || readValue(candidate).equals(value))) {
+          return candidate;
+        }
+      }
+      int earlierCode = findCode(lookup, findGeneration(offsets, code));
+      return earlierCode < 0 ? code : earlierCode;
+    }
+
+    private Object readValue(int code) {
       return dimension.isNumeric()
-          ? findValueCode(dimension, getLong(dimension, code))
-          : findValueCode(dimension, new String(getUtf8(dimension, code), StandardCharsets.UTF_8));
+          ? (Object) getLong(dimension, code)
+          : new String(getUtf8(dimension, code), StandardCharsets.UTF_8);
     }
 
     /** Ignores the values that a generation gained after {@link #offsets} was computed. */
-    int findCode(ToIntFunction<StoreDictionary> lookup) {
-      for (int index = 0; index < generations.size(); index++) {
+    private int findCode(ToIntFunction<StoreDictionary> lookup, int generationCount) {
+      for (int index = 0; index < generationCount; index++) {
         int code = lookup.applyAsInt(generations.get(index));
         if (code >= 0 && code < offsets[index + 1] - offsets[index]) {
           return offsets[index] + code;

@@ -45,20 +45,10 @@ public record ConditionFactory(DictionaryCache dictionaries, MemoryQuota.Account
           RowCondition.anyOf(any.operands().stream().map(this::compileFilter).toList());
       case Filter.TypeIn(List<EventType> types) ->
           new RowCondition.Types(types.stream().mapToInt(type -> 1 << type.getCode()).sum());
-      case Filter.IdIn ids ->
-          matchValues(
-              ids.dimension(),
-              dictionary ->
-                  matchCodes(
-                      ids.values().stream()
-                          .mapToInt(id -> dictionary.findValueCode(ids.dimension(), id))));
-      case Filter.TextIn texts ->
-          matchValues(
-              texts.dimension(),
-              dictionary ->
-                  matchCodes(
-                      texts.values().stream()
-                          .mapToInt(text -> dictionary.findValueCode(texts.dimension(), text))));
+      case Filter.IdIn(Dimension dimension, List<Long> ids) ->
+          matchCodes(dimension, view -> ids.stream().mapToInt(id -> view.findValueCode(dimension, id)));
+      case Filter.TextIn(Dimension dimension, List<String> texts) ->
+          matchCodes(dimension, view -> texts.stream().mapToInt(text -> view.findValueCode(dimension, text)));
       case Filter.TextLeaf pattern ->
           matchSets(pattern.dimension(), dictionary -> matchPattern(dictionary, pattern));
     };
@@ -130,16 +120,8 @@ public record ConditionFactory(DictionaryCache dictionaries, MemoryQuota.Account
     return code -> cache.applyAsInt(code) == 1;
   }
 
-  private static IntPredicate matchCodes(IntStream codes) {
-    int[] sortedCodes = codes.sorted().toArray();
-    // A bit for the low bits of each code rejects most others without a search.
-    long[] filter = new long[Integer.highestOneBit(2 * sortedCodes.length + 1)];
-    for (int code : sortedCodes) {
-      filter[(code >>> 6) & (filter.length - 1)] |= 1L << code;
-    }
-    return code ->
-        ((filter[(code >>> 6) & (filter.length - 1)] >>> code) & 1) != 0
-            && Arrays.binarySearch(sortedCodes, code) >= 0;
+  private RowCondition matchCodes(Dimension dimension, Function<StoreDictionary, IntStream> codes) {
+    return matchSets(dimension, view -> ValueSet.ofCodes(view, dimension, codes.apply(view), memory));
   }
 
   private static int rankSelectivity(Filter filter) {

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.engine.scan;
 
+import com.caravel.adrollup.model.BinarySearch;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.StoreDictionary;
@@ -148,11 +149,18 @@ public final class DictionaryCache {
     /** Returns a function that compares the string of a value code with {@code reference}. */
     IntUnaryOperator createComparator(Dimension dimension, byte[] reference) {
       long referencePrefix = computePrefix(reference);
+      int orderedCount = getOrderedValueCount(dimension);
+      IntUnaryOperator textComparator = code -> Arrays.compareUnsigned(getUtf8(dimension, code), reference);
+      int lowerCount = BinarySearch.findFirst(orderedCount, code -> textComparator.applyAsInt(code) >= 0);
+      int nextComparison = lowerCount < orderedCount ? textComparator.applyAsInt(lowerCount) : 1;
       return code -> {
+        if (code < orderedCount) {
+          return code == lowerCount ? nextComparison : code - lowerCount;
+        }
         int comparison = Long.compareUnsigned(getPrefix(dimension, code), referencePrefix);
         return comparison != 0
             ? comparison
-            : Arrays.compareUnsigned(getUtf8(dimension, code), reference);
+            : textComparator.applyAsInt(code);
       };
     }
 
@@ -216,6 +224,16 @@ public final class DictionaryCache {
     @Override
     public int findValueCode(Dimension dimension, String value) {
       return source.findValueCode(dimension, value);
+    }
+
+    @Override
+    public int getOrderedValueCount(Dimension dimension) {
+      return source.getOrderedValueCount(dimension);
+    }
+
+    @Override
+    public IntStream findTuples(Dimension dimension, int valueCode) {
+      return source.findTuples(dimension, valueCode);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package com.caravel.adrollup.engine.scan;
 
+import java.util.Arrays;
+import java.util.stream.IntStream;
 import com.caravel.adrollup.engine.schedule.MemoryQuota;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.store.StoreDictionary;
@@ -18,6 +20,15 @@ import org.jspecify.annotations.Nullable;
 final class ValueSet implements TupleSet {
   /** Testing this many tuples in sequence costs as much as testing one at random. */
   private static final int TUPLES_PER_TESTED_ROW = 4;
+
+  /** Clearing the bits of this many tuples costs as much as testing one row. */
+  private static final int CLEARED_BITS_PER_TESTED_ROW = 256;
+
+  /** Finding the tuples of one value costs as much as testing this many in sequence. */
+  private static final int TUPLES_PER_LOOKUP = 512;
+
+  /** Each tuple that is found adds as much as testing this many. */
+  private static final int TUPLES_PER_FOUND_TUPLE = 16;
 
   private static final int MAX_EXCEPTION_COUNT = 1 << 14;
 
@@ -39,6 +50,7 @@ final class ValueSet implements TupleSet {
 
   private final AtomicLong startedTupleCount = new AtomicLong();
   private final AtomicLong testedTupleCount = new AtomicLong();
+  private final @Nullable Exceptions knownExceptions;
   private @Nullable Exceptions exceptions;
 
   /**
@@ -52,12 +64,63 @@ final class ValueSet implements TupleSet {
       IntPredicate valueTest,
       long extraRowCount,
       MemoryQuota.Account memory) {
+    this(dictionary, dimension, valueTest, extraRowCount, null, memory);
+  }
+
+  private ValueSet(
+      StoreDictionary dictionary,
+      Dimension dimension,
+      IntPredicate valueTest,
+      long extraRowCount,
+      @Nullable Exceptions knownExceptions,
+      MemoryQuota.Account memory) {
+    this.knownExceptions = knownExceptions;
     this.dictionary = dictionary;
     this.dimension = dimension;
     this.valueTest = valueTest;
     this.memory = memory;
     tupleCount = dictionary.getTupleCount(dimension.getGroup());
-    untestedRowCount = new AtomicLong(tupleCount / TUPLES_PER_TESTED_ROW + extraRowCount);
+    untestedRowCount = new AtomicLong(knownExceptions == null ? tupleCount / TUPLES_PER_TESTED_ROW + extraRowCount : tupleCount / CLEARED_BITS_PER_TESTED_ROW);
+  }
+
+  /** Creates the set of the tuples that have one of {@code valueCodes}, ignoring negative ones. */
+  static ValueSet ofCodes(
+      StoreDictionary dictionary, Dimension dimension, IntStream valueCodes, MemoryQuota.Account memory) {
+    int[] codes = valueCodes.filter(code -> code >= 0).sorted().distinct().toArray();
+    return new ValueSet(dictionary, dimension, matchCodes(codes), 0, lookUpTuples(dictionary, dimension, codes), memory);
+  }
+
+  /** Returns null if testing all tuples is cheaper. */
+  private static @Nullable Exceptions lookUpTuples(
+      StoreDictionary dictionary, Dimension dimension, int[] valueCodes) {
+    int tupleCount = dictionary.getTupleCount(dimension.getGroup());
+    int maxCount = Math.min(MAX_EXCEPTION_COUNT, tupleCount / TUPLES_PER_FOUND_TUPLE);
+    if (valueCodes.length > Math.min(maxCount, tupleCount / TUPLES_PER_LOOKUP)) {
+      return null;
+    }
+    int[] tuples =
+        Arrays.stream(valueCodes)
+            .flatMap(code -> dictionary.findTuples(dimension, code))
+            .filter(tuple -> tuple < tupleCount)
+            .limit(maxCount + 1L)
+            .toArray();
+    return tuples.length > maxCount ? null : new Exceptions(tuples, /* areMembers= */ true);
+  }
+
+  private static IntPredicate matchCodes(int[] sortedCodes) {
+    // A bit for the low bits of each code rejects most others without a search.
+    long[] filter = new long[Integer.highestOneBit(2 * sortedCodes.length + 1)];
+    for (int code : sortedCodes) {
+      filter[(code >>> 6) & (filter.length - 1)] |= 1L << code;
+    }
+    return code ->
+        ((filter[(code >>> 6) & (filter.length - 1)] >>> code) & 1) != 0
+            && Arrays.binarySearch(sortedCodes, code) >= 0;
+  }
+
+  @Override
+  public @Nullable Exceptions findKnownExceptions() {
+    return knownExceptions;
   }
 
   @Override
@@ -73,7 +136,7 @@ final class ValueSet implements TupleSet {
     if (members.length == 0) {
       long remainingCount = untestedRowCount.getAndAdd(-count);
       if (remainingCount >= 0 && remainingCount < count) {
-        pendingMembers = tryAllocateWords();
+        startBitSet();
       }
       if (pendingMembers.length > 0) {
         testNextRange(pendingMembers);
@@ -90,6 +153,9 @@ final class ValueSet implements TupleSet {
 
   @Override
   public synchronized @Nullable Exceptions findExceptions() {
+    if (knownExceptions != null) {
+      return knownExceptions;
+    }
     testAllTuples();
     if (exceptions == null && members.length > 0) {
       BitSet tuples = BitSet.valueOf(members);
@@ -102,6 +168,18 @@ final class ValueSet implements TupleSet {
       }
     }
     return exceptions;
+  }
+
+  private void startBitSet() {
+    long[] words = tryAllocateWords();
+    if (knownExceptions == null) {
+      pendingMembers = words;
+    } else if (words.length > 0) {
+      for (int tuple : knownExceptions.tuples()) {
+        words[tuple >>> 6] |= 1L << tuple;
+      }
+      members = words;
+    }
   }
 
   private void testNextRange(long[] words) {

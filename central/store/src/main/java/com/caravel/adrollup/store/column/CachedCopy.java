@@ -14,7 +14,7 @@ public final class CachedCopy<T> {
   private static final long MAX_CACHED_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
   /** A larger optional copy would evict many others, and delay the query that loads it. */
-  private static final long MAX_OPTIONAL_BYTES = Math.min(MAX_CACHED_BYTES / 8, 128 << 20);
+  private static final long MAX_OPTIONAL_BYTES = Math.min(MAX_CACHED_BYTES / 3, 128 << 20);
 
   private static final int CACHE_ENTRY_BYTES = 96;
 

@@ -192,10 +192,10 @@ final class CubeBuilder implements Closeable {
   /** Reads all rows, to count each section's events and to find the tuples that they use. */
   private List<LevelCodes> numberValues(List<SectionInput> sections) throws IOException {
     Dictionary dictionary = segments.getFirst().getDictionary();
-    boolean[][] usedTuples =
+    CodeSet[] usedTuples =
         DimensionGroup.ALL.stream()
-            .map(group -> new boolean[dictionary.getTupleCount(group)])
-            .toArray(boolean[][]::new);
+            .map(group -> new CodeSet(dictionary.getTupleCount(group)))
+            .toArray(CodeSet[]::new);
     for (SectionInput section : sections) {
       int scansPerTask =
           Math.clamp(
@@ -218,7 +218,7 @@ final class CubeBuilder implements Closeable {
   }
 
   private static void inspectScans(
-      SectionInput section, List<TableScan> scans, boolean[][] usedTuples) {
+      SectionInput section, List<TableScan> scans, CodeSet[] usedTuples) {
     ReadBuffers buffers = new ReadBuffers();
     CodeBatch batch = new CodeBatch(section.rowCount);
     for (TableScan scan : scans) {
@@ -230,18 +230,9 @@ final class CubeBuilder implements Closeable {
           () -> {
             section.inspectBatch(batch);
             for (int axis = 0; axis < usedTuples.length; axis++) {
-              markTuples(batch.codes[axis], batch.size, usedTuples[axis]);
+              usedTuples[axis].addCodes(batch.codes[axis], batch.size);
             }
           });
-    }
-  }
-
-  private static void markTuples(int[] tuples, int count, boolean[] isUsed) {
-    for (int row = 0; row < count; row++) {
-      // A write would evict the line from the other threads' caches.
-      if (!isUsed[tuples[row]]) {
-        isUsed[tuples[row]] = true;
-      }
     }
   }
 

@@ -1,5 +1,7 @@
 package com.caravel.adrollup.store.cube;
 
+import com.caravel.adrollup.store.StoreDictionary;
+import com.caravel.adrollup.store.dictionary.Translation;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
@@ -35,24 +37,30 @@ public final class CubeFile implements SummaryFile {
       List<List<TableLocation>> levels) {}
 
   private final DataFile file;
-  private final Dictionary dictionary;
-  private final long dayStartMs;
-  private final boolean hasAllSections;
+  private final Metadata metadata;
+  private final StoreDictionary dictionary;
   private final Table directory;
   private final Level[][] levels = new Level[DimensionGroup.COUNT][];
 
-  private CubeFile(DataFile file, Metadata metadata, Dictionary dictionary) {
+  private CubeFile(DataFile file, Metadata metadata, Dictionary stored, @Nullable Translation translation) {
     this.file = file;
-    this.dictionary = dictionary;
-    dayStartMs = metadata.dayStartMs();
-    hasAllSections = metadata.hasAllSections();
+    this.metadata = metadata;
+    dictionary = translation == null ? stored : translation.getTarget();
     directory = Table.openDirectory(file.getSource(), metadata.directory());
-    Arrays.setAll(
-        levels,
-        axis ->
-            metadata.levels().get(axis).stream()
-                .map(location -> new Level(axis, Table.open(file.getSource(), location)))
-                .toArray(Level[]::new));
+    boolean isOrdered = translation == null ? stored.isOrdered() : translation.isOrdered();
+    for (DimensionGroup group : DimensionGroup.ALL) {
+      int axis = group.getIndex();
+      List<TableLocation> locations = metadata.levels().get(axis);
+      levels[axis] = new Level[locations.size()];
+      Arrays.setAll(
+          levels[axis],
+          level ->
+              new Level(
+                  axis,
+                  Table.open(file.getSource(), locations.get(level)),
+                  translation == null ? null : translation.getMapping(group),
+                  isOrdered && Cuboid.isPrefix(axis, level)));
+    }
   }
 
   public static CubeFile open(StoreDirectory directory, FileEntry entry, Dictionary dictionary)
@@ -61,13 +69,18 @@ public final class CubeFile implements SummaryFile {
         directory,
         entry,
         Metadata.class,
-        (file, metadata) -> new CubeFile(file, metadata, dictionary));
+        (file, metadata) -> new CubeFile(file, metadata, dictionary, null));
   }
 
   @Override
   public SummaryFile reopen(StoreDirectory storeDirectory, Dictionary newDictionary)
       throws IOException {
     return open(storeDirectory, file.getEntry(), newDictionary);
+  }
+
+  /** Returns a view of this file, whose dictionary is stored, with translated tuple codes. */
+  public CubeFile translateCodes(Dictionary stored, Translation translation) {
+    return translation.getView(this, () -> new CubeFile(file, metadata, stored, translation));
   }
 
   @Override
@@ -93,15 +106,15 @@ public final class CubeFile implements SummaryFile {
 
   /** Returns whether every section that reports count has tables, however small it is. */
   boolean hasAllSections() {
-    return hasAllSections;
+    return metadata.hasAllSections();
   }
 
-  Dictionary getDictionary() {
+  StoreDictionary getDictionary() {
     return dictionary;
   }
 
   long getDayStartMs() {
-    return dayStartMs;
+    return metadata.dayStartMs();
   }
 
   Level getLevel(int axis, int level) {

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.cube;
 
+import org.jspecify.annotations.Nullable;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.Measure;
 import com.caravel.adrollup.store.ReadBuffers;
@@ -266,18 +267,25 @@ final class CubeScan implements Scan {
   }
 
   @Override
-  public int[] readTupleIndexes(
+  public int @Nullable [] readTupleIndexes(
       ReadBuffers buffers, DimensionGroup group, int startRow, int rowCount, int[] target) {
     LeafReader leaf = buffers.getLeafReader();
     leaf.readCodes(group.getIndex(), leaf.seekRow(this, startRow), rowCount, target);
-    return table.getLevel(group.getIndex()).getTuples();
+    Level level = table.getLevel(group.getIndex());
+    int[] tuples = level.findTuples(0);
+    if (tuples == null) {
+      level.convertToTuples(target, rowCount);
+    }
+    return tuples;
   }
 
   @Override
   public void readTupleCodes(
       ReadBuffers buffers, DimensionGroup group, int startRow, int rowCount, int[] target) {
-    CodeBatch.translateCodes(
-        target, rowCount, readTupleIndexes(buffers, group, startRow, rowCount, target));
+    int[] tuples = readTupleIndexes(buffers, group, startRow, rowCount, target);
+    if (tuples != null) {
+      CodeBatch.translateCodes(target, rowCount, tuples);
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.cube;
 
+import com.caravel.adrollup.store.StoreDictionary;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.ReadBuffers;
@@ -116,7 +117,7 @@ public record CubeVerifier(CubeFile cube) {
   }
 
   private int compareTuples(List<Dimension> dimensions, int firstTuple, int secondTuple) {
-    Dictionary dictionary = cube.getDictionary();
+    StoreDictionary dictionary = cube.getDictionary();
     for (Dimension dimension : dimensions) {
       int first = dictionary.getValueCode(dimension, firstTuple);
       int second = dictionary.getValueCode(dimension, secondTuple);

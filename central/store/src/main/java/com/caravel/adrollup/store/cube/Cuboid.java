@@ -68,6 +68,12 @@ public final class Cuboid {
     return LEVELS.get(axis).get(level);
   }
 
+  /** Returns whether a level has the first dimensions of its group, and so their order. */
+  static boolean isPrefix(int axis, int level) {
+    List<Dimension> dimensions = listDimensions(axis, level);
+    return dimensions.equals(DimensionGroup.ALL.get(axis).getDimensions().subList(0, dimensions.size()));
+  }
+
   int getId() {
     return id;
   }

@@ -1,11 +1,12 @@
 package com.caravel.adrollup.store.cube;
 
+import com.caravel.adrollup.model.BinarySearch;
 import com.caravel.adrollup.store.column.BlockCache;
+import com.caravel.adrollup.store.column.CachedCopy;
 import com.caravel.adrollup.store.column.Table;
-import java.lang.ref.WeakReference;
-import java.util.ArrayDeque;
+import com.caravel.adrollup.store.dictionary.CodeMapping;
 import java.util.Arrays;
-import java.util.BitSet;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,30 +14,35 @@ import org.jspecify.annotations.Nullable;
  * values of the level's dimensions in ascending order, and the file stores for each code a tuple of
  * the store's dictionary that has those values. Thread-safe.
  *
- * <p>The tuples are decoded on first use. All levels together keep a sixteenth of the heap.
+ * <p>A level that is read often gets a {@link CachedCopy}, so a small query never decodes a large
+ * one.
  */
 final class Level {
-  private static final long MAX_CACHED_BYTES = Runtime.getRuntime().maxMemory() / 16;
-  private static final int CACHE_ENTRY_BYTES = 96;
-
-  /** The cached arrays, oldest first. Guards cachedBytes. */
-  private static final ArrayDeque<CacheEntry> CACHE = new ArrayDeque<>();
-
-  private static long cachedBytes;
+  /** Reading one tuple from the file costs as much as decoding this many in sequence. */
+  private static final int CODES_PER_READ = 32;
 
   private final int axis;
   private final Table table;
-  private volatile int @Nullable [] tuples;
-  private volatile int @Nullable [] codesByTuple;
+  private final @Nullable CodeMapping translation;
+  private final boolean isAscending;
+  private final CachedCopy<int[]> tuples;
 
-  /** Gives the level a second chance before its eviction. Lost updates are harmless. */
-  private boolean wasUsed;
+  /** An open-addressing table of codes plus 1, by tuple. */
+  private final CachedCopy<int[]> slots;
 
-  private record CacheEntry(WeakReference<Level> level, long byteCount) {}
-
-  Level(int axis, Table table) {
+  /**
+   * Creates a level whose tuples are those of table, after any translation.
+   *
+   * @param isAscending true only if they ascend with the codes
+   */
+  Level(int axis, Table table, @Nullable CodeMapping translation, boolean isAscending) {
     this.axis = axis;
     this.table = table;
+    this.translation = translation;
+    this.isAscending = isAscending;
+    int count = table.getRowCount();
+    tuples = new CachedCopy<>((long) Integer.BYTES * count, count / CODES_PER_READ, this::loadTuples);
+    slots = new CachedCopy<>((long) Integer.BYTES * countSlots(count), 0, this::loadSlots);
   }
 
   int getAxis() {
@@ -49,78 +55,98 @@ final class Level {
 
   /** Returns each code's tuple. The caller must not modify the array. */
   int[] getTuples() {
-    if (!wasUsed) {
-      wasUsed = true;
-    }
-    int[] cached = tuples;
-    return cached != null ? cached : loadTuples();
+    return tuples.getValue();
   }
 
-  /** Returns the codes whose tuple is one of soughtTuples. */
-  BitSet findCodes(int[] soughtTuples) {
-    int[] codes = codesByTuple;
-    if (codes == null) {
-      int[] levelTuples = getTuples();
-      codes = new int[Arrays.stream(levelTuples).max().orElse(0) + 1];
-      for (int code = 0; code < levelTuples.length; code++) {
-        codes[levelTuples[code]] = code + 1;
-      }
-      codesByTuple = codes;
-      addToCache(this, codes);
-    }
-    BitSet found = new BitSet();
-    for (int tuple : soughtTuples) {
-      if (tuple < codes.length && codes[tuple] > 0) {
-        found.set(codes[tuple] - 1);
-      }
-    }
-    return found;
+  /** Returns {@link #getTuples}, or null if readCount more reads do not pay for decoding them. */
+  int @Nullable [] findTuples(int readCount) {
+    return tuples.findValue(readCount);
   }
 
-  private synchronized int[] loadTuples() {
-    int[] loaded = tuples;
-    if (loaded == null) {
-      loaded = new int[getCodeCount()];
-      BlockCache cache = new BlockCache();
-      long[] values = new long[Math.min(loaded.length, Table.BLOCK_ROW_COUNT)];
-      for (int start = 0; start < loaded.length; start += values.length) {
-        int count = Math.min(values.length, loaded.length - start);
-        table.readLongs(cache, Table.KEY_COLUMN, start, count, values);
-        for (int index = 0; index < count; index++) {
-          loaded[start + index] = (int) values[index];
-        }
-      }
-      tuples = loaded;
-      addToCache(this, loaded);
+  int getTuple(int code) {
+    int[] codes = {code};
+    convertToTuples(codes, 1);
+    return codes[0];
+  }
+
+  /** Replaces codes[0, count) by their tuples. */
+  void convertToTuples(int[] codes, int count) {
+    int[] cached = findTuples(count);
+    if (cached != null) {
+      CodeBatch.translateCodes(codes, count, cached);
+      return;
     }
+    BlockCache cache = new BlockCache();
+    for (int row = 0; row < count; row++) {
+      codes[row] = (int) table.getValue(cache, Table.KEY_COLUMN, codes[row]);
+    }
+    translateTuples(codes, count);
+  }
+
+  /** Returns the ascending codes whose tuple is one of soughtTuples. */
+  int[] findCodes(int[] soughtTuples) {
+    IntUnaryOperator search =
+        isAscending ? createBinarySearch(soughtTuples.length) : createHashSearch();
+    return Arrays.stream(soughtTuples).map(search).filter(code -> code >= 0).sorted().toArray();
+  }
+
+  private IntUnaryOperator createBinarySearch(int searchCount) {
+    int[] cached = findTuples(searchCount);
+    if (cached != null) {
+      return tuple -> Arrays.binarySearch(cached, tuple);
+    }
+    return tuple -> {
+      int code = BinarySearch.findFirst(getCodeCount(), candidate -> getTuple(candidate) >= tuple);
+      return code < getCodeCount() && getTuple(code) == tuple ? code : -1;
+    };
+  }
+
+  private IntUnaryOperator createHashSearch() {
+    int[] tuplesByCode = getTuples();
+    int[] slotTable = slots.getValue();
+    return tuple -> slotTable[findSlot(slotTable, tuplesByCode, tuple)] - 1;
+  }
+
+  private void translateTuples(int[] storedTuples, int count) {
+    if (translation != null) {
+      translation.mapCodes(storedTuples, count, storedTuples);
+    }
+  }
+
+  private int[] loadTuples() {
+    int[] loaded = new int[getCodeCount()];
+    BlockCache cache = new BlockCache();
+    long[] values = new long[Math.min(loaded.length, Table.BLOCK_ROW_COUNT)];
+    for (int start = 0; start < loaded.length; start += values.length) {
+      int count = Math.min(values.length, loaded.length - start);
+      table.readLongs(cache, Table.KEY_COLUMN, start, count, values);
+      for (int index = 0; index < count; index++) {
+        loaded[start + index] = (int) values[index];
+      }
+    }
+    translateTuples(loaded, loaded.length);
     return loaded;
   }
 
-  private static void addToCache(Level owner, int[] array) {
-    synchronized (CACHE) {
-      CACHE.add(
-          new CacheEntry(
-              new WeakReference<>(owner), CACHE_ENTRY_BYTES + (long) Integer.BYTES * array.length));
-      cachedBytes += CACHE.getLast().byteCount();
-      for (int sparedCount = CACHE.size();
-          cachedBytes > MAX_CACHED_BYTES || CACHE.getFirst().level().refersTo(null);
-          sparedCount--) {
-        CacheEntry oldest = CACHE.remove();
-        Level level = oldest.level().get();
-        if (level != null && level.wasUsed && sparedCount > 0) {
-          level.wasUsed = false;
-          CACHE.add(oldest);
-          continue;
-        }
-        cachedBytes -= oldest.byteCount();
-        if (level != null) {
-          level.tuples = null;
-          level.codesByTuple = null;
-        }
-        if (CACHE.isEmpty()) {
-          return;
-        }
-      }
+  private int[] loadSlots() {
+    int[] tuplesByCode = getTuples();
+    int[] slotTable = new int[countSlots(tuplesByCode.length)];
+    for (int code = 0; code < tuplesByCode.length; code++) {
+      slotTable[findSlot(slotTable, tuplesByCode, tuplesByCode[code])] = code + 1;
     }
+    return slotTable;
+  }
+
+  private static int countSlots(int codeCount) {
+    return Integer.highestOneBit(3 * codeCount + 2);
+  }
+
+  /** Returns the slot that has the code of tuple, or else the empty one for it. */
+  private static int findSlot(int[] slotTable, int[] tuplesByCode, int tuple) {
+    int slot = (tuple * 0x9E3779B9) >>> Integer.numberOfLeadingZeros(slotTable.length - 1);
+    while (slotTable[slot] != 0 && tuplesByCode[slotTable[slot] - 1] != tuple) {
+      slot = (slot + 1) & (slotTable.length - 1);
+    }
+    return slot;
   }
 }

@@ -28,19 +28,28 @@ final class LevelCodes {
   /** An array's header, padding and reference. */
   private static final int ARRAY_OVERHEAD_BYTES = 24;
 
+  /** An array by tuple code may have this many elements for each used tuple. */
+  private static final int MAX_CODES_PER_USED_TUPLE = 8;
+
   private final int[][] tuplesByLevel;
 
   /** For each level, the code of each of the last level's codes. */
   private final int[][] codesByRank;
 
-  /** The code on the last level of each of the store's tuples that the file has. */
+  private final CodeSet usedTuples;
+
+  /** The code on the last level of each of usedTuples, by its index. */
+  private final int[] ranksByIndex;
+
+  /** The same by tuple code, or empty if few tuples are used. */
   private final int[] ranksByTuple;
 
   private final Map<Integer, int[]> translations = new ConcurrentHashMap<>();
 
-  /** Numbers the tuples of axis whose element of isUsed is set. */
-  LevelCodes(Dictionary dictionary, int axis, boolean[] isUsed) {
-    int[] tuples = IntStream.range(0, isUsed.length).filter(tuple -> isUsed[tuple]).toArray();
+  /** Numbers usedTuples, which belong to the group of axis. */
+  LevelCodes(Dictionary dictionary, int axis, CodeSet usedTuples) {
+    this.usedTuples = usedTuples;
+    int[] tuples = usedTuples.finishSet();
     List<IntUnaryOperator> valueRanks =
         DimensionGroup.ALL.get(axis).getDimensions().stream()
             .map(dimension -> rankValues(dictionary, dimension, tuples))
@@ -48,11 +57,12 @@ final class LevelCodes {
     int levelCount = Cuboid.countLevels(axis);
     tuplesByLevel = new int[levelCount][];
     codesByRank = new int[levelCount][tuples.length];
-    ranksByTuple = new int[isUsed.length];
+    ranksByIndex = new int[tuples.length];
     int[] fullOrder = DigitSorter.sortItems(tuples.length, valueRanks, tuples.length);
     for (int rank = 0; rank < tuples.length; rank++) {
-      ranksByTuple[tuples[fullOrder[rank]]] = rank;
+      ranksByIndex[fullOrder[rank]] = rank;
     }
+    ranksByTuple = indexByTuple(tuples, ranksByIndex);
     for (int level = 0; level < levelCount; level++) {
       List<IntUnaryOperator> digits =
           Cuboid.listDimensions(axis, level).stream()
@@ -68,15 +78,20 @@ final class LevelCodes {
         if (index == 0 || DigitSorter.compareItems(digits, order[index - 1], order[index]) != 0) {
           levelTuples[codeCount++] = tuples[order[index]];
         }
-        codesByRank[level][ranksByTuple[tuples[order[index]]]] = codeCount - 1;
+        codesByRank[level][ranksByIndex[order[index]]] = codeCount - 1;
       }
       tuplesByLevel[level] = Arrays.copyOf(levelTuples, codeCount);
     }
   }
 
-  /** Returns the translation from the store's tuple codes to the last level. */
-  int[] getRanksByTuple() {
-    return ranksByTuple;
+  /** Replaces the store's tuple codes in codes[0, count) by their codes on the last level. */
+  void convertToRanks(int[] codes, int count) {
+    if (ranksByTuple.length > 0) {
+      CodeBatch.translateCodes(codes, count, ranksByTuple);
+    } else {
+      usedTuples.convertToIndexes(codes, count);
+      CodeBatch.translateCodes(codes, count, ranksByIndex);
+    }
   }
 
   /** Returns the translation from one level to a level that it covers. Thread-safe. */
@@ -85,10 +100,12 @@ final class LevelCodes {
         ? codesByRank[toLevel]
         : translations.computeIfAbsent(
             fromLevel * codesByRank.length + toLevel,
-            _ ->
-                Arrays.stream(tuplesByLevel[fromLevel])
-                    .map(tuple -> codesByRank[toLevel][ranksByTuple[tuple]])
-                    .toArray());
+            _ -> {
+              int[] codes = tuplesByLevel[fromLevel].clone();
+              convertToRanks(codes, codes.length);
+              CodeBatch.translateCodes(codes, codes.length, codesByRank[toLevel]);
+              return codes;
+            });
   }
 
   /** Appends a table of tuples for each level. */
@@ -104,6 +121,30 @@ final class LevelCodes {
       locations.add(writer.finishTable());
     }
     return locations;
+  }
+
+  private static int[] indexByTuple(int[] tuples, int[] ranks) {
+    int codeCount = tuples.length == 0 ? 0 : tuples[tuples.length - 1] + 1;
+    int[] result = new int[codeCount / MAX_CODES_PER_USED_TUPLE <= tuples.length ? codeCount : 0];
+    for (int index = 0; index < tuples.length && result.length > 0; index++) {
+      result[tuples[index]] = ranks[index];
+    }
+    return result;
+  }
+
+  /** Returns the indexes of the distinct codes in the order of their values. */
+  private static int[] sortValues(Dictionary dictionary, Dimension dimension, int[] codes) {
+    if (dictionary.isImmutable()) {
+      int[] ranks = new int[codes.length];
+      dictionary.getValueRanks(dimension).mapCodes(codes, codes.length, ranks);
+      return DigitSorter.sortItems(codes.length, List.of(item -> ranks[item]), codes.length);
+    }
+    return dimension.isNumeric()
+        ? DigitSorter.sortItems(
+            codes.length,
+            DigitSorter.createLongDigits(item -> dictionary.getLong(dimension, codes[item])),
+            codes.length)
+        : sortTexts(dictionary, dimension, codes);
   }
 
   /** The sort reads a text once for every three bytes, so it gets heap copies of as many as fit. */
@@ -126,21 +167,15 @@ final class LevelCodes {
       Dictionary dictionary, Dimension dimension, int[] tuples) {
     int[] codes = new int[tuples.length];
     dictionary.projectCodes(dimension, tuples, tuples.length, codes);
-    BitSet usedCodes = new BitSet();
-    Arrays.stream(codes).forEach(usedCodes::set);
-    int[] distinct = usedCodes.stream().toArray();
-    int[] order =
-        dimension.isNumeric()
-            ? DigitSorter.sortItems(
-                distinct.length,
-                DigitSorter.createLongDigits(item -> dictionary.getLong(dimension, distinct[item])),
-                distinct.length)
-            : sortTexts(dictionary, dimension, distinct);
-    int[] ranksByCode = new int[usedCodes.length()];
+    CodeSet usedCodes = new CodeSet(dictionary.getValueCount(dimension));
+    usedCodes.addCodes(codes, codes.length);
+    int[] order = sortValues(dictionary, dimension, usedCodes.finishSet());
+    int[] ranks = new int[order.length];
     for (int rank = 0; rank < order.length; rank++) {
-      ranksByCode[distinct[order[rank]]] = rank;
+      ranks[order[rank]] = rank;
     }
-    CodeBatch.translateCodes(codes, codes.length, ranksByCode);
+    usedCodes.convertToIndexes(codes, codes.length);
+    CodeBatch.translateCodes(codes, codes.length, ranks);
     return index -> codes[index];
   }
 }

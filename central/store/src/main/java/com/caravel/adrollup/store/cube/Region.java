@@ -201,7 +201,7 @@ sealed interface Region {
       }
       int low = entry.getLow(level.getAxis());
       return low == entry.getHigh(level.getAxis())
-          ? of(tuples.containsTuple(level.getTuples()[low]) != negated)
+          ? of(tuples.containsTuple(level.getTuple(low)) != negated)
           : this;
     }
 
@@ -226,11 +226,11 @@ sealed interface Region {
 
     private void testTuples(LeafReader leaf, int[] codes, long[] mask) {
       int[] flags = leaf.acquireScratch();
-      int[] tuplesByCode = level.getTuples();
       int count = RowMasks.listRows(mask, flags);
       for (int index = 0; index < count; index++) {
-        codes[index] = tuplesByCode[codes[flags[index]]];
+        codes[index] = codes[flags[index]];
       }
+      level.convertToTuples(codes, count);
       tuples.matchTuples(codes, count, flags);
       for (int word = 0, index = 0; index < count; word++) {
         long kept = negated ? mask[word] : 0;

@@ -22,6 +22,9 @@ final class RegionCompiler {
   /** Up to this many codes are tested in each file, rather than all tuples once per query. */
   private static final int MAX_TESTED_CODE_COUNT = 64;
 
+  /** Finding the code of one tuple costs as much as testing this many codes or rows. */
+  private static final int TESTS_PER_LOOKUP = 32;
+
   /** A range of many days shares the test of all tuples. */
   private static final int MAX_TUPLES_PER_ROW = 8;
 
@@ -89,16 +92,10 @@ final class RegionCompiler {
     if (table.rowCount() < MIN_ROW_COUNT && root.getChildEntryCount() == 1) {
       return null;
     }
-    int tupleCount =
-        table.section().file().getDictionary().getTupleCount(DimensionGroup.ALL.get(axis));
-    TupleSet.Exceptions exceptions =
-        high - low >= Math.max(MAX_TESTED_CODE_COUNT, tupleCount / 64)
-                && table.rowCount() >= tupleCount / MAX_TUPLES_PER_ROW
-            ? key.tuples().findExceptions()
-            : null;
+    TupleSet.Exceptions exceptions = findExceptions(key, table, high - low);
     if (exceptions != null) {
       Region.Ranges ranges =
-          Region.Ranges.ofCodes(axis, key.level().findCodes(exceptions.tuples()));
+          createRanges(axis, key.level().findCodes(exceptions.tuples()));
       known =
           new KnownRanges(0, Integer.MAX_VALUE, exceptions.areMembers() ? ranges : ranges.negate());
     } else if (table.rowCount() / MIN_ROWS_PER_CODE > high - low) {
@@ -110,6 +107,35 @@ final class RegionCompiler {
     return known.ranges();
   }
 
+  /** Returns the exceptions of key's set, if that is cheaper than testing codeCount codes. */
+  private static TupleSet.@Nullable Exceptions findExceptions(Key key, CubeTable table, int codeCount) {
+    if (codeCount < MAX_TESTED_CODE_COUNT) {
+      return null;
+    }
+    TupleSet.Exceptions known = key.tuples().findKnownExceptions();
+    if (known != null && known.tuples().length <= Math.min(codeCount, table.rowCount()) / TESTS_PER_LOOKUP) {
+      return known;
+    }
+    int tupleCount =
+        table.section().file().getDictionary().getTupleCount(DimensionGroup.ALL.get(key.level().getAxis()));
+    return codeCount >= tupleCount / 64 && table.rowCount() >= tupleCount / MAX_TUPLES_PER_ROW
+        ? key.tuples().findExceptions()
+        : null;
+  }
+
+  private static Region.Ranges createRanges(int axis, int[] ascendingCodes) {
+    int[] bounds = new int[2 * ascendingCodes.length];
+    int count = 0;
+    for (int code : ascendingCodes) {
+      if (count == 0 || bounds[count - 1] != code) {
+        bounds[count] = code;
+        count += 2;
+      }
+      bounds[count - 1] = code + 1;
+    }
+    return new Region.Ranges(axis, Arrays.copyOf(bounds, count), 0, count);
+  }
+
   private static Region.@Nullable Ranges testCodes(Key key, int low, int high) {
     int[] tuples = new int[Math.min(PackedColumn.MAX_VALUE_COUNT, high - low + 1)];
     int[] flags = new int[tuples.length];
@@ -117,7 +143,10 @@ final class RegionCompiler {
     int boundCount = 0;
     for (int start = low; start <= high; start += tuples.length) {
       int count = Math.min(tuples.length, high + 1 - start);
-      System.arraycopy(key.level().getTuples(), start, tuples, 0, count);
+      for (int index = 0; index < count; index++) {
+        tuples[index] = start + index;
+      }
+      key.level().convertToTuples(tuples, count);
       key.tuples().matchTuples(tuples, count, flags);
       for (int index = 0; index < count; index++) {
         if (flags[index] != (boundCount & 1)) {

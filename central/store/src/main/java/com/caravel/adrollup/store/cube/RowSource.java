@@ -40,8 +40,7 @@ sealed interface RowSource {
               + TimeCells.QUARTER_MS
                   * cells.getStartQuarter(
                       Math.min(cells.getCellCount() - 1, box.getHigh(Cuboid.TIME_AXIS)) + 1);
-      int[][] rawTranslations = translations.listRawTranslations();
-      int[][] targetTranslations = translations.listTranslations(Cuboid.BASE, target);
+            int[][] targetTranslations = translations.listTranslations(Cuboid.BASE, target);
       ReadBuffers buffers = new ReadBuffers();
       CodeBatch batch =
           new CodeBatch(scans.stream().mapToInt(Scan::getRowCount).max().orElseThrow());
@@ -54,7 +53,7 @@ sealed interface RowSource {
               0,
               slice.getRowCount(),
               () -> {
-                batch.translateAxes(rawTranslations);
+                translations.translateRawRows(batch);
                 batch.translateAxes(targetTranslations);
                 batch.retainRows(box, typeCode);
                 consumer.accept(batch);

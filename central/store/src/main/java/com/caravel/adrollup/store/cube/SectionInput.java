@@ -86,12 +86,11 @@ final class SectionInput {
         IntStream.range(0, EventType.COUNT)
             .mapToObj(typeCode -> new CubeRows(countEvents(typeCode) * sampleCount / rowCount))
             .toList();
-    int[][] rawTranslations = translations.listRawTranslations();
-    ReadBuffers buffers = new ReadBuffers();
+        ReadBuffers buffers = new ReadBuffers();
     CodeBatch batch = new CodeBatch(rowCount);
     Runnable addBatch =
         () -> {
-          batch.translateAxes(rawTranslations);
+          translations.translateRawRows(batch);
           for (int row = 0; row < batch.size; row++) {
             samples.get(batch.types[row]).appendRow(batch, row);
           }

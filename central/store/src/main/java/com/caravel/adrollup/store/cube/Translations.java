@@ -7,10 +7,11 @@ import java.util.stream.Stream;
 
 /** Translates the codes of one section between cuboids. An empty array leaves codes unchanged. */
 record Translations(List<LevelCodes> axes, int midnightQuarter) {
-  /** Returns the translation of each axis from the codes of raw rows to {@link Cuboid#BASE}. */
-  int[][] listRawTranslations() {
-    return Stream.concat(axes.stream().map(LevelCodes::getRanksByTuple), Stream.of(new int[0]))
-        .toArray(int[][]::new);
+  /** Translates the raw rows of batch to the codes of {@link Cuboid#BASE}. */
+  void translateRawRows(CodeBatch batch) {
+    for (int axis = 0; axis < axes.size(); axis++) {
+      axes.get(axis).convertToRanks(batch.codes[axis], batch.size);
+    }
   }
 
   int[][] listTranslations(Cuboid from, Cuboid to) {

@@ -1,9 +1,16 @@
 package com.caravel.adrollup.store.dictionary;
 
+import com.caravel.adrollup.model.event.Tuples;
 import java.util.stream.IntStream;
 
 /** The values at one position of a {@link GroupDictionary}'s tuples. Thread-safe. */
 sealed interface Column permits AppendableColumn, MappedColumn {
+  static byte[] encodeLong(long value) {
+    byte[] bytes = new byte[Long.BYTES];
+    Tuples.writeLong(value, bytes, 0);
+    return bytes;
+  }
+
   int getValueCount();
 
   /** Returns a copy of a value: UTF-8, or a big-endian 64-bit number. */

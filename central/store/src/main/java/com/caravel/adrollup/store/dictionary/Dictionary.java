@@ -182,14 +182,22 @@ public final class Dictionary implements StoreDictionary {
 
   @Override
   public int findValueCode(Dimension dimension, long value) {
-    byte[] bytes = new byte[Long.BYTES];
-    Tuples.writeLong(value, bytes, 0);
-    return getColumn(dimension).findValueCode(bytes);
+    return getColumn(dimension).findValueCode(Column.encodeLong(value));
   }
 
   @Override
   public int findValueCode(Dimension dimension, String value) {
     return getColumn(dimension).findValueCode(value.getBytes(StandardCharsets.UTF_8));
+  }
+
+  @Override
+  public IntStream findTuples(Dimension dimension, int valueCode) {
+    return getColumn(dimension).findTuples(valueCode);
+  }
+
+  @Override
+  public int getOrderedValueCount(Dimension dimension) {
+    return isOrdered() ? getValueCount(dimension) : 0;
   }
 
   @Override

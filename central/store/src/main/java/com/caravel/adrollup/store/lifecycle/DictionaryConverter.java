@@ -29,9 +29,7 @@ record DictionaryConverter(StoreState state, Flusher flusher, WriteScheduler sch
   }
 
   private CompletableFuture<Boolean> replaceLog(Dictionary dictionary, Contents contents) {
-    if (!dictionary.isImmutable()
-        && contents.partitions().stream()
-            .noneMatch(partition -> partition.getDictionary() == dictionary)) {
+    if (!dictionary.isImmutable() && !contents.usesDictionary(dictionary)) {
       return commitReplacement(dictionary, List.of());
     }
     return state

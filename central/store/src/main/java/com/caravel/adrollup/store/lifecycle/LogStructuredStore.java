@@ -51,12 +51,14 @@ public final class LogStructuredStore implements ShardStore {
   private final FoldExecutor foldExecutor;
   private final Compactor compactor;
   private final Flusher flusher;
+  private final UnionUpdater unionUpdater;
   private final WriteScheduler scheduler;
   private final Importer importer;
   private CompletableFuture<?> lastExclusiveTask = CompletableFuture.completedFuture(true);
 
-  private LogStructuredStore(StoreState state) {
+  private LogStructuredStore(StoreState state, UnionUpdater unionUpdater) {
     this.state = state;
+    this.unionUpdater = unionUpdater;
     foldExecutor = new FoldExecutor(state);
     compactor = new Compactor(state);
     flusher = new Flusher(state, compactor::addPartitions);
@@ -70,6 +72,7 @@ public final class LogStructuredStore implements ShardStore {
             "conversion of a dictionary",
             new DictionaryConverter(state, flusher, scheduler)::runStep)
         .runStep();
+    new PeriodicTask(state, "update of the union of dictionaries", unionUpdater::runStep).runStep();
     Archiver archiver = new Archiver(state, compactor);
     new PeriodicTask(state, "archiving of a segment", archiver::runStep).scheduleStep();
     new PeriodicTask(state, "scrub of the archive", archiver::runScrubStep).scheduleStep();
@@ -84,6 +87,7 @@ public final class LogStructuredStore implements ShardStore {
   public static CompletableFuture<ShardStore> open(
       NodeEnvironment environment, ObjectStorage.Factory storageFactory) {
     StoreState state = new StoreState(environment, storageFactory);
+    UnionUpdater unionUpdater = new UnionUpdater(state);
     AtomicBoolean hasConflictFiles = new AtomicBoolean();
     CompletableFuture<Boolean> recovered =
         environment
@@ -92,13 +96,14 @@ public final class LogStructuredStore implements ShardStore {
                 WorkerPool.DISK,
                 () -> {
                   state.addRecovery(Recovery.recoverStore(state.getDirectory()));
+                  unionUpdater.openFile();
                   hasConflictFiles.set(
                       !environment.disk().list(ConflictFileMigration.DIRECTORY).isEmpty());
                   return true;
                 });
     return recovered.thenApplyAsync(
         _ -> {
-          ShardStore store = new LogStructuredStore(state);
+          ShardStore store = new LogStructuredStore(state, unionUpdater);
           if (hasConflictFiles.get()) {
             new PeriodicTask(
                     state,
@@ -157,7 +162,7 @@ public final class LogStructuredStore implements ShardStore {
 
   @Override
   public CompletableFuture<StoreStatus> compact() {
-    return flush().thenCompose(_ -> compactor.compactFully()).thenApply(_ -> getStatus());
+    return flush().thenCompose(_ -> compactor.compactFully()).thenCompose(_ -> unionUpdater.updateFully()).thenApply(_ -> getStatus());
   }
 
   @Override
@@ -221,7 +226,7 @@ public final class LogStructuredStore implements ShardStore {
         sizes.rawBytes(),
         sizes.filterBytes(),
         sizes.rollupBytes(),
-        sizes.dictionaryBytes(),
+        sizes.dictionaryBytes() + unionUpdater.getSizeBytes(),
         flusher.getFlushCount(),
         compactor.getCompletedJobCount(),
         compactor.getRunningJobCount(),
@@ -255,7 +260,7 @@ public final class LogStructuredStore implements ShardStore {
     // A repair removes a day from these only after it has published the day's files.
     NavigableMap<Long, String> problemsByDay = state.getQuarantine().getProblemsByDay();
     StoreView view = state.pinView();
-    return new PinnedSnapshot(view.withVersion(view.version().excludeDays(problemsByDay)));
+    return new PinnedSnapshot(view.withVersion(view.version().excludeDays(problemsByDay)), unionUpdater.createTranslator(view));
   }
 
   @Override
@@ -361,7 +366,7 @@ public final class LogStructuredStore implements ShardStore {
       // Rewriting the manifest from memory repairs any corruption of it.
       var _ = state.commitChange(UnaryOperator.identity(), UnaryOperator.identity());
     }
-    return Scrubber.scrubFiles(state, _ -> true);
+    return unionUpdater.scrubFile().thenCompose(_ -> Scrubber.scrubFiles(state, _ -> true));
   }
 
   @Override
@@ -372,6 +377,7 @@ public final class LogStructuredStore implements ShardStore {
   @Override
   public CompletableFuture<Boolean> close() {
     CompletableFuture<Boolean> closed = state.close();
+    unionUpdater.close();
     scheduler.startWork();
     return closed;
   }

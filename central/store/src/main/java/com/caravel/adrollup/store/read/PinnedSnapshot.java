@@ -38,10 +38,12 @@ import org.jspecify.annotations.Nullable;
 /** A {@link StoreSnapshot} that owns one reference to its view's version. */
 public final class PinnedSnapshot implements StoreSnapshot {
   private final StoreView view;
+  private final ScanTranslator translator;
   private final AtomicBoolean closed = new AtomicBoolean();
 
-  public PinnedSnapshot(StoreView view) {
+  public PinnedSnapshot(StoreView view, ScanTranslator translator) {
     this.view = view;
+    this.translator = translator;
   }
 
   @Override
@@ -66,7 +68,7 @@ public final class PinnedSnapshot implements StoreSnapshot {
 
   @Override
   public List<Scan> planScans(ScanRequest request) {
-    return ScanPlanner.planScans(view, request);
+    return ScanPlanner.planScans(view, translator, request);
   }
 
   @Override
@@ -176,6 +178,7 @@ public final class PinnedSnapshot implements StoreSnapshot {
   public void close() {
     if (closed.compareAndSet(false, true)) {
       view.version().release();
+      translator.close();
     }
   }
 

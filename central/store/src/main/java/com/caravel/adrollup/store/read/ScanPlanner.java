@@ -1,5 +1,9 @@
 package com.caravel.adrollup.store.read;
 
+import com.caravel.adrollup.store.StoreDictionary;
+import com.caravel.adrollup.store.dictionary.Translation;
+import java.util.Optional;
+import java.util.function.Function;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.query.TimeRange;
@@ -30,13 +34,15 @@ final class ScanPlanner {
   private final int dimensionMask;
   private final Retention retention;
   private final boolean mayMixTypes;
+  private final Function<StoreDictionary, Optional<Translation>> translations;
   private final ReadBuffers buffers = new ReadBuffers();
   private final List<Scan> scans = new ArrayList<>();
 
   /** Plans one day's rollup files and cubes. */
   private record DayPlanners(CellCover cover, CubePlanner cubes) {}
 
-  private ScanPlanner(ScanRequest request, Retention retention) {
+  private ScanPlanner(ScanRequest request, Retention retention, ScanTranslator translator) {
+    translations = translator.prepareRequest(request);
     this.retention = retention;
     this.request = request;
     mayMixTypes = request.detail() == ScanRequest.Detail.SUMS;
@@ -45,14 +51,30 @@ final class ScanPlanner {
             | DimensionMask.createMask(request.condition().getDimensions());
   }
 
-  static List<Scan> planScans(StoreView view, ScanRequest request) {
-    ScanPlanner planner = new ScanPlanner(request, view.progress().retention());
+  static List<Scan> planScans(StoreView view, ScanTranslator translator, ScanRequest request) {
+    ScanPlanner planner = new ScanPlanner(request, view.progress().retention(), translator);
     planner.checkRetention();
     view.version().getDays(request.fromMs(), request.toMs()).forEach(planner::addDay);
     view.listMemtables().forEach(memtable -> memtable.planScans(request, planner.scans));
     // A memtable keeps a purged advertiser's rows and retractions until it is flushed.
     planner.scans.removeIf(scan -> planner.retention.isPurged(scan.getAdvertiser()));
+    planner.scans.replaceAll(planner::translateScan);
     return planner.scans;
+  }
+
+  /** A cube's scans are translated already, so that their conditions use the same codes. */
+  private Scan translateScan(Scan scan) {
+    return translations
+        .apply(scan.getDictionary())
+        .<Scan>map(translation -> new TranslatedScan(scan, translation))
+        .orElse(scan);
+  }
+
+  private CubeFile translateCube(CubeFile cube, Dictionary dictionary) {
+    return translations
+        .apply(dictionary)
+        .map(translation -> cube.translateCodes(dictionary, translation))
+        .orElse(cube);
   }
 
   private void checkRetention() {
@@ -137,7 +159,7 @@ final class ScanPlanner {
     List<TimeRange> rawRanges =
         partition.rollups() instanceof CubeFile cube
                 && request.detail() != ScanRequest.Detail.EVENTS
-            ? day.cubes().planSection(cube, buffers, sectionId, advertiser, scans)
+            ? day.cubes().planSection(translateCube(cube, partition.getDictionary()), buffers, sectionId, advertiser, scans)
             : day.cubes().listNeededRanges();
     rawRanges.forEach(
         range -> addRawRows(partition, sectionId, advertiser, range.fromMs(), range.toMs()));

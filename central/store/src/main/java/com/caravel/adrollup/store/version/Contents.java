@@ -66,6 +66,10 @@ public record Contents(
     dictionaries.forEach(DictionaryFile::closeIfUnused);
   }
 
+  public boolean usesDictionary(Dictionary dictionary) {
+    return partitions.stream().anyMatch(partition -> partition.getDictionary() == dictionary);
+  }
+
   public Optional<DictionaryFile> findDictionaryFile(Dictionary dictionary) {
     return dictionaries.stream().filter(file -> file.dictionary() == dictionary).findFirst();
   }

@@ -1,5 +1,8 @@
 package com.caravel.adrollup.store.dictionary;
 
+import com.caravel.adrollup.model.event.Tuples;
+import com.caravel.adrollup.simulation.SimulatedDisk;
+import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -181,6 +184,48 @@ class ImmutableDictionaryTest {
                   MappedDictionary.finishFile(
                       directory, writer, new MappedDictionary.Metadata(true, parts), tasks))
           .hasMessageContaining("tuple hash");
+    }
+  }
+
+  @Test
+  void openingConvertsAllButTheNewestLogs() throws IOException {
+    List<FileEntry> logs = new ArrayList<>();
+    for (int seed = 0; seed < 4; seed++) {
+      logs.add(DictionaryFile.createEmpty(directory, createDictionary(seed, 30)).saveNewTuples(directory).entry());
+    }
+
+    List<DictionaryFile> files = DictionaryFile.openAll(directory, logs);
+
+    assertThat(files).map(file -> file.dictionary().isImmutable()).containsExactly(true, true, false, false);
+    ((SimulatedDisk) environment.disk()).setTotalBytes(0);
+    List<DictionaryFile> filesOnFullDisk = DictionaryFile.openAll(directory, logs);
+    for (int seed = 0; seed < logs.size(); seed++) {
+      assertThat(describeParts(createDictionary(seed, 30)))
+          .isEqualTo(describeParts(files.get(seed).dictionary()))
+          .isEqualTo(describeParts(filesOnFullDisk.get(seed).dictionary()));
+    }
+  }
+
+  @Test
+  void fullUnionKeepsTheNewestDictionaries() throws IOException {
+    List<DictionaryFile> newestFirst = new ArrayList<>();
+    UnionFile union = null;
+    for (int day = 0; day < 12; day++) {
+      Dictionary dictionary = new Dictionary();
+      for (int index = 0; index < 10; index++) {
+        byte[] tuple = new byte[Tuples.AD_TUPLE_BYTES];
+        random.nextBytes(tuple);
+        dictionary.getGroup(DimensionGroup.AD).internTuple(tuple);
+      }
+      newestFirst.addFirst(mergeSources(selectTuples(dictionary, _ -> true)));
+      for (UnionFile.Update update; (update = UnionFile.planUpdate(union, newestFirst, 85)) != null; ) {
+        UnionFile.writeUpdate(directory, union, update, tasks);
+        union = UnionFile.open(directory);
+      }
+      UnionFile updated = Objects.requireNonNull(union);
+      assertThat(newestFirst)
+          .filteredOn(file -> !updated.getTranslations(file.entry().name()).isEmpty())
+          .isEqualTo(newestFirst.subList(0, Math.min(8, day + 1)));
     }
   }
 

@@ -1,0 +1,80 @@
+package com.caravel.adrollup.store.dictionary;
+
+import java.util.Arrays;
+
+/**
+ * Maps one kind of codes of the live dictionary to those of a {@link UnionDictionary}. What its file
+ * lacks gets the codes that follow the file's. Any thread may read while one appends.
+ */
+final class ExtendedCodes implements CodeMapping {
+  private final int fileCodeCount;
+  private volatile int[] codesByLiveCode = new int[0];
+  private volatile int[] addedLiveCodes = new int[0];
+  private volatile int liveCodeCount;
+  private volatile int addedCount;
+
+  ExtendedCodes(int fileCodeCount) {
+    this.fileCodeCount = fileCodeCount;
+  }
+
+  /** Maps the next live code to fileCode, or to a new code if that is -1. */
+  void appendCode(int fileCode) {
+    int liveCode = liveCodeCount;
+    int addedIndex = addedCount;
+    codesByLiveCode =
+        setElement(codesByLiveCode, liveCode, fileCode < 0 ? fileCodeCount + addedIndex : fileCode);
+    if (fileCode < 0) {
+      addedLiveCodes = setElement(addedLiveCodes, addedIndex, liveCode);
+      addedCount = addedIndex + 1;
+    }
+    liveCodeCount = liveCode + 1;
+  }
+
+  /** Returns the number of live codes that are mapped. */
+  int getLiveCodeCount() {
+    return liveCodeCount;
+  }
+
+  int getCodeCount() {
+    return fileCodeCount + addedCount;
+  }
+
+  boolean isInFile(int code) {
+    return code < fileCodeCount;
+  }
+
+  /** Returns the live code of a code that is not in the file. */
+  int getLiveCode(int code) {
+    return addedLiveCodes[code - fileCodeCount];
+  }
+
+  /** Works like {@link #mapCode}, but returns -1 for -1 and for codes that are not mapped yet. */
+  int findCode(int liveCode) {
+    return liveCode < 0 || liveCode >= liveCodeCount ? -1 : mapCode(liveCode);
+  }
+
+  @Override
+  public int mapCode(int liveCode) {
+    return codesByLiveCode[liveCode];
+  }
+
+  @Override
+  public void mapCodes(int[] liveCodes, int count, int[] target) {
+    CodeMapping.gatherCodes(codesByLiveCode, liveCodes, count, target);
+  }
+
+  @Override
+  public int[] findArray() {
+    return codesByLiveCode;
+  }
+
+  private static int[] setElement(int[] array, int index, int value) {
+    int[] result = array;
+    if (index == array.length) {
+      result = Arrays.copyOf(array, 16 + index + index / 2);
+      Arrays.fill(result, index, result.length, -1);
+    }
+    result[index] = value;
+    return result;
+  }
+}
