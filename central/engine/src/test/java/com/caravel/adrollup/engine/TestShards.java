@@ -1,6 +1,5 @@
 package com.caravel.adrollup.engine;
 
-import com.caravel.adrollup.store.StoreSettings;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.event.Event;
@@ -8,6 +7,7 @@ import com.caravel.adrollup.model.event.EventBuilder;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.store.ShardStore;
+import com.caravel.adrollup.store.StoreSettings;
 import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.workload.EventGenerator;
 import com.caravel.adrollup.workload.reference.ReferenceEvaluator;
@@ -69,7 +69,9 @@ final class TestShards {
             changeEvent(
                 sentEvents.get(random.nextInt(sentEvents.size())), random, hasExtremeAmounts));
       }
-      if (step == STEP_COUNT - 1 && seed % 3 != 0 && settings.get(StoreSettings.DICTIONARY_SIZE) == 1) {
+      if (step == STEP_COUNT - 1
+          && seed % 3 != 0
+          && settings.get(StoreSettings.DICTIONARY_SIZE) == 1) {
         // The union then has all generations. Otherwise the engine must combine the latest ones.
         simulation.runFor(settings.getMillis(StoreSettings.FLUSH_INTERVAL) + 1_000);
       }

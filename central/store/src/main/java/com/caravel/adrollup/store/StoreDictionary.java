@@ -1,8 +1,8 @@
 package com.caravel.adrollup.store;
 
-import java.util.stream.IntStream;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
+import java.util.stream.IntStream;
 
 /**
  * Dense codes: a tuple code per distinct tuple of each {@link DimensionGroup}, and a value code per

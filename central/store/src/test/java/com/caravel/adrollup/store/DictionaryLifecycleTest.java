@@ -1,5 +1,8 @@
 package com.caravel.adrollup.store;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.Event;
@@ -17,8 +20,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 /** Tests the end of dictionary generations, and the union that gives their scans common codes. */
 class DictionaryLifecycleTest {
@@ -49,13 +50,18 @@ class DictionaryLifecycleTest {
     StoreDictionary union = listDictionaries().getFirst();
     List<String> tuples = new ArrayList<>();
     for (int code = 0; code < union.getValueCount(Dimension.PUBLISHER); code++) {
-      String publisher = new String(union.getUtf8(Dimension.PUBLISHER, code), StandardCharsets.UTF_8);
+      String publisher =
+          new String(union.getUtf8(Dimension.PUBLISHER, code), StandardCharsets.UTF_8);
       assertThat(union.findValueCode(Dimension.PUBLISHER, publisher)).isEqualTo(code);
       union
           .findTuples(Dimension.PUBLISHER, code)
-          .forEach(tuple -> tuples.add(publisher + " " + union.getValueCode(Dimension.PLACEMENT, tuple)));
+          .forEach(
+              tuple ->
+                  tuples.add(publisher + " " + union.getValueCode(Dimension.PLACEMENT, tuple)));
     }
-    assertThat(tuples).doesNotHaveDuplicates().hasSize(union.getTupleCount(DimensionGroup.INVENTORY));
+    assertThat(tuples)
+        .doesNotHaveDuplicates()
+        .hasSize(union.getTupleCount(DimensionGroup.INVENTORY));
   }
 
   @Test
@@ -65,7 +71,8 @@ class DictionaryLifecycleTest {
     fixture.await(fixture.getStore().flush());
 
     for (long day = 0; day < RandomEvents.SPAN_MS / DAY_MS; day++) {
-      fixture.await(fixture.getStore().startSealing().sealDay(RandomEvents.FIRST_TIME_MS + day * DAY_MS));
+      fixture.await(
+          fixture.getStore().startSealing().sealDay(RandomEvents.FIRST_TIME_MS + day * DAY_MS));
     }
     fixture.getSimulation().runFor(MAINTENANCE_MS);
 
@@ -98,10 +105,15 @@ class DictionaryLifecycleTest {
     foldDay();
     foldDay();
     byte[] bytes = fixture.getMachine().getDisk().readAll(UNION_PATH);
-    fixture.getMachine().getDisk().flipBit(UNION_PATH, 8L * new String(bytes, StandardCharsets.ISO_8859_1).indexOf("publisher"));
+    fixture
+        .getMachine()
+        .getDisk()
+        .flipBit(
+            UNION_PATH, 8L * new String(bytes, StandardCharsets.ISO_8859_1).indexOf("publisher"));
     fixture.restartAfterPowerCut();
 
-    assertThatThrownBy(() -> fixture.assertContents(folded)).isInstanceOf(CorruptStoreException.class);
+    assertThatThrownBy(() -> fixture.assertContents(folded))
+        .isInstanceOf(CorruptStoreException.class);
     fixture.assertContents(folded);
     fixture.getSimulation().runFor(MAINTENANCE_MS);
 
@@ -120,7 +132,8 @@ class DictionaryLifecycleTest {
   void pinnedFilesOutliveTheConversionOfTheirLog() throws IOException {
     foldEvents(generator.createEvents(200));
     fixture.await(fixture.getStore().flush());
-    byte[] expectedBytes = fixture.getMachine().getDisk().readAll(fixture.listPaths(".dictionary").getFirst());
+    byte[] expectedBytes =
+        fixture.getMachine().getDisk().readAll(fixture.listPaths(".dictionary").getFirst());
 
     try (FileSnapshot files = fixture.getStore().pinFiles()) {
       foldDay();

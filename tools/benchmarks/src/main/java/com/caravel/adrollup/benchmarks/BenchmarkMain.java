@@ -9,6 +9,7 @@ import com.caravel.adrollup.benchmarks.scenario.ScenarioCommand;
 import com.caravel.adrollup.benchmarks.shardday.IsolationCommand;
 import com.caravel.adrollup.benchmarks.shardday.ShardDayCommand;
 import com.caravel.adrollup.benchmarks.shardday.StripingCommand;
+import com.caravel.adrollup.benchmarks.store.DictionaryCommand;
 import com.caravel.adrollup.benchmarks.store.ReplayCommand;
 import com.caravel.adrollup.cli.Main;
 import picocli.CommandLine;
@@ -23,6 +24,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       RunCommand.class,
       ShardDayCommand.class,
+      DictionaryCommand.class,
       StripingCommand.class,
       IsolationCommand.class,
       ReplayCommand.class,

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -101,13 +102,20 @@ public final class Catalog {
   private static final AliasSampler CLIENT_SAMPLER = AliasSampler.createZipf(CLIENTS.size(), 1.2);
 
   private final long seed;
+  private final boolean hasPageUrls;
   // Both caches are filled without locking: entries are immutable and a pure function of the index.
   private final @Nullable Advertiser[] advertisers = new Advertiser[ADVERTISER_COUNT];
   private final @Nullable Placement[] placements =
       new Placement[PUBLISHER_COUNT * POSITIONS.size()];
 
   public Catalog(long seed) {
+    this(seed, /* hasPageUrls= */ false);
+  }
+
+  /** With hasPageUrls, placements are 20 million equally frequent URLs of a million publishers. */
+  public Catalog(long seed, boolean hasPageUrls) {
     this.seed = seed;
+    this.hasPageUrls = hasPageUrls;
   }
 
   public long getSeed() {
@@ -160,12 +168,19 @@ public final class Catalog {
   }
 
   Placement samplePlacement(IndexedRandom random) {
+    if (hasPageUrls) {
+      int pageIndex = random.nextInt(PageUrls.PUBLISHER_COUNT * PageUrls.PAGES_PER_PUBLISHER);
+      return createPlacement(
+          pageIndex / PageUrls.PAGES_PER_PUBLISHER,
+          name -> PageUrls.createUrl(name + ".example", new IndexedRandom(seed + 3, pageIndex)));
+    }
     int publisherIndex = PUBLISHER_SAMPLER.sampleIndex(random.nextLong());
     int positionIndex = random.nextInt(POSITIONS.size());
     int index = publisherIndex * POSITIONS.size() + positionIndex;
     Placement placement = placements[index];
     if (placement == null) {
-      placement = createPlacement(publisherIndex, POSITIONS.get(positionIndex));
+      placement =
+          createPlacement(publisherIndex, name -> name + "/" + POSITIONS.get(positionIndex));
       placements[index] = placement;
     }
     return placement;
@@ -214,12 +229,12 @@ public final class Catalog {
     return new Advertiser(ads, AliasSampler.createZipf(creativeCount, 1));
   }
 
-  private Placement createPlacement(int publisherIndex, String position) {
+  private Placement createPlacement(int publisherIndex, UnaryOperator<String> placementFactory) {
     IndexedRandom random = new IndexedRandom(seed + 2, publisherIndex);
     // The multiplier is coprime to the modulus, so names are distinct and unrelated to rank.
     String name = random.nextElement(DOMAIN_PREFIXES) + (publisherIndex + 1) * 611_953L % 1_000_003;
     String publisher = name + ".example";
-    String placement = name + "/" + position;
+    String placement = placementFactory.apply(name);
     return new Placement(
         publisher,
         placement,

@@ -1,10 +1,8 @@
 package com.caravel.adrollup.engine.scan;
 
 import com.caravel.adrollup.engine.result.GroupHash;
-import com.caravel.adrollup.model.BinarySearch;
-import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.stream.IntStream;
 import com.caravel.adrollup.engine.schedule.MemoryQuota;
+import com.caravel.adrollup.model.BinarySearch;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.StoreDictionary;
@@ -14,12 +12,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 
 /**
  * One query's view of several dictionaries as one, for scans that the store could not translate to
- * its union. The dictionaries' code ranges are concatenated. Equal values get one of their codes, on
- * first use, so the cost depends on the rows read. Equal tuples may have different codes.
+ * its union. The dictionaries' code ranges are concatenated. Equal values get one of their codes,
+ * on first use, so the cost depends on the rows read. Equal tuples may have different codes.
  * Thread-safe.
  */
 final class CombinedDictionary implements StoreDictionary {
@@ -32,7 +32,10 @@ final class CombinedDictionary implements StoreDictionary {
   private final MemoryQuota.Account memory;
   private final long rowCount;
 
-  /** Creates the dictionary of a query that reads {@code rowCount} rows, mostly of the first generation. */
+  /**
+   * Creates the dictionary of a query that reads {@code rowCount} rows, mostly of the first
+   * generation.
+   */
   CombinedDictionary(List<StoreDictionary> generations, long rowCount, MemoryQuota.Account memory) {
     this.memory = memory;
     this.rowCount = rowCount;
@@ -72,12 +75,14 @@ final class CombinedDictionary implements StoreDictionary {
 
   @Override
   public int findValueCode(Dimension dimension, long value) {
-    return getValues(dimension).findCombinedCode(generation -> generation.findValueCode(dimension, value));
+    return getValues(dimension)
+        .findCombinedCode(generation -> generation.findValueCode(dimension, value));
   }
 
   @Override
   public int findValueCode(Dimension dimension, String value) {
-    return getValues(dimension).findCombinedCode(generation -> generation.findValueCode(dimension, value));
+    return getValues(dimension)
+        .findCombinedCode(generation -> generation.findValueCode(dimension, value));
   }
 
   @Override
@@ -146,7 +151,10 @@ final class CombinedDictionary implements StoreDictionary {
       offsets = computeOffsets(generation -> generation.getValueCount(dimension));
       combinedCodes =
           new CodeCache(Math.min(rowCount, offsets[generations.size()]), memory, this::combineCode);
-      long entryCount = generations.size() <= 2 ? 0 : Math.min(rowCount, offsets[generations.size()] - offsets[1]);
+      long entryCount =
+          generations.size() <= 2
+              ? 0
+              : Math.min(rowCount, offsets[generations.size()] - offsets[1]);
       int slotCount = Integer.highestOneBit(Math.clamp(3 * entryCount, 0, 1 << 30));
       while (slotCount > 0 && !memory.tryReserve((long) Long.BYTES * slotCount)) {
         slotCount /= 2;
@@ -178,7 +186,8 @@ final class CombinedDictionary implements StoreDictionary {
         int index = (hash + probe) & (slots.length() - 1);
         if (slots.get(index) == 0) {
           int firstCode = findCode(lookup, 1);
-          slots.compareAndSet(index, 0, ((long) hash << Integer.SIZE) | ((firstCode < 0 ? code : firstCode) + 1));
+          slots.compareAndSet(
+              index, 0, ((long) hash << Integer.SIZE) | ((firstCode < 0 ? code : firstCode) + 1));
         }
         int candidate = (int) slots.get(index) - 1;
         if ((int) (slots.get(index) >>> Integer.SIZE) == hash

@@ -9,7 +9,6 @@ import com.caravel.adrollup.store.RowCondition;
 import com.caravel.adrollup.store.StoreDictionary;
 import com.caravel.adrollup.store.TupleSet;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -46,9 +45,12 @@ public record ConditionFactory(DictionaryCache dictionaries, MemoryQuota.Account
       case Filter.TypeIn(List<EventType> types) ->
           new RowCondition.Types(types.stream().mapToInt(type -> 1 << type.getCode()).sum());
       case Filter.IdIn(Dimension dimension, List<Long> ids) ->
-          matchCodes(dimension, view -> ids.stream().mapToInt(id -> view.findValueCode(dimension, id)));
+          matchCodes(
+              dimension, view -> ids.stream().mapToInt(id -> view.findValueCode(dimension, id)));
       case Filter.TextIn(Dimension dimension, List<String> texts) ->
-          matchCodes(dimension, view -> texts.stream().mapToInt(text -> view.findValueCode(dimension, text)));
+          matchCodes(
+              dimension,
+              view -> texts.stream().mapToInt(text -> view.findValueCode(dimension, text)));
       case Filter.TextLeaf pattern ->
           matchSets(pattern.dimension(), dictionary -> matchPattern(dictionary, pattern));
     };
@@ -121,7 +123,8 @@ public record ConditionFactory(DictionaryCache dictionaries, MemoryQuota.Account
   }
 
   private RowCondition matchCodes(Dimension dimension, Function<StoreDictionary, IntStream> codes) {
-    return matchSets(dimension, view -> ValueSet.ofCodes(view, dimension, codes.apply(view), memory));
+    return matchSets(
+        dimension, view -> ValueSet.ofCodes(view, dimension, codes.apply(view), memory));
   }
 
   private static int rankSelectivity(Filter filter) {

@@ -150,17 +150,17 @@ public final class DictionaryCache {
     IntUnaryOperator createComparator(Dimension dimension, byte[] reference) {
       long referencePrefix = computePrefix(reference);
       int orderedCount = getOrderedValueCount(dimension);
-      IntUnaryOperator textComparator = code -> Arrays.compareUnsigned(getUtf8(dimension, code), reference);
-      int lowerCount = BinarySearch.findFirst(orderedCount, code -> textComparator.applyAsInt(code) >= 0);
+      IntUnaryOperator textComparator =
+          code -> Arrays.compareUnsigned(getUtf8(dimension, code), reference);
+      int lowerCount =
+          BinarySearch.findFirst(orderedCount, code -> textComparator.applyAsInt(code) >= 0);
       int nextComparison = lowerCount < orderedCount ? textComparator.applyAsInt(lowerCount) : 1;
       return code -> {
         if (code < orderedCount) {
           return code == lowerCount ? nextComparison : code - lowerCount;
         }
         int comparison = Long.compareUnsigned(getPrefix(dimension, code), referencePrefix);
-        return comparison != 0
-            ? comparison
-            : textComparator.applyAsInt(code);
+        return comparison != 0 ? comparison : textComparator.applyAsInt(code);
       };
     }
 

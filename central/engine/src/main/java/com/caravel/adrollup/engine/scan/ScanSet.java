@@ -1,9 +1,9 @@
 package com.caravel.adrollup.engine.scan;
 
-import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.engine.result.ScanStats;
 import com.caravel.adrollup.engine.schedule.CostModel;
 import com.caravel.adrollup.engine.schedule.MemoryQuota;
+import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.RowCondition;
 import com.caravel.adrollup.store.Scan;
@@ -234,9 +234,14 @@ public final class ScanSet {
 
   private static StoreDictionary combineDictionaries(
       List<Scan> scans, DictionaryCache dictionaries, MemoryQuota.Account memory) {
-    List<StoreDictionary> generations = scans.stream().map(Scan::getDictionary).distinct()
+    List<StoreDictionary> generations =
+        scans.stream()
+            .map(Scan::getDictionary)
+            .distinct()
             // The first one's codes need no lookup. It should be the union, which is ordered.
-            .sorted(Comparator.comparingInt(dictionary -> -dictionary.getOrderedValueCount(Dimension.PLACEMENT)))
+            .sorted(
+                Comparator.comparingInt(
+                    dictionary -> -dictionary.getOrderedValueCount(Dimension.PLACEMENT)))
             .toList();
     return generations.size() == 1
         ? dictionaries.createView(generations.getFirst())

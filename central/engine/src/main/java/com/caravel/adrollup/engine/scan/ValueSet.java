@@ -1,14 +1,14 @@
 package com.caravel.adrollup.engine.scan;
 
-import java.util.Arrays;
-import java.util.stream.IntStream;
 import com.caravel.adrollup.engine.schedule.MemoryQuota;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.store.StoreDictionary;
 import com.caravel.adrollup.store.TupleSet;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,14 +80,27 @@ final class ValueSet implements TupleSet {
     this.valueTest = valueTest;
     this.memory = memory;
     tupleCount = dictionary.getTupleCount(dimension.getGroup());
-    untestedRowCount = new AtomicLong(knownExceptions == null ? tupleCount / TUPLES_PER_TESTED_ROW + extraRowCount : tupleCount / CLEARED_BITS_PER_TESTED_ROW);
+    untestedRowCount =
+        new AtomicLong(
+            knownExceptions == null
+                ? tupleCount / TUPLES_PER_TESTED_ROW + extraRowCount
+                : tupleCount / CLEARED_BITS_PER_TESTED_ROW);
   }
 
   /** Creates the set of the tuples that have one of {@code valueCodes}, ignoring negative ones. */
   static ValueSet ofCodes(
-      StoreDictionary dictionary, Dimension dimension, IntStream valueCodes, MemoryQuota.Account memory) {
+      StoreDictionary dictionary,
+      Dimension dimension,
+      IntStream valueCodes,
+      MemoryQuota.Account memory) {
     int[] codes = valueCodes.filter(code -> code >= 0).sorted().distinct().toArray();
-    return new ValueSet(dictionary, dimension, matchCodes(codes), 0, lookUpTuples(dictionary, dimension, codes), memory);
+    return new ValueSet(
+        dictionary,
+        dimension,
+        matchCodes(codes),
+        0,
+        lookUpTuples(dictionary, dimension, codes),
+        memory);
   }
 
   /** Returns null if testing all tuples is cheaper. */

@@ -1,13 +1,13 @@
 package com.caravel.adrollup.store.cube;
 
-import com.caravel.adrollup.store.StoreDictionary;
-import com.caravel.adrollup.store.dictionary.Translation;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
+import com.caravel.adrollup.store.StoreDictionary;
 import com.caravel.adrollup.store.column.Table;
 import com.caravel.adrollup.store.column.TableLocation;
 import com.caravel.adrollup.store.dictionary.Dictionary;
+import com.caravel.adrollup.store.dictionary.Translation;
 import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.file.SummaryFile;
@@ -42,7 +42,8 @@ public final class CubeFile implements SummaryFile {
   private final Table directory;
   private final Level[][] levels = new Level[DimensionGroup.COUNT][];
 
-  private CubeFile(DataFile file, Metadata metadata, Dictionary stored, @Nullable Translation translation) {
+  private CubeFile(
+      DataFile file, Metadata metadata, Dictionary stored, @Nullable Translation translation) {
     this.file = file;
     this.metadata = metadata;
     dictionary = translation == null ? stored : translation.getTarget();

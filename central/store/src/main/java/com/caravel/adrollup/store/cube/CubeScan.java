@@ -1,6 +1,5 @@
 package com.caravel.adrollup.store.cube;
 
-import org.jspecify.annotations.Nullable;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.Measure;
 import com.caravel.adrollup.store.ReadBuffers;
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** The stripes of a {@link CubeTable} that intersect a region. */
 final class CubeScan implements Scan {

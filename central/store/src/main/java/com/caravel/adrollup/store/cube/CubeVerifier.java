@@ -1,12 +1,11 @@
 package com.caravel.adrollup.store.cube;
 
-import com.caravel.adrollup.store.StoreDictionary;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Scan;
+import com.caravel.adrollup.store.StoreDictionary;
 import com.caravel.adrollup.store.column.PackedColumn;
-import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.segment.TableScan;
 import java.util.Arrays;
 import java.util.List;

@@ -71,7 +71,8 @@ public final class Cuboid {
   /** Returns whether a level has the first dimensions of its group, and so their order. */
   static boolean isPrefix(int axis, int level) {
     List<Dimension> dimensions = listDimensions(axis, level);
-    return dimensions.equals(DimensionGroup.ALL.get(axis).getDimensions().subList(0, dimensions.size()));
+    return dimensions.equals(
+        DimensionGroup.ALL.get(axis).getDimensions().subList(0, dimensions.size()));
   }
 
   int getId() {

@@ -41,7 +41,8 @@ final class Level {
     this.translation = translation;
     this.isAscending = isAscending;
     int count = table.getRowCount();
-    tuples = new CachedCopy<>((long) Integer.BYTES * count, count / CODES_PER_READ, this::loadTuples);
+    tuples =
+        new CachedCopy<>((long) Integer.BYTES * count, count / CODES_PER_READ, this::loadTuples);
     slots = new CachedCopy<>((long) Integer.BYTES * countSlots(count), 0, this::loadSlots);
   }
 

@@ -11,12 +11,10 @@ import com.caravel.adrollup.store.dictionary.Dictionary;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntUnaryOperator;
-import java.util.stream.IntStream;
 
 /** Numbers the values of one dimension group's {@link Level}s, for a file that is being built. */
 final class LevelCodes {

@@ -94,8 +94,7 @@ final class RegionCompiler {
     }
     TupleSet.Exceptions exceptions = findExceptions(key, table, high - low);
     if (exceptions != null) {
-      Region.Ranges ranges =
-          createRanges(axis, key.level().findCodes(exceptions.tuples()));
+      Region.Ranges ranges = createRanges(axis, key.level().findCodes(exceptions.tuples()));
       known =
           new KnownRanges(0, Integer.MAX_VALUE, exceptions.areMembers() ? ranges : ranges.negate());
     } else if (table.rowCount() / MIN_ROWS_PER_CODE > high - low) {
@@ -108,16 +107,22 @@ final class RegionCompiler {
   }
 
   /** Returns the exceptions of key's set, if that is cheaper than testing codeCount codes. */
-  private static TupleSet.@Nullable Exceptions findExceptions(Key key, CubeTable table, int codeCount) {
+  private static TupleSet.@Nullable Exceptions findExceptions(
+      Key key, CubeTable table, int codeCount) {
     if (codeCount < MAX_TESTED_CODE_COUNT) {
       return null;
     }
     TupleSet.Exceptions known = key.tuples().findKnownExceptions();
-    if (known != null && known.tuples().length <= Math.min(codeCount, table.rowCount()) / TESTS_PER_LOOKUP) {
+    if (known != null
+        && known.tuples().length <= Math.min(codeCount, table.rowCount()) / TESTS_PER_LOOKUP) {
       return known;
     }
     int tupleCount =
-        table.section().file().getDictionary().getTupleCount(DimensionGroup.ALL.get(key.level().getAxis()));
+        table
+            .section()
+            .file()
+            .getDictionary()
+            .getTupleCount(DimensionGroup.ALL.get(key.level().getAxis()));
     return codeCount >= tupleCount / 64 && table.rowCount() >= tupleCount / MAX_TUPLES_PER_ROW
         ? key.tuples().findExceptions()
         : null;

@@ -40,7 +40,7 @@ sealed interface RowSource {
               + TimeCells.QUARTER_MS
                   * cells.getStartQuarter(
                       Math.min(cells.getCellCount() - 1, box.getHigh(Cuboid.TIME_AXIS)) + 1);
-            int[][] targetTranslations = translations.listTranslations(Cuboid.BASE, target);
+      int[][] targetTranslations = translations.listTranslations(Cuboid.BASE, target);
       ReadBuffers buffers = new ReadBuffers();
       CodeBatch batch =
           new CodeBatch(scans.stream().mapToInt(Scan::getRowCount).max().orElseThrow());

@@ -86,7 +86,7 @@ final class SectionInput {
         IntStream.range(0, EventType.COUNT)
             .mapToObj(typeCode -> new CubeRows(countEvents(typeCode) * sampleCount / rowCount))
             .toList();
-        ReadBuffers buffers = new ReadBuffers();
+    ReadBuffers buffers = new ReadBuffers();
     CodeBatch batch = new CodeBatch(rowCount);
     Runnable addBatch =
         () -> {

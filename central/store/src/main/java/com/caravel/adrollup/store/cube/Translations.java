@@ -3,7 +3,6 @@ package com.caravel.adrollup.store.cube;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Translates the codes of one section between cuboids. An empty array leaves codes unchanged. */
 record Translations(List<LevelCodes> axes, int midnightQuarter) {

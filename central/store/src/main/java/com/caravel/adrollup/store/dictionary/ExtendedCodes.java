@@ -3,8 +3,8 @@ package com.caravel.adrollup.store.dictionary;
 import java.util.Arrays;
 
 /**
- * Maps one kind of codes of the live dictionary to those of a {@link UnionDictionary}. What its file
- * lacks gets the codes that follow the file's. Any thread may read while one appends.
+ * Maps one kind of codes of the live dictionary to those of a {@link UnionDictionary}. What its
+ * file lacks gets the codes that follow the file's. Any thread may read while one appends.
  */
 final class ExtendedCodes implements CodeMapping {
   private final int fileCodeCount;

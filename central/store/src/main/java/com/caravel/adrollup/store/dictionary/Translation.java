@@ -14,7 +14,8 @@ public final class Translation {
   private final boolean isOrdered;
   private final Map<Object, Object> viewsByFile = new WeakHashMap<>();
 
-  Translation(StoreDictionary target, List<? extends CodeMapping> mappingsByGroup, boolean isOrdered) {
+  Translation(
+      StoreDictionary target, List<? extends CodeMapping> mappingsByGroup, boolean isOrdered) {
     this.target = target;
     this.mappingsByGroup = mappingsByGroup;
     this.isOrdered = isOrdered;

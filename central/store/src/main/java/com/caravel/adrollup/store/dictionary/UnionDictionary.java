@@ -34,7 +34,9 @@ public final class UnionDictionary implements StoreDictionary {
             .toArray(UnionGroup[]::new);
     liveTranslation =
         new Translation(
-            this, Arrays.stream(groups).map(group -> group.tuples).toList(), /* isOrdered= */ false);
+            this,
+            Arrays.stream(groups).map(group -> group.tuples).toList(),
+            /* isOrdered= */ false);
   }
 
   public Dictionary getLive() {
@@ -62,8 +64,8 @@ public final class UnionDictionary implements StoreDictionary {
   }
 
   /**
-   * Returns the translation from a member or the live dictionary, or null for any other source. That
-   * of the live dictionary has only the tuples that have been looked up.
+   * Returns the translation from a member or the live dictionary, or null for any other source.
+   * That of the live dictionary has only the tuples that have been looked up.
    */
   public @Nullable Translation findTranslation(Dictionary source) {
     if (source == live) {
@@ -73,7 +75,8 @@ public final class UnionDictionary implements StoreDictionary {
     List<PackedInts> mappings = file.getTranslations(name);
     return mappings.isEmpty()
         ? null
-        : translationsByName.computeIfAbsent(name, _ -> new Translation(this, mappings, /* isOrdered= */ true));
+        : translationsByName.computeIfAbsent(
+            name, _ -> new Translation(this, mappings, /* isOrdered= */ true));
   }
 
   @Override

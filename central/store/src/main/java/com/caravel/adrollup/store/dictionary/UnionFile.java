@@ -1,6 +1,7 @@
 package com.caravel.adrollup.store.dictionary;
 
 import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.column.ByteSink;
 import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.file.DataFileWriter;
@@ -18,7 +19,6 @@ import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 
 /**
  * An ordered dictionary of the tuples of several immutable ones, its <i>members</i>, with a
@@ -64,7 +64,8 @@ public final class UnionFile {
   /** Maps the store's union, with one reference. Blocks. */
   public static UnionFile open(StoreDirectory directory) throws IOException {
     try (DiskFile file = directory.getDisk().open(StoreDirectory.getPath(FILE_NAME))) {
-      return DataFile.open(directory, new FileEntry(FILE_NAME, file.size()), Metadata.class, UnionFile::new);
+      return DataFile.open(
+          directory, new FileEntry(FILE_NAME, file.size()), Metadata.class, UnionFile::new);
     }
   }
 
@@ -121,7 +122,8 @@ public final class UnionFile {
     }
     try (DataFileWriter writer = new DataFileWriter(directory, ".tmp")) {
       List<int[][]> translations = new ArrayList<>();
-      MappedDictionary.Metadata merged = DictionaryMerger.writeBody(writer, sources, tasks, translations);
+      MappedDictionary.Metadata merged =
+          DictionaryMerger.writeBody(writer, sources, tasks, translations);
       List<Member> members = new ArrayList<>();
       for (DictionaryFile file : update.added()) {
         int[][] codes = translations.removeFirst();
@@ -136,7 +138,8 @@ public final class UnionFile {
                 name,
                 index -> {
                   int[] codes = oldCodes.get(index).toArray();
-                  CodeMapping.gatherCodes(translations.getLast()[index], codes, codes.length, codes);
+                  CodeMapping.gatherCodes(
+                      translations.getLast()[index], codes, codes.length, codes);
                   return codes;
                 }));
       }

@@ -105,7 +105,8 @@ final class UnionGroup {
         int liveCode = column.getValueCode(tuple);
         // Live values are numbered in the order of their first tuples.
         if (liveCode == values[index].getLiveCodeCount()) {
-          values[index].appendCode(fileGroup.getColumn(index).findValueCode(column.getValue(liveCode)));
+          values[index].appendCode(
+              fileGroup.getColumn(index).findValueCode(column.getValue(liveCode)));
         }
         valueCodes[index] = values[index].mapCode(liveCode);
         mayBeInFile &= values[index].isInFile(valueCodes[index]);

@@ -1,6 +1,5 @@
 package com.caravel.adrollup.store.lifecycle;
 
-import com.caravel.adrollup.store.version.Contents;
 import com.caravel.adrollup.store.compaction.PartitionWriter;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.dictionary.DictionaryFile;
@@ -62,15 +61,20 @@ final class Flusher {
   }
 
   /**
-   * Returns whether the dictionary generation is from another UTC day, has lost all its rows, as to sealing, or has a corrupt log.
-   * Ending it at midnight keeps nearly all rows of a day in one generation.
+   * Returns whether the dictionary generation is from another UTC day, has lost all its rows, as to
+   * sealing, or has a corrupt log. Ending it at midnight keeps nearly all rows of a day in one
+   * generation.
    */
   boolean isGenerationDue() {
     StoreView view = state.getView();
     return view.version()
         .getContents()
         .findDictionaryFile(view.active().getDictionary())
-        .filter(file -> generationDayMs != getCurrentDayMs() || !view.version().getContents().usesDictionary(file.dictionary()) || isCorrupt(file))
+        .filter(
+            file ->
+                generationDayMs != getCurrentDayMs()
+                    || !view.version().getContents().usesDictionary(file.dictionary())
+                    || isCorrupt(file))
         .isPresent();
   }
 

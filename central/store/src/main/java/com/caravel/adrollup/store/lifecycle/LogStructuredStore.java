@@ -162,7 +162,10 @@ public final class LogStructuredStore implements ShardStore {
 
   @Override
   public CompletableFuture<StoreStatus> compact() {
-    return flush().thenCompose(_ -> compactor.compactFully()).thenCompose(_ -> unionUpdater.updateFully()).thenApply(_ -> getStatus());
+    return flush()
+        .thenCompose(_ -> compactor.compactFully())
+        .thenCompose(_ -> unionUpdater.updateFully())
+        .thenApply(_ -> getStatus());
   }
 
   @Override
@@ -260,7 +263,9 @@ public final class LogStructuredStore implements ShardStore {
     // A repair removes a day from these only after it has published the day's files.
     NavigableMap<Long, String> problemsByDay = state.getQuarantine().getProblemsByDay();
     StoreView view = state.pinView();
-    return new PinnedSnapshot(view.withVersion(view.version().excludeDays(problemsByDay)), unionUpdater.createTranslator(view));
+    return new PinnedSnapshot(
+        view.withVersion(view.version().excludeDays(problemsByDay)),
+        unionUpdater.createTranslator(view));
   }
 
   @Override

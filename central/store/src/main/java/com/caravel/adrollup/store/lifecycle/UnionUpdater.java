@@ -1,22 +1,21 @@
 package com.caravel.adrollup.store.lifecycle;
 
-import com.caravel.adrollup.store.file.CorruptionListener;
-import com.caravel.adrollup.transport.SerialExecutor;
-import com.caravel.adrollup.store.file.DataFile;
-import java.util.function.Supplier;
 import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.dictionary.DictionaryFile;
 import com.caravel.adrollup.store.dictionary.UnionDictionary;
 import com.caravel.adrollup.store.dictionary.UnionFile;
+import com.caravel.adrollup.store.file.CorruptionListener;
+import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.read.ScanTranslator;
 import com.caravel.adrollup.store.version.Contents;
 import com.caravel.adrollup.store.version.StoreView;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.SerialExecutor;
 import com.caravel.adrollup.transport.WorkerPool;
-import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -84,7 +83,9 @@ final class UnionUpdater {
     StoreDirectory directory = new StoreDirectory(environment, corruption);
     try {
       setCurrent(
-          environment.disk().exists(PATH) ? new OpenFile(UnionFile.open(directory), corruption) : null);
+          environment.disk().exists(PATH)
+              ? new OpenFile(UnionFile.open(directory), corruption)
+              : null);
     } catch (IOException e) {
       discardFile(e);
     }
@@ -102,7 +103,9 @@ final class UnionUpdater {
 
   /** Runs one update if that is due, and completes with whether it did. */
   CompletableFuture<Boolean> runStep() {
-    return state.getMonotonicMs() < nextStepTimeMs ? CompletableFuture.completedFuture(false) : queueUpdate();
+    return state.getMonotonicMs() < nextStepTimeMs
+        ? CompletableFuture.completedFuture(false)
+        : queueUpdate();
   }
 
   /** Completes once the union has all dictionaries that fit, and the live one's present tuples. */
@@ -121,7 +124,11 @@ final class UnionUpdater {
 
   /** Reads the whole file, and discards it unless its checksum is right. */
   CompletableFuture<Boolean> scrubFile() {
-    return steps.submit(() -> getSizeBytes() == 0 ? CompletableFuture.completedFuture(true) : state.getLoop().offload(WorkerPool.BACKGROUND, this::verifyFile));
+    return steps.submit(
+        () ->
+            getSizeBytes() == 0
+                ? CompletableFuture.completedFuture(true)
+                : state.getLoop().offload(WorkerPool.BACKGROUND, this::verifyFile));
   }
 
   /** Releases the file. The store must be closed. */
@@ -136,7 +143,8 @@ final class UnionUpdater {
   private synchronized CompletableFuture<Boolean> updateFile(StoreView view) {
     UnionFile file = findIntactFile();
     List<DictionaryFile> candidates = listCandidates(view.version().getContents());
-    UnionFile.Update update = UnionFile.planUpdate(file, candidates, UnionFile.getMaxMergedTupleCount());
+    UnionFile.Update update =
+        UnionFile.planUpdate(file, candidates, UnionFile.getMaxMergedTupleCount());
     if (update == null && (current == null || file != null)) {
       return CompletableFuture.completedFuture(false);
     }
@@ -150,7 +158,8 @@ final class UnionUpdater {
               if (update == null || candidates.isEmpty()) {
                 state.getDirectory().getDisk().delete(PATH);
               } else {
-                UnionFile.writeUpdate(state.getDirectory(), file, update, state.createParallelTasks());
+                UnionFile.writeUpdate(
+                    state.getDirectory(), file, update, state.createParallelTasks());
               }
               openFile();
               return true;
@@ -168,7 +177,9 @@ final class UnionUpdater {
     Map<Dictionary, Long> lastDaysMs = new HashMap<>();
     contents
         .partitions()
-        .forEach(partition -> lastDaysMs.merge(partition.getDictionary(), partition.getDayStartMs(), Math::max));
+        .forEach(
+            partition ->
+                lastDaysMs.merge(partition.getDictionary(), partition.getDayStartMs(), Math::max));
     return contents.dictionaries().stream()
         .filter(file -> lastDaysMs.size() > 1 && !file.isLog())
         .sorted(Comparator.comparingLong(file -> -lastDaysMs.getOrDefault(file.dictionary(), 0L)))
@@ -177,7 +188,8 @@ final class UnionUpdater {
 
   private boolean verifyFile() throws IOException {
     try {
-      DataFile.verifyFile(state.getDirectory().getDisk(), new FileEntry(UnionFile.FILE_NAME, getSizeBytes()));
+      DataFile.verifyFile(
+          state.getDirectory().getDisk(), new FileEntry(UnionFile.FILE_NAME, getSizeBytes()));
       return true;
     } catch (IOException e) {
       discardFile(e);
@@ -225,12 +237,15 @@ final class UnionUpdater {
     if (extendingGroups.add(group)) {
       pinned.retain();
       // After a failure the next query tries again.
-      var _ = extendGroups(pinned, List.of(group)).whenComplete((_, _) -> extendingGroups.remove(group));
+      var _ =
+          extendGroups(pinned, List.of(group))
+              .whenComplete((_, _) -> extendingGroups.remove(group));
     }
   }
 
   /** Takes over one reference to pinned. */
-  private CompletableFuture<Boolean> extendGroups(UnionDictionary pinned, List<DimensionGroup> groups) {
+  private CompletableFuture<Boolean> extendGroups(
+      UnionDictionary pinned, List<DimensionGroup> groups) {
     return state
         .getLoop()
         .offload(

@@ -1,9 +1,5 @@
 package com.caravel.adrollup.store.read;
 
-import com.caravel.adrollup.store.StoreDictionary;
-import com.caravel.adrollup.store.dictionary.Translation;
-import java.util.Optional;
-import java.util.function.Function;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.query.TimeRange;
@@ -11,9 +7,11 @@ import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.ScanRequest;
+import com.caravel.adrollup.store.StoreDictionary;
 import com.caravel.adrollup.store.cube.CubeFile;
 import com.caravel.adrollup.store.cube.CubePlanner;
 import com.caravel.adrollup.store.dictionary.Dictionary;
+import com.caravel.adrollup.store.dictionary.Translation;
 import com.caravel.adrollup.store.rollup.DimensionMask;
 import com.caravel.adrollup.store.rollup.LongTermRollup;
 import com.caravel.adrollup.store.rollup.Rollup;
@@ -27,6 +25,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
 
 /** Selects the scans of one request. */
 final class ScanPlanner {
@@ -159,7 +159,13 @@ final class ScanPlanner {
     List<TimeRange> rawRanges =
         partition.rollups() instanceof CubeFile cube
                 && request.detail() != ScanRequest.Detail.EVENTS
-            ? day.cubes().planSection(translateCube(cube, partition.getDictionary()), buffers, sectionId, advertiser, scans)
+            ? day.cubes()
+                .planSection(
+                    translateCube(cube, partition.getDictionary()),
+                    buffers,
+                    sectionId,
+                    advertiser,
+                    scans)
             : day.cubes().listNeededRanges();
     rawRanges.forEach(
         range -> addRawRows(partition, sectionId, advertiser, range.fromMs(), range.toMs()));

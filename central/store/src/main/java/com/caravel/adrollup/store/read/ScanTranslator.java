@@ -15,14 +15,16 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Decides which of one snapshot's scans get the codes of a {@link UnionDictionary}. Thread-safe. */
+/**
+ * Decides which of one snapshot's scans get the codes of a {@link UnionDictionary}. Thread-safe.
+ */
 public final class ScanTranslator {
   private final @Nullable UnionDictionary union;
   private final BiConsumer<UnionDictionary, DimensionGroup> lagListener;
 
   /**
-   * Whether the union has the snapshot's live tuples. It is decided before the first use of a group,
-   * because a query's predicates know only the codes that exist when they are created.
+   * Whether the union has the snapshot's live tuples. It is decided before the first use of a
+   * group, because a query's predicates know only the codes that exist when they are created.
    */
   private final Map<DimensionGroup, Boolean> hasLiveTuples = new ConcurrentHashMap<>();
 
@@ -45,10 +47,15 @@ public final class ScanTranslator {
     }
     Set<DimensionGroup> laggingGroups = EnumSet.noneOf(DimensionGroup.class);
     request.dimensions().forEach(dimension -> laggingGroups.add(dimension.getGroup()));
-    request.condition().getDimensions().forEach(dimension -> laggingGroups.add(dimension.getGroup()));
-    laggingGroups.removeIf(group -> hasLiveTuples.computeIfAbsent(group, _ -> extendGroup(target, group)));
+    request
+        .condition()
+        .getDimensions()
+        .forEach(dimension -> laggingGroups.add(dimension.getGroup()));
+    laggingGroups.removeIf(
+        group -> hasLiveTuples.computeIfAbsent(group, _ -> extendGroup(target, group)));
     return source ->
-        source instanceof Dictionary stored && (stored != target.getLive() || laggingGroups.isEmpty())
+        source instanceof Dictionary stored
+                && (stored != target.getLive() || laggingGroups.isEmpty())
             ? Optional.ofNullable(target.findTranslation(stored))
             : Optional.empty();
   }

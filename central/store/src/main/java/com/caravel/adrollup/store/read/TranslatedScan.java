@@ -126,7 +126,8 @@ record TranslatedScan(Scan source, Translation translation) implements Scan {
   }
 
   @Override
-  public int readMeasure(ReadBuffers buffers, Measure measure, int startRow, int rowCount, long[] target) {
+  public int readMeasure(
+      ReadBuffers buffers, Measure measure, int startRow, int rowCount, long[] target) {
     return source.readMeasure(buffers, measure, startRow, rowCount, target);
   }
 }

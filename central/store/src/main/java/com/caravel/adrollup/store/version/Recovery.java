@@ -1,7 +1,7 @@
 package com.caravel.adrollup.store.version;
 
-import com.caravel.adrollup.store.dictionary.UnionFile;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
+import com.caravel.adrollup.store.dictionary.UnionFile;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.transport.Disk;
@@ -38,7 +38,11 @@ public record Recovery(
   private static final long VERIFIED_BYTES = 256 << 20;
 
   private static final Set<String> STATE_FILE_NAMES =
-      Set.of(Manifest.FILE_NAME, CONFLICT_DIRECTORY_NAME, CorruptionMarker.FILE_NAME, UnionFile.FILE_NAME);
+      Set.of(
+          Manifest.FILE_NAME,
+          CONFLICT_DIRECTORY_NAME,
+          CorruptionMarker.FILE_NAME,
+          UnionFile.FILE_NAME);
 
   /** Opens the intact files that the manifest names, and deletes those that it does not name. */
   public static Recovery recoverStore(StoreDirectory directory) throws IOException {

@@ -1,14 +1,13 @@
 package com.caravel.adrollup.store.dictionary;
 
-import com.caravel.adrollup.model.event.Tuples;
-import com.caravel.adrollup.simulation.SimulatedDisk;
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.model.event.Tuples;
 import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.simulation.SimulatedDisk;
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.store.CorruptStoreException;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
@@ -30,6 +29,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -191,12 +191,17 @@ class ImmutableDictionaryTest {
   void openingConvertsAllButTheNewestLogs() throws IOException {
     List<FileEntry> logs = new ArrayList<>();
     for (int seed = 0; seed < 4; seed++) {
-      logs.add(DictionaryFile.createEmpty(directory, createDictionary(seed, 30)).saveNewTuples(directory).entry());
+      logs.add(
+          DictionaryFile.createEmpty(directory, createDictionary(seed, 30))
+              .saveNewTuples(directory)
+              .entry());
     }
 
     List<DictionaryFile> files = DictionaryFile.openAll(directory, logs);
 
-    assertThat(files).map(file -> file.dictionary().isImmutable()).containsExactly(true, true, false, false);
+    assertThat(files)
+        .map(file -> file.dictionary().isImmutable())
+        .containsExactly(true, true, false, false);
     ((SimulatedDisk) environment.disk()).setTotalBytes(0);
     List<DictionaryFile> filesOnFullDisk = DictionaryFile.openAll(directory, logs);
     for (int seed = 0; seed < logs.size(); seed++) {
@@ -218,7 +223,8 @@ class ImmutableDictionaryTest {
         dictionary.getGroup(DimensionGroup.AD).internTuple(tuple);
       }
       newestFirst.addFirst(mergeSources(selectTuples(dictionary, _ -> true)));
-      for (UnionFile.Update update; (update = UnionFile.planUpdate(union, newestFirst, 85)) != null; ) {
+      for (UnionFile.Update update;
+          (update = UnionFile.planUpdate(union, newestFirst, 85)) != null; ) {
         UnionFile.writeUpdate(directory, union, update, tasks);
         union = UnionFile.open(directory);
       }

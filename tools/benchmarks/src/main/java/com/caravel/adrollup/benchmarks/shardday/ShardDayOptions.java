@@ -48,6 +48,9 @@ final class ShardDayOptions {
           "Seconds after which queries start without complete rollups. Default: ${DEFAULT-VALUE}.")
   long compactionTimeoutSeconds = 1800;
 
+  @Option(names = "--page-urls", description = "Draws placements from 20 million page URLs.")
+  boolean hasPageUrls;
+
   @Option(names = "--list-tables", description = "Prints the tables of the first day's cubes.")
   boolean listsTables;
 

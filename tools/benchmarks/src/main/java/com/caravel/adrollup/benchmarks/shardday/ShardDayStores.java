@@ -40,7 +40,7 @@ final class ShardDayStores implements AutoCloseable {
 
   ShardDayStores(ShardDayOptions options) throws IOException {
     this.options = options;
-    catalog = new Catalog(options.seed);
+    catalog = new Catalog(options.seed, options.hasPageUrls);
     for (int shardIndex = 0; shardIndex < options.storedShardCount; shardIndex++) {
       List<StoreSnapshot> snapshots = new ArrayList<>();
       for (AdvertiserSample sample : AdvertiserSample.ALL) {
@@ -87,7 +87,7 @@ final class ShardDayStores implements AutoCloseable {
     Path directory =
         options
             .dataDirectory
-            .resolve(sample.name())
+            .resolve(sample.name() + (options.hasPageUrls ? "-urls" : ""))
             .resolve(
                 "%d-%d-%d-%d"
                     .formatted(
@@ -131,7 +131,7 @@ final class ShardDayStores implements AutoCloseable {
       for (int day = 0; day < options.storedDayCount; day++) {
         shard.sealDay(ShardDayOptions.START_MS + day * ShardDayOptions.DAY_MS);
       }
-      status = shard.store().getStatus();
+      status = shard.runOperation(ShardStore::compact);
       meter.printCpuTime(sample.name() + " sealing", status.eventCount());
     }
     double eventCount = (double) status.eventCount();
