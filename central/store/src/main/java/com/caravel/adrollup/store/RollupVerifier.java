@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * Recounts each rollup from the smallest larger one that covers it, or else from raw rows, without
@@ -41,6 +42,19 @@ public final class RollupVerifier {
    * Returns at least one rollup if any is wrong. Those that a wrong one covers may be listed too.
    */
   public List<RollupSet.Cells> findWrongRollups(RollupSet set) {
+    long[] differences = computeDifferences(set, 0, 1);
+    return IntStream.range(0, differences.length)
+        .filter(index -> differences[index] != 0)
+        .mapToObj(set.rollups()::get)
+        .toList();
+  }
+
+  /**
+   * Reads one of partCount parts of every scan, and returns a number for each of the set's rollups.
+   * Over all parts, from instances with equal coefficients, they add up to 0 if the rollups are
+   * right.
+   */
+  public long[] computeDifferences(RollupSet set, int partIndex, int partCount) {
     List<RollupSet.Cells> rollups =
         set.rollups().stream()
             .sorted(Comparator.comparingLong(RollupSet.Cells::countRows))
@@ -57,26 +71,30 @@ public final class RollupVerifier {
               .orElse(set.rawScans());
       rollupsBySource.computeIfAbsent(source, _ -> new ArrayList<>()).add(rollup);
     }
-    List<RollupSet.Cells> wrongRollups = new ArrayList<>();
+    long[] differences = new long[rollups.size()];
     rollupsBySource.forEach(
         (source, covered) -> {
-          long[] expectedChecksums = computeChecksums(source, covered);
+          long[] expectedChecksums = computeChecksums(source, covered, partIndex, partCount);
           for (int index = 0; index < covered.size(); index++) {
             RollupSet.Cells rollup = covered.get(index);
-            if (computeChecksums(rollup.scans(), List.of(rollup))[0] != expectedChecksums[index]) {
-              wrongRollups.add(rollup);
-            }
+            differences[set.rollups().indexOf(rollup)] =
+                computeChecksums(rollup.scans(), List.of(rollup), partIndex, partCount)[0]
+                    - expectedChecksums[index];
           }
         });
-    return wrongRollups;
+    return differences;
   }
 
   /** Returns the checksum of scans when grouped as each of groupings. */
-  private long[] computeChecksums(List<Scan> scans, List<RollupSet.Cells> groupings) {
+  private long[] computeChecksums(
+      List<Scan> scans, List<RollupSet.Cells> groupings, int partIndex, int partCount) {
     long[] checksums = new long[groupings.size()];
     for (Scan scan : scans) {
-      for (int startRow = 0, rowCount; startRow < scan.getRowCount(); startRow += rowCount) {
-        rowCount = Math.min(scan.countBatchRows(buffers, startRow), scan.getRowCount() - startRow);
+      int endRow = (int) (scan.getRowCount() * (partIndex + 1L) / partCount);
+      for (int startRow = (int) ((long) scan.getRowCount() * partIndex / partCount), rowCount;
+          startRow < endRow;
+          startRow += rowCount) {
+        rowCount = Math.min(scan.countBatchRows(buffers, startRow), endRow - startRow);
         addBatch(scan, startRow, rowCount, groupings, checksums);
       }
     }
@@ -149,9 +167,14 @@ public final class RollupVerifier {
     scan.readTimesMs(buffers, startRow, rowCount, timesMs);
     if (!grouping.scans().contains(scan)) {
       long[] startsMs = grouping.cellStartsMs().stream().mapToLong(Long::longValue).toArray();
+      int cell = 0;
       for (int row = 0; row < rowCount; row++) {
-        int position = Arrays.binarySearch(startsMs, timesMs[row]);
-        timesMs[row] = startsMs[Math.max(0, position >= 0 ? position : -position - 2)];
+        if (timesMs[row] < startsMs[cell]
+            || (cell + 1 < startsMs.length && timesMs[row] >= startsMs[cell + 1])) {
+          int position = Arrays.binarySearch(startsMs, timesMs[row]);
+          cell = Math.max(0, position >= 0 ? position : -position - 2);
+        }
+        timesMs[row] = startsMs[cell];
       }
     }
     return timesMs;

@@ -11,6 +11,8 @@ import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.simulation.SimulatedMachine;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.transport.Futures;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -135,6 +137,28 @@ class SealingTest {
         .doesNotContain(segments.getLast());
     folded.removeIf(event -> event.advertiser() == Long.MAX_VALUE);
     store.assertContents(folded);
+  }
+
+  @Test
+  void flushDoesNotWriteTheListOfSealedFiles() throws IOException {
+    StoreFixture store = createStore(1, Settings.DEFAULTS);
+    RandomEvents events = new RandomEvents(new SplittableRandom(1));
+    foldEvents(events.createEvents(900), store);
+    DaySealer sealer = store.getStore().startSealing();
+    store.await(sealer.sealDay(DAY_START_MS));
+    foldEvents(events.createEvents(100), store);
+
+    assertThat(
+            new String(
+                store.getMachine().getDisk().readAll("store/manifest"),
+                StandardCharsets.ISO_8859_1))
+        .doesNotContain(sealer.describeDay(DAY_START_MS).segments().getFirst().name());
+    assertThat(store.listPaths("history-1")).hasSize(1);
+    assertThat(store.listPaths("history-0")).isEmpty();
+    store.getMachine().getDisk().delete("store/history-1");
+    store.getMachine().getDisk().syncDirectory("store");
+    store.restartAfterPowerCut();
+    assertThat(store.getStore().getCorruption()).contains("history-1");
   }
 
   private static StoreFixture createStore(long seed, Settings settings) {

@@ -10,6 +10,7 @@ import com.caravel.adrollup.benchmarks.shardday.IsolationCommand;
 import com.caravel.adrollup.benchmarks.shardday.ShardDayCommand;
 import com.caravel.adrollup.benchmarks.shardday.StripingCommand;
 import com.caravel.adrollup.benchmarks.store.DictionaryCommand;
+import com.caravel.adrollup.benchmarks.store.HistoryCommand;
 import com.caravel.adrollup.benchmarks.store.ReplayCommand;
 import com.caravel.adrollup.cli.Main;
 import picocli.CommandLine;
@@ -28,6 +29,7 @@ import picocli.CommandLine.Command;
       StripingCommand.class,
       IsolationCommand.class,
       ReplayCommand.class,
+      HistoryCommand.class,
       ScaleCommand.class,
       ScenarioCommand.class,
       CompareCommand.class,

@@ -27,7 +27,6 @@ import com.caravel.adrollup.store.version.Contents;
 import com.caravel.adrollup.store.version.Manifest;
 import com.caravel.adrollup.store.version.Partition;
 import com.caravel.adrollup.store.version.Progress;
-import com.caravel.adrollup.store.version.Recovery;
 import com.caravel.adrollup.store.version.StoreView;
 import com.caravel.adrollup.store.version.Version;
 import com.caravel.adrollup.transport.NodeEnvironment;
@@ -95,7 +94,7 @@ public final class LogStructuredStore implements ShardStore {
             .offload(
                 WorkerPool.DISK,
                 () -> {
-                  state.addRecovery(Recovery.recoverStore(state.getDirectory()));
+                  state.recoverStore();
                   unionUpdater.openFile();
                   hasConflictFiles.set(
                       !environment.disk().list(ConflictFileMigration.DIRECTORY).isEmpty());

@@ -10,6 +10,7 @@ import com.caravel.adrollup.store.file.ParallelTasks;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.version.Contents;
 import com.caravel.adrollup.store.version.Manifest;
+import com.caravel.adrollup.store.version.ManifestFile;
 import com.caravel.adrollup.store.version.Progress;
 import com.caravel.adrollup.store.version.Recovery;
 import com.caravel.adrollup.store.version.StoreView;
@@ -45,6 +46,7 @@ final class StoreState {
   private final TrackedLoop loop;
   private final StoreDirectory directory;
   private final Quarantine quarantine;
+  private final ManifestFile manifestFile;
   private final Runnable mappingErrorListener;
   private volatile StoreView view =
       StoreView.createFlushed(new Version(Contents.createEmpty(Progress.EMPTY)), Progress.EMPTY);
@@ -69,6 +71,7 @@ final class StoreState {
             environment.rpc(),
             environment.topologyStore(),
             environment.random());
+    manifestFile = new ManifestFile(environment.disk());
     quarantine = new Quarantine(tracked, this::getView, this::isClosed);
     mappingErrorListener = quarantine::recordMappingError;
     directory = new StoreDirectory(tracked, new Archive(tracked, storageFactory), quarantine);
@@ -238,8 +241,9 @@ final class StoreState {
     return manifestProblem == null;
   }
 
-  /** Takes over the files and findings of recovery. */
-  void addRecovery(Recovery recovery) {
+  /** Opens the files on the disk. Blocks. */
+  void recoverStore() throws IOException {
+    Recovery recovery = Recovery.recoverStore(directory, manifestFile);
     Contents contents = recovery.files().contents();
     setView(StoreView.createFlushed(new Version(contents), contents.progress()));
     recovery.files().releaseFiles();
@@ -272,8 +276,7 @@ final class StoreState {
   private CompletableFuture<Set<String>> writeManifestWithRetries(
       Contents contents, Manifest unopened) {
     CompletableFuture<Set<String>> result = new CompletableFuture<>();
-    attemptWrite(
-        () -> writeManifest(Manifest.describeContents(contents).prependFiles(unopened)), result);
+    attemptWrite(() -> manifestFile.writeManifest(contents, unopened), result);
     return result;
   }
 
@@ -296,13 +299,5 @@ final class StoreState {
                     result.completeExceptionally(failure);
                   }
                 });
-  }
-
-  /** Writes manifest, and returns the names that only the current one has. */
-  private Set<String> writeManifest(Manifest manifest) throws IOException {
-    Manifest.FILE.write(environment.disk(), manifest);
-    Set<String> unusedNames = quarantine.describeManifest().listFileNames();
-    unusedNames.removeAll(manifest.listFileNames());
-    return unusedNames;
   }
 }

@@ -31,8 +31,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Reads a sealed day back before it replaces other files, so that one builder's fault reaches no
@@ -40,6 +43,8 @@ import java.util.stream.Collectors;
  * them.
  */
 public final class SealVerifier {
+  private static final int SUM_CHECK_COUNT = 64;
+
   private SealVerifier() {}
 
   /**
@@ -108,10 +113,12 @@ public final class SealVerifier {
                   sectionId -> -rowCountsBySection.getOrDefault(sectionId, 0L)))
           .forEach(
               sectionId -> {
-                checks.add(
-                    () ->
-                        verifySums(
-                            RollupSets.createSet(partition, sectionId, new ReadBuffers()), seed));
+                checks.addAll(
+                    listSumChecks(
+                        partition,
+                        sectionId,
+                        rowCountsBySection.getOrDefault(sectionId, 0L),
+                        seed));
                 checks.add(
                     () -> {
                       RollupSet set = RollupSets.createSet(partition, sectionId, new ReadBuffers());
@@ -136,11 +143,30 @@ public final class SealVerifier {
     }
   }
 
-  private static void verifySums(RollupSet set, long seed) {
-    if (!new RollupVerifier(new SplittableRandom(seed)).findWrongRollups(set).isEmpty()) {
-      throw new IllegalStateException(
-          "Cube %s has wrong sums for advertiser=%d".formatted(set.fileName(), set.advertiser()));
-    }
+  /** Divides the recount of a section by its share of the rows. The last part to end decides. */
+  private static List<Runnable> listSumChecks(
+      Partition partition, int sectionId, long rowCount, long seed) {
+    int partCount = (int) (1 + rowCount * SUM_CHECK_COUNT / partition.getRowCount());
+    Queue<long[]> results = new ConcurrentLinkedQueue<>();
+    return IntStream.range(0, partCount)
+        .<Runnable>mapToObj(
+            partIndex ->
+                () -> {
+                  RollupSet set = RollupSets.createSet(partition, sectionId, new ReadBuffers());
+                  results.add(
+                      new RollupVerifier(new SplittableRandom(seed))
+                          .computeDifferences(set, partIndex, partCount));
+                  if (results.size() == partCount
+                      && IntStream.range(0, set.rollups().size())
+                          .anyMatch(
+                              index ->
+                                  results.stream().mapToLong(result -> result[index]).sum() != 0)) {
+                    throw new IllegalStateException(
+                        "Cube %s has wrong sums for advertiser=%d"
+                            .formatted(set.fileName(), set.advertiser()));
+                  }
+                })
+        .toList();
   }
 
   private static void verifyContentHash(Disk disk, FileEntry entry) throws IOException {

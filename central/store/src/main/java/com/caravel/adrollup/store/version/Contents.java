@@ -4,6 +4,7 @@ import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.dictionary.DictionaryFile;
 import com.caravel.adrollup.store.file.DataFile;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -27,8 +28,7 @@ public record Contents(
     List<Partition> result = new ArrayList<>(partitions);
     result.removeAll(inputs);
     result.addAll(outputs);
-    Set<Dictionary> usedDictionaries =
-        result.stream().map(Partition::getDictionary).collect(Collectors.toSet());
+    Set<Dictionary> usedDictionaries = listDictionaries(result);
     return new Contents(
         progress,
         dictionaries.stream()
@@ -68,6 +68,38 @@ public record Contents(
 
   public boolean usesDictionary(Dictionary dictionary) {
     return partitions.stream().anyMatch(partition -> partition.getDictionary() == dictionary);
+  }
+
+  /** Returns the partitions that are {@link Partition#isHistory}, with their dictionaries. */
+  Contents selectHistory() {
+    List<Partition> selected = partitions.stream().filter(Partition::isHistory).toList();
+    Set<Dictionary> usedDictionaries = listDictionaries(selected);
+    return new Contents(
+        Progress.EMPTY,
+        dictionaries.stream().filter(file -> usedDictionaries.contains(file.dictionary())).toList(),
+        selected);
+  }
+
+  /**
+   * Returns the other partitions, without the immutable dictionaries that only the history uses.
+   */
+  Contents removeHistory() {
+    List<Partition> selected =
+        partitions.stream().filter(partition -> !partition.isHistory()).toList();
+    Set<Dictionary> removedDictionaries = listDictionaries(partitions);
+    removedDictionaries.removeAll(listDictionaries(selected));
+    return new Contents(
+        progress,
+        dictionaries.stream()
+            .filter(file -> file.isLog() || !removedDictionaries.contains(file.dictionary()))
+            .toList(),
+        selected);
+  }
+
+  private static Set<Dictionary> listDictionaries(List<Partition> partitions) {
+    return partitions.stream()
+        .map(Partition::getDictionary)
+        .collect(Collectors.toCollection(HashSet::new));
   }
 
   public Optional<DictionaryFile> findDictionaryFile(Dictionary dictionary) {

@@ -85,6 +85,11 @@ public record Partition(
     return segments.isEmpty();
   }
 
+  /** Returns whether the partition is of a kind that ordinary compaction leaves alone. */
+  boolean isHistory() {
+    return isSealed || hasExpired() || segments.getFirst().isArchived();
+  }
+
   public boolean hasCube() {
     return rollups instanceof CubeFile;
   }
@@ -100,7 +105,8 @@ public record Partition(
   }
 
   public long getDayStartMs() {
-    return Grain.DAY.getCellStart(getMinTimeMs());
+    return Grain.DAY.getCellStart(
+        hasExpired() ? getMinTimeMs() : segments.getFirst().getMetadata().minTimeMs());
   }
 
   /** Returns the number of raw rows of all kinds. */

@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +44,8 @@ public record Recovery(
           UnionFile.FILE_NAME);
 
   /** Opens the intact files that the manifest names, and deletes those that it does not name. */
-  public static Recovery recoverStore(StoreDirectory directory) throws IOException {
+  public static Recovery recoverStore(StoreDirectory directory, ManifestFile manifestFile)
+      throws IOException {
     Disk disk = directory.getDisk();
     disk.createDirectory(StoreDirectory.PATH);
     // A process that was killed may have renamed the manifest without making that durable.
@@ -53,7 +53,7 @@ public record Recovery(
     CorruptionMarker marker = CorruptionMarker.read(disk);
     Manifest manifest;
     try {
-      manifest = Objects.requireNonNullElse(Manifest.FILE.read(disk), Manifest.EMPTY);
+      manifest = manifestFile.readManifest();
     } catch (IOException e) {
       return new Recovery(
           new OpenedFiles(Contents.createEmpty(Progress.EMPTY), Manifest.EMPTY, Map.of()),
@@ -106,7 +106,8 @@ public record Recovery(
     for (String name : disk.list(StoreDirectory.PATH)) {
       if (!usedNames.contains(name)
           && !STATE_FILE_NAMES.contains(name)
-          && !name.startsWith(STAGED_PREFIX)) {
+          && !name.startsWith(STAGED_PREFIX)
+          && !name.startsWith(ManifestFile.HISTORY_PREFIX)) {
         disk.delete(StoreDirectory.getPath(name));
       }
     }

@@ -1,0 +1,113 @@
+package com.caravel.adrollup.store.version;
+
+import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
+import com.caravel.adrollup.store.file.StoreDirectory;
+import com.caravel.adrollup.store.version.Manifest.PartitionEntry;
+import com.caravel.adrollup.transport.CorruptFileException;
+import com.caravel.adrollup.transport.Disk;
+import com.caravel.adrollup.transport.StateFile;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores a {@link Manifest} in two parts, so that a commit does not write years of days again. The
+ * <i>history</i> has the partitions that rarely change. It alternates between two files, and the
+ * file {@code manifest} has the other partitions and the history's number. Calls block, and must
+ * not overlap.
+ */
+public final class ManifestFile {
+  /** Starts the names of the two history files. */
+  static final String HISTORY_PREFIX = "history-";
+
+  private static final StateFile<Part> MAIN_FILE =
+      new StateFile<>(Manifest.FILE.path(), Manifest.FILE.formatVersion(), Part.class);
+
+  private final Disk disk;
+  private long historyNumber;
+
+  /** What the history describes; null if it has not been written since the start. */
+  private @Nullable Contents history;
+
+  private Set<String> historyNames = Set.of();
+  private Set<String> mainNames = Set.of();
+
+  /** The JSON of either file. That of a whole manifest reads as a part with historyNumber 0. */
+  record Part(
+      Progress progress,
+      List<FileEntry> dictionaries,
+      List<PartitionEntry> partitions,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long historyNumber) {
+    static Part of(Manifest manifest, long historyNumber) {
+      return new Part(
+          manifest.progress(), manifest.dictionaries(), manifest.partitions(), historyNumber);
+    }
+
+    Manifest toManifest() {
+      return new Manifest(progress, dictionaries, partitions);
+    }
+  }
+
+  public ManifestFile(Disk disk) {
+    this.disk = disk;
+  }
+
+  /** Returns the stored manifest, or an empty one if there is none. */
+  public Manifest readManifest() throws IOException {
+    Part main = Objects.requireNonNullElse(MAIN_FILE.read(disk), Part.of(Manifest.EMPTY, 0));
+    Manifest older = main.historyNumber() == 0 ? Manifest.EMPTY : readHistory(main.historyNumber());
+    historyNumber = main.historyNumber();
+    historyNames = older.listFileNames();
+    mainNames = main.toManifest().listFileNames();
+    return main.toManifest().prependFiles(older);
+  }
+
+  /**
+   * Durably replaces the manifest, and returns the names of the files that only the previous one
+   * has. After a failure, either may be on the disk, so the next call must have the same arguments.
+   *
+   * @param unopened further partitions, whose files cannot be opened
+   */
+  public Set<String> writeManifest(Contents contents, Manifest unopened) throws IOException {
+    Contents newHistory = contents.selectHistory();
+    Set<String> newHistoryNames = historyNames;
+    Set<String> unusedNames = new LinkedHashSet<>(mainNames);
+    long newNumber = historyNumber;
+    if (!newHistory.equals(history)) {
+      Manifest older = Manifest.describeContents(newHistory);
+      newHistoryNames = older.listFileNames();
+      unusedNames.addAll(historyNames);
+      newNumber = older.partitions().isEmpty() ? 0 : historyNumber + 1;
+      if (newNumber > 0) {
+        getHistoryFile(newNumber).write(disk, Part.of(older, newNumber));
+      }
+    }
+    Manifest main = Manifest.describeContents(contents.removeHistory()).prependFiles(unopened);
+    MAIN_FILE.write(disk, Part.of(main, newNumber));
+    history = newHistory;
+    historyNumber = newNumber;
+    historyNames = newHistoryNames;
+    mainNames = main.listFileNames();
+    unusedNames.removeIf(name -> mainNames.contains(name) || historyNames.contains(name));
+    return unusedNames;
+  }
+
+  private Manifest readHistory(long number) throws IOException {
+    StateFile<Part> file = getHistoryFile(number);
+    Part part = file.decode(disk.readAll(file.path()));
+    if (part.historyNumber() != number) {
+      throw new CorruptFileException(
+          file.path(), "historyNumber=%d, expected %d".formatted(part.historyNumber(), number));
+    }
+    return part.toManifest();
+  }
+
+  private static StateFile<Part> getHistoryFile(long number) {
+    return new StateFile<>(
+        StoreDirectory.getPath(HISTORY_PREFIX + number % 2), MAIN_FILE.formatVersion(), Part.class);
+  }
+}
