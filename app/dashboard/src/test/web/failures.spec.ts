@@ -1,3 +1,4 @@
+import { setTimeout } from "node:timers/promises";
 import { expect } from "@playwright/test";
 import { ADMIN_TOKEN, postJson, runCommand } from "./cluster";
 import {
@@ -10,7 +11,7 @@ import {
   selectOption,
 } from "./pages";
 import { test } from "./proxy";
-import { CAMPAIGN, WIDE } from "./setup";
+import { CAMPAIGN, TEA, WIDE } from "./setup";
 
 test("marks figures as stale behind a hung node, and recovers after the timeout", async ({
   page,
@@ -117,6 +118,46 @@ test("shows a refusal as a wait, then retries", async ({ page }) => {
   await openDashboard(page);
   await expect(page.getByText("Retrying in 1 s").first()).toBeVisible();
   await page.unrouteAll();
+  await expect(getRows(page)).toHaveCount(2);
+});
+
+test("waits while its node refuses the advertiser's queries, then shows exact figures", async ({
+  page,
+}) => {
+  let isFlooding = true;
+  let refusalCount = 0;
+  // These queries wait for a future watermark, and exceed the 1,024 that one advertiser may run.
+  const query = {
+    advertiser: TEA,
+    from: "2026-03-01",
+    to: "2026-04-01",
+    min_watermark: Date.now() + 600_000,
+  };
+  const clients = Array.from({ length: 1060 }, async (_, index) => {
+    await setTimeout(index);
+    while (isFlooding) {
+      const failure = await postJson("/v1/query", query).catch(String);
+      if (String(failure).includes("query_overloaded")) {
+        refusalCount++;
+        await setTimeout(100);
+      }
+    }
+  });
+  try {
+    await expect.poll(() => refusalCount).toBeGreaterThan(0);
+    await expect(async () => {
+      await page.goto("about:blank");
+      const refusal = page.waitForResponse((response) => response.status() === 429, {
+        timeout: 10_000,
+      });
+      await Promise.all([refusal, openDashboard(page)]);
+      await expect(page.getByText("Retrying in").first()).toBeVisible({ timeout: 1000 });
+    }).toPass();
+  } finally {
+    isFlooding = false;
+    await Promise.all(clients);
+  }
+  await expect(getTotal(page, "Cost")).toHaveAttribute("title", "18000000000000030000");
   await expect(getRows(page)).toHaveCount(2);
 });
 

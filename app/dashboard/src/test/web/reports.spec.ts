@@ -127,8 +127,15 @@ test("exports exact values with names and the comparison", async ({ page }) => {
   expect(await readDownload(spreadsheet)).toContain("xl/workbook.xml");
 });
 
-test("lists an event's earlier revision", async ({ page }) => {
+test("exports raw events, and lists an event's earlier revision", async ({ page }) => {
   await openDashboard(page, { view: "events" });
+  const download = page.waitForEvent("download");
+  await getButton(page, "Export as Parquet").click();
+  expect((await download).suggestedFilename()).toBe(
+    "Tea_2026-03-01_2026-03-31_events_complete.parquet",
+  );
+  expect(await readDownload(download)).toMatch(/large-2.*PAR1$/s);
+
   await getButton(page, "corrected").click();
   await expect(getRows(page, "Revisions")).toHaveText([/^1.*Refunded/, /^0.*₹2.50/]);
 });

@@ -9,6 +9,7 @@ import { RequestStatus } from "../components/RequestStatus";
 import { navigateTo, useCursors } from "../navigation";
 import { findCurrency } from "./catalog";
 import { createSelection, listCyclicFilters, type ReportView, useReportView } from "./context";
+import { EventExportButton } from "./ExportControl";
 import { DIMENSIONS, getFieldLabel, METRICS } from "./fields";
 import { formatMoney, formatValue } from "./format";
 import { createRefreshOptions } from "./queries";
@@ -19,12 +20,12 @@ const BODY_FIELDS = [
   ...DIMENSIONS.filter((name) => !["advertiser", "type", "currency"].includes(name)),
 ];
 
+function selectEvents(view: ReportView): object {
+  return { ...createSelection(view), ...Object.fromEntries(listCyclicFilters(view)) };
+}
+
 export function useEventPage(view: ReportView, enabled: boolean): UseQueryResult<EventPage> {
-  const body = {
-    ...createSelection(view),
-    ...Object.fromEntries(listCyclicFilters(view)),
-    cursor: useCursors().at(-1),
-  };
+  const body = { ...selectEvents(view), cursor: useCursors().at(-1) };
   return useApi<EventPage>("/v1/raw/events", enabled ? body : undefined, {
     ...createRefreshOptions<EventPage>(view.range),
     enabled,
@@ -122,6 +123,7 @@ export function EventTable({
     <>
       <div className="toolbar">
         <h2 className="grow">Raw events</h2>
+        <EventExportButton selection={selectEvents(view)} />
         <button
           type="button"
           onClick={() => onReplace({ view: "", hour_of_day: "", day_of_week: "" })}

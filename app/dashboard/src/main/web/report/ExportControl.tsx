@@ -3,7 +3,7 @@ import { Button, Menu, MenuItem, MenuTrigger, Popover } from "react-aria-compone
 import { runReportJob } from "../api/jobs";
 import { fetchContent } from "../api/requests";
 import { saveFile } from "../download";
-import { useReportView } from "./context";
+import { type ReportView, useReportView } from "./context";
 import { createReportRequest } from "./queries";
 
 const FORMAT_LABELS = {
@@ -14,7 +14,10 @@ const FORMAT_LABELS = {
 };
 
 interface ExportRequest {
-  body: object;
+  fetchFile: (
+    signal: AbortSignal,
+    showProgress: (text: string) => void,
+  ) => ReturnType<typeof fetchContent>;
   format: string;
   /** The start of the file name. The answer's completeness follows it. */
   baseName: string;
@@ -29,12 +32,9 @@ function RunningExport({ request }: { request: ExportRequest }): ReactNode {
   const [isFinished, setFinished] = useState(false);
   useEffect(() => {
     if (isFinished) return;
-    const { body, format, baseName } = request;
+    const { fetchFile, format, baseName } = request;
     const controller = new AbortController();
-    const { signal } = controller;
-    runReportJob(body, signal, setProgress, (path) =>
-      fetchContent(`${path}/download?format=${format}`, { signal }),
-    ).then(
+    fetchFile(controller.signal, setProgress).then(
       ({ content, headers }) => {
         saveFile(content, `${baseName}_${headers.get("Adrollup-Status")}.${format}`);
         setFinished(true);
@@ -71,24 +71,47 @@ export function ExportProvider({ children }: { children: ReactNode }): ReactNode
   );
 }
 
-export function ExportMenu({ fields }: { fields: object }): ReactNode {
-  const view = useReportView();
-  const startExport = useContext(ExportContext);
-  const { advertisers, entries, range } = view;
+function createBaseName({ advertisers, entries, range }: ReportView): string {
   const subject =
     advertisers.length > 1
       ? `${advertisers.length}-advertisers`
       : (entries[0]?.name?.slice(0, 60) ?? advertisers[0]);
-  const exportRows = (format: string): void =>
+  return `${subject}_${range.from.toISODate()}_${range.to.minus(1).toISODate()}`;
+}
+
+export function EventExportButton({ selection }: { selection: object }): ReactNode {
+  const view = useReportView();
+  const startExport = useContext(ExportContext);
+  const exportEvents = (): void =>
     startExport({
-      body: createReportRequest(view, {
-        ...fields,
-        names: entries.length > 0,
-        integers_as_strings: false,
-      }),
-      format,
-      baseName: `${subject}_${range.from.toISODate()}_${range.to.minus(1).toISODate()}`,
+      fetchFile: (signal, showProgress) => {
+        showProgress("raw events");
+        return fetchContent("/v1/raw/export", { body: selection, signal });
+      },
+      format: "parquet",
+      baseName: `${createBaseName(view)}_events`,
     });
+  return <Button onPress={exportEvents}>Export as Parquet</Button>;
+}
+
+export function ExportMenu({ fields }: { fields: object }): ReactNode {
+  const view = useReportView();
+  const startExport = useContext(ExportContext);
+  const exportRows = (format: string): void => {
+    const body = createReportRequest(view, {
+      ...fields,
+      names: view.entries.length > 0,
+      integers_as_strings: false,
+    });
+    startExport({
+      fetchFile: (signal, showProgress) =>
+        runReportJob(body, signal, showProgress, (path) =>
+          fetchContent(`${path}/download?format=${format}`, { signal }),
+        ),
+      format,
+      baseName: createBaseName(view),
+    });
+  };
   return (
     <MenuTrigger>
       <Button className="dropdown">Export all rows</Button>
