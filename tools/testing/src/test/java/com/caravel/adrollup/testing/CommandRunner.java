@@ -49,6 +49,12 @@ public final class CommandRunner implements AutoCloseable {
     this.directory = directory;
   }
 
+  public CommandRunner withJvmOptions(String... options) {
+    List<String> extended = new ArrayList<>(launcher);
+    extended.addAll(extended.indexOf("-cp"), List.of(options));
+    return new CommandRunner(directory, extended);
+  }
+
   /** Returns the output of a command that must succeed. */
   public String runSuccessfully(String... arguments) throws IOException {
     CommandResult result = runCommand(arguments);

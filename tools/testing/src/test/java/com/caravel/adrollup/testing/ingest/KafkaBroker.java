@@ -19,12 +19,16 @@ import org.apache.kafka.common.utils.Time;
 final class KafkaBroker implements AutoCloseable {
   private final KafkaRaftServer server;
   private final String address;
+  private final String saslAddress;
 
-  KafkaBroker(Path directory) throws IOException {
+  KafkaBroker(Path directory, SaslProviders providers) throws IOException {
     String controllerAddress;
     InetAddress loopback = InetAddress.ofLiteral("127.0.0.1");
     try (ServerSocket first = new ServerSocket(0, 1, loopback);
-        ServerSocket second = new ServerSocket(0, 1, loopback)) {
+        ServerSocket second = new ServerSocket(0, 1, loopback);
+        ServerSocket third = new ServerSocket(0, 1, loopback)) {
+      // The broker's Kerberos principal has this host name.
+      saslAddress = "localhost:" + third.getLocalPort();
       address = "127.0.0.1:" + first.getLocalPort();
       controllerAddress = "127.0.0.1:" + second.getLocalPort();
     }
@@ -34,8 +38,9 @@ final class KafkaBroker implements AutoCloseable {
             """
         process.roles=broker,controller
         node.id=1
-        listeners=PLAINTEXT://%1$s,CONTROLLER://%2$s
+        listeners=PLAINTEXT://%1$s,CONTROLLER://%2$s,SASL_PLAINTEXT://%4$s
         controller.listener.names=CONTROLLER
+            listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,SASL_PLAINTEXT:SASL_PLAINTEXT
         controller.quorum.voters=1@%2$s
         log.dirs=%3$s
         log.cleaner.dedupe.buffer.size=2097152
@@ -46,7 +51,8 @@ final class KafkaBroker implements AutoCloseable {
         transaction.state.log.replication.factor=1
         transaction.state.log.min.isr=1
         """
-                .formatted(address, controllerAddress, directory.resolve("kafka-data")));
+                .formatted(address, controllerAddress, directory.resolve("kafka-data"), saslAddress)
+                .concat(providers.getBrokerProperties()));
     int exitCode =
         StorageTool.execute(
             new String[] {
@@ -68,6 +74,10 @@ final class KafkaBroker implements AutoCloseable {
 
   String getAddress() {
     return address;
+  }
+
+  String getSaslAddress() {
+    return saslAddress;
   }
 
   @Override

@@ -3,6 +3,7 @@ package com.caravel.adrollup.testing.ingest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.caravel.adrollup.testing.CommandRunner;
 import com.caravel.adrollup.transport.system.Poller;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -44,6 +46,7 @@ class KafkaSourceIT {
   @TempDir private Path directory;
   private final long eventTimeMs = System.currentTimeMillis();
   private Process source;
+  private CommandRunner sourceCommands;
 
   @AfterEach
   void killSource() throws InterruptedException {
@@ -54,7 +57,8 @@ class KafkaSourceIT {
 
   @Test
   void countsEachRecordOnceWhenTheSourceIsKilled() throws Exception {
-    try (KafkaBroker broker = new KafkaBroker(directory);
+    try (SaslProviders providers = new SaslProviders(directory);
+        KafkaBroker broker = new KafkaBroker(directory, providers);
         Admin admin = Admin.create(Map.of("bootstrap.servers", broker.getAddress()));
         IngestCluster cluster = new IngestCluster(directory.resolve("cluster"))) {
       admin
@@ -67,7 +71,11 @@ class KafkaSourceIT {
       cluster.startNodes();
       produceRecords(broker, 0, FIRST_RECORD_COUNT);
       produceAbortedRecord(broker);
-      startSource(cluster, broker);
+      sourceCommands =
+          cluster
+              .getCommands()
+              .withJvmOptions(providers.getJvmOption(), "--limit-modules=" + readPackagedModules());
+      startSource(broker.getSaslAddress(), providers.getKerberosProperties(), Instant.EPOCH);
       long firstOffsetCount = FIRST_RECORD_COUNT + ABORTED_OFFSET_COUNT;
       waitUntil(() -> sumCommittedOffsets(admin) == firstOffsetCount);
 
@@ -80,12 +88,12 @@ class KafkaSourceIT {
       assertThat(sumCommittedOffsets(admin)).isEqualTo(firstOffsetCount);
 
       cluster.startNodes();
-      startSource(cluster, broker);
+      startSource(broker.getSaslAddress(), providers.getOauthProperties(), Instant.EPOCH);
       waitUntil(() -> sumCommittedOffsets(admin) > firstOffsetCount);
       killSource();
       assertThat(sumCommittedOffsets(admin)).isLessThan(RECORD_COUNT);
 
-      startSource(cluster, broker);
+      startSource(broker.getAddress(), "", Instant.EPOCH);
       waitUntil(() -> sumCommittedOffsets(admin) == RECORD_COUNT + ABORTED_OFFSET_COUNT);
       source.destroy();
       assertThat(source.waitFor(Duration.ofSeconds(30))).isTrue();
@@ -99,12 +107,11 @@ class KafkaSourceIT {
                   .filter(index -> !isValid(index))
                   .mapToObj(index -> "unknown_field " + createValue(index))
                   .collect(Collectors.toSet()));
-      assertStopsAtDeletedRecords(cluster, broker, admin);
+      assertStopsAtDeletedRecords(broker, admin);
     }
   }
 
-  private void assertStopsAtDeletedRecords(IngestCluster cluster, KafkaBroker broker, Admin admin)
-      throws Exception {
+  private void assertStopsAtDeletedRecords(KafkaBroker broker, Admin admin) throws Exception {
     long committedOffsetCount = sumCommittedOffsets(admin);
     produceRecords(broker, 0, PARTITION_COUNT);
     // The offset -1 stands for the partition's end.
@@ -112,11 +119,11 @@ class KafkaSourceIT {
         .deleteRecords(Map.of(new TopicPartition("events", 0), RecordsToDelete.beforeOffset(-1)))
         .all()
         .get();
-    startSource(cluster, broker);
+    startSource(broker.getAddress(), "", Instant.EPOCH);
     assertThat(source.waitFor()).isEqualTo(1);
     assertThat(readSourceLog()).contains("events-0 lacks offset");
 
-    startSource(cluster, broker, Instant.now().plusSeconds(3600));
+    startSource(broker.getAddress(), "", Instant.now().plusSeconds(3600));
     waitUntil(() -> sumCommittedOffsets(admin) == committedOffsetCount + PARTITION_COUNT);
   }
 
@@ -163,33 +170,38 @@ class KafkaSourceIT {
     }
   }
 
-  private void startSource(IngestCluster cluster, KafkaBroker broker) throws IOException {
-    startSource(cluster, broker, Instant.EPOCH);
+  /** Returns the modules of the Java runtime in a release archive. */
+  private static String readPackagedModules() throws IOException {
+    return Pattern.compile("--add-modules (\\S+)")
+        .matcher(Files.readString(Path.of("../../bin/package")))
+        .results()
+        .map(match -> match.group(1))
+        .collect(Collectors.joining(","));
   }
 
-  private void startSource(IngestCluster cluster, KafkaBroker broker, Instant acceptGapsUntil)
+  private void startSource(String brokerAddress, String securityProperties, Instant acceptGapsUntil)
       throws IOException {
     // Static membership lets a restarted source take over without waiting for a session timeout.
     Path configFile =
-        Files.writeString(directory.resolve("source.properties"), "group.instance.id=source");
+        Files.writeString(
+            directory.resolve("source.properties"),
+            securityProperties + "group.instance.id=source");
     source =
-        cluster
-            .getCommands()
-            .startProcess(
-                directory.resolve("source.log"),
-                "kafka-source",
-                "--bootstrap-server",
-                broker.getAddress(),
-                "--topic",
-                "events",
-                "--dead-letter-topic",
-                "rejected",
-                "--ignore-fields",
-                "trace",
-                "--accept-gaps-until",
-                acceptGapsUntil.toString(),
-                "--kafka-config",
-                configFile.toString());
+        sourceCommands.startProcess(
+            directory.resolve("source.log"),
+            "kafka-source",
+            "--bootstrap-server",
+            brokerAddress,
+            "--topic",
+            "events",
+            "--dead-letter-topic",
+            "rejected",
+            "--ignore-fields",
+            "trace",
+            "--accept-gaps-until",
+            acceptGapsUntil.toString(),
+            "--kafka-config",
+            configFile.toString());
   }
 
   private String readSourceLog() throws IOException {
