@@ -19,6 +19,7 @@ import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.Locale;
 import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -60,7 +61,9 @@ record CertificateAuthority(Path certificateFile, Path keyFile) {
     writeCertificate(certificateFile, builder, keys.getPrivate());
   }
 
-  /** Writes a new key for node, and a certificate for its name and the host of its URL. */
+  /**
+   * Writes a new key for node, and a certificate for its name, its role and the host of its URL.
+   */
   void issueCertificate(NodeSpec node, Path nodeCertificateFile, Path nodeKeyFile)
       throws IOException, GeneralSecurityException {
     X509Certificate root = TlsContexts.readCertificates(certificateFile.toString())[0];
@@ -94,8 +97,10 @@ record CertificateAuthority(Path certificateFile, Path keyFile) {
     String host = URI.create(node.url()).getHost().replaceAll("[\\[\\]]", "");
     Stream<String> names =
         host.equals("127.0.0.1") ? Stream.of(host, "localhost") : Stream.of(host);
+    // nginx verifies one name for all servers of an upstream.
+    String roleName = node.role().name().toLowerCase(Locale.ROOT) + ".adrollup.internal";
     return new GeneralNames(
-        names
+        Stream.concat(names, Stream.of(roleName))
             .map(
                 name ->
                     new GeneralName(

@@ -15,6 +15,7 @@ import com.caravel.adrollup.testing.simulation.fault.FaultType;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -34,8 +35,16 @@ public final class SealRun {
     return runSeed(seed, List.of(FaultType.values()));
   }
 
-  /** Runs seed until the replicas of each shard have the same sealed files of every closed day. */
   public static SimulationRun.Result runSeed(long seed, List<FaultType> faults) {
+    return runSeed(seed, faults, _ -> {});
+  }
+
+  /**
+   * Runs seed until the replicas of each shard have the same sealed files of every closed day.
+   * First, clientFactory may add clients to the run.
+   */
+  public static SimulationRun.Result runSeed(
+      long seed, List<FaultType> faults, Consumer<SimulationRun> clientFactory) {
     RunConfiguration configuration = RunConfiguration.draw(seed, faults);
     Topology topology = configuration.topology();
     Settings settings =
@@ -50,6 +59,7 @@ public final class SealRun {
                 topology.groups().stream().map(SiteGroup::site).toList(),
                 topology.shards().size(),
                 settings));
+    clientFactory.accept(run);
     return run.runScenario(
         seed,
         () -> {

@@ -32,11 +32,23 @@ public final class IngestCluster implements AutoCloseable {
 
   /** Starts every node that is not running, and waits until all are ready. */
   public void startNodes() throws IOException {
-    commands.runSuccessfully("local", "up", "--sites", "us-east", "--tls", "--detach");
+    commands.runSuccessfully(
+        "local",
+        "up",
+        "--sites",
+        "us-east",
+        "--tls",
+        "--set",
+        "http_trusted_proxies=127.0.0.1",
+        "--detach");
   }
 
   public void stopNodes(String... names) throws IOException, InterruptedException {
     new LocalCluster(directory).stopProcesses(List.of(names));
+  }
+
+  public Path getDirectory() {
+    return directory;
   }
 
   public CommandRunner getCommands() {

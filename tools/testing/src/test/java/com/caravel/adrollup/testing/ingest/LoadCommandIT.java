@@ -10,6 +10,8 @@ import com.caravel.adrollup.client.report.ReportField.TimeGrain;
 import com.caravel.adrollup.client.report.ReportFilter;
 import com.caravel.adrollup.client.report.ReportRequest;
 import com.caravel.adrollup.client.report.ReportResult;
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.testing.CommandRunner;
 import com.caravel.adrollup.testing.CommandRunner.CommandResult;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -19,70 +21,126 @@ import java.nio.file.Path;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(300)
 class LoadCommandIT {
-  @TempDir private Path directory;
+  @TempDir private static Path directory;
+  private static IngestCluster cluster;
+
+  /** Every test runs with one site node down. */
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster = new IngestCluster(directory.resolve("cluster"));
+    cluster.startNodes();
+    cluster.assertTotals(0, 0);
+    cluster.stopNodes("us-east-1");
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void haproxyVerifiesNodesAndForwardsTheClientAddress() throws Exception {
+    new RecipeChecks(directory, cluster).assertProxyWorks(RecipeHost::startHaproxy, 21);
+  }
+
+  @Test
+  void nginxVerifiesNodesAndForwardsTheClientAddress() throws Exception {
+    new RecipeChecks(directory, cluster)
+        .assertProxyWorks(host -> host.startNginx("proxy/nginx.conf"), 22);
+  }
+
+  @Test
+  void shipperDeliversEachSignedPixelOnce() throws Exception {
+    new RecipeChecks(directory, cluster).assertPixelsCountOnce(23);
+  }
+
+  @Test
+  void loadsItsOwnExportAndListsTheChange() throws Exception {
+    CommandRunner commands = cluster.getCommands();
+    String cursor =
+        Json.MAPPER.readTree(commands.runSuccessfully("changes")).get("cursor").asText();
+    Path input =
+        Files.writeString(
+            directory.resolve("one.csv"),
+            "event_id,event_time,type,advertiser,os\n007,2025-05-05T05:05:05.005Z,click,24,é\n");
+    commands.runSuccessfully("load", input.toString());
+    String export = directory.resolve("export.parquet").toString();
+    commands.runSuccessfully(
+        "raw",
+        "events",
+        "--advertiser=24",
+        "--from=2025-01-01",
+        "--min-watermark=now",
+        "--output",
+        export);
+
+    assertThat(commands.runSuccessfully("load", "--dry-run", export)).contains("0 new", "1 equal");
+    assertThat(commands.runSuccessfully("changes", "--cursor", cursor))
+        .contains("{\"advertiser\":24,\"hour\":\"2025-05-05T05:00:00Z\"}");
+  }
 
   @Test
   void loadsADirectoryTwiceAndCountsEachEventOnce() throws Exception {
     Path inputDirectory = writeInputs();
     Path rejectedFile = inputDirectory.resolve("rejected.ndjson");
-    try (IngestCluster cluster = new IngestCluster(directory.resolve("cluster"))) {
-      cluster.startNodes();
-      for (int run = 0; run < 2; run++) {
-        CommandResult result =
+
+    for (int run = 0; run < 2; run++) {
+      CommandResult result =
+          cluster
+              .getCommands()
+              .runCommand(
+                  "load",
+                  inputDirectory.toString(),
+                  "--map",
+                  "when=event_time",
+                  "--default",
+                  "type=click",
+                  "--time-zone",
+                  "Asia/Kolkata",
+                  "--rejected-file",
+                  rejectedFile.toString());
+      assertThat(result.output()).contains("3 events saved, 2 rejected");
+      assertThat(result.exitCode()).isEqualTo(1);
+      assertThat(Files.readAllLines(rejectedFile))
+          .satisfiesExactlyInAnyOrder(
+              line -> assertThat(line).contains("\"line\":3", "scientific_notation", "b;2026"),
+              line -> assertThat(line).contains("\"line\":4", "event_in_future"));
+      cluster.assertTotals(3, 111);
+    }
+    assertTypedQuery(cluster);
+    Path csvFile = inputDirectory.resolve("a.csv");
+    assertThat(
             cluster
                 .getCommands()
                 .runCommand(
                     "load",
-                    inputDirectory.toString(),
+                    csvFile.toString(),
                     "--map",
                     "when=event_time",
                     "--default",
                     "type=click",
                     "--time-zone",
-                    "Asia/Kolkata",
-                    "--rejected-file",
-                    rejectedFile.toString());
-        assertThat(result.output()).contains("3 events saved, 2 rejected");
-        assertThat(result.exitCode()).isEqualTo(1);
-        assertThat(Files.readAllLines(rejectedFile))
-            .satisfiesExactlyInAnyOrder(
-                line -> assertThat(line).contains("\"line\":3", "scientific_notation", "b;2026"),
-                line -> assertThat(line).contains("\"line\":4", "event_in_future"));
-        cluster.assertTotals(3, 111);
-      }
-      assertTypedQuery(cluster);
-      Path csvFile = inputDirectory.resolve("a.csv");
-      assertThat(
-              cluster
-                  .getCommands()
-                  .runCommand(
-                      "load",
-                      csvFile.toString(),
-                      "--map",
-                      "when=event_time",
-                      "--default",
-                      "type=click",
-                      "--time-zone",
-                      "UTC",
-                      "--token",
-                      "wrong")
-                  .output())
-          .contains("HTTP 401", "incomplete");
-      assertThat(
-              cluster
-                  .getCommands()
-                  .runCommand(
-                      "load", inputDirectory.toString(), "--rejected-file", csvFile.toString())
-                  .exitCode())
-          .isEqualTo(1);
-      assertThat(csvFile).content().startsWith("Event Id");
-    }
+                    "UTC",
+                    "--token",
+                    "wrong")
+                .output())
+        .contains("HTTP 401", "incomplete");
+    assertThat(
+            cluster
+                .getCommands()
+                .runCommand(
+                    "load", inputDirectory.toString(), "--rejected-file", csvFile.toString())
+                .exitCode())
+        .isEqualTo(1);
+    assertThat(csvFile).content().startsWith("Event Id");
   }
 
   private Path writeInputs() throws IOException {

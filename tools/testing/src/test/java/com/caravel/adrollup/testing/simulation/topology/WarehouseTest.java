@@ -2,7 +2,10 @@ package com.caravel.adrollup.testing.simulation.topology;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.caravel.adrollup.testing.simulation.SealRun;
 import com.caravel.adrollup.testing.simulation.SimulationRun;
+import com.caravel.adrollup.testing.simulation.fault.FaultType;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
@@ -24,6 +27,12 @@ class WarehouseTest {
   @Test
   void missesNoChangeAcrossPurgesExpiryAndArchiving() {
     runSeeds(TierRun::runSeed);
+  }
+
+  @Test
+  void missesNoChangeWhileDaysAreSealed() {
+    runSeeds(
+        (seed, clientFactory) -> SealRun.runSeed(seed, List.of(FaultType.values()), clientFactory));
   }
 
   private static void runSeeds(BiConsumer<Long, Consumer<SimulationRun>> scenario) {
