@@ -31,7 +31,7 @@ and three shared ones for an older hour. Digests are in the segments' footers an
   is copying it while a site is delayed.
 - **A wrong rollup changes no digest,** and a client may have read the faulty replica while the feed read a good one. Reconciliation
   records repaired days in a replicated document, whose tokens are added to the sketch. Added rows are recorded just after their fold,
-  so a periodic flush and a crash between the two lose the record.
+  so a periodic flush and a crash between the two lose the record. Wrong figures that a merge or a rebuild corrects before reconciliation has found them are not recorded.
 - **Pages read different snapshots.** Each page checks the first page's sketch again, and invalidates the hours that differ.
 - **A purge removes digests that nobody can recompute,** so it hides any other difference in those hours, and they are listed for all
   advertisers. Skipping the check would be cheap and almost always right. Avoiding both needs digests by advertiser, or a record of the purged ones.

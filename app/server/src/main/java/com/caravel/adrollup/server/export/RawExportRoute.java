@@ -78,6 +78,7 @@ final class RawExportRoute implements AutoCloseable {
       }
       if (System.nanoTime() - paddingTimeNanos > PADDING_INTERVAL_NANOS) {
         writer.writePadding();
+        exchange.flushStream();
         paddingTimeNanos = System.nanoTime();
       }
     }

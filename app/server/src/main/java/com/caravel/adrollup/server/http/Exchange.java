@@ -56,6 +56,7 @@ public final class Exchange {
   private Map<String, String> pathParameters = Map.of();
   private @Nullable Principal principal;
   private @Nullable Problem handlerProblem;
+  private @Nullable ResponseBody streamedBody;
   private @Nullable Map<String, List<String>> queryParameters;
   private @Nullable Consumer<ByteBuffer> contentWriter;
   private Consumer<@Nullable Problem> outcomeListener = _ -> {};
@@ -230,8 +231,14 @@ public final class Exchange {
     }
     startResponse(status, contentType);
     ResponseBody output = new ResponseBody(stream, limits);
+    streamedBody = output;
     writer.writeTo(output);
     output.finish();
+  }
+
+  /** Sends what the running {@link BodyWriter} has written so far. */
+  public void flushStream() throws IOException {
+    Objects.requireNonNull(streamedBody).sendBuffer(false);
   }
 
   /** Sends a problem document that also has the JSON properties of extensions. */

@@ -55,7 +55,7 @@ final class ResponseBody extends OutputStream {
     }
   }
 
-  private void sendBuffer(boolean last) throws IOException {
+  void sendBuffer(boolean last) throws IOException {
     timer.addBytes(buffer.position());
     timer.awaitClient(stream.sendContent(buffer.flip(), last));
     buffer.clear();

@@ -46,7 +46,6 @@ public final class ParquetEventWriter {
 
   private record RowGroup(long rowCount, CompletableFuture<ColumnChunkPageWriteStore> pages) {}
 
-  private final OutputStream output;
   private final StreamFile stream;
   private final ParquetFileWriter file;
   private final Executor executor;
@@ -60,7 +59,7 @@ public final class ParquetEventWriter {
   /** Starts a file. Up to parallelism row groups are encoded on executor at once. */
   public ParquetEventWriter(OutputStream output, Executor executor, int parallelism)
       throws IOException {
-    this.output = output;
+
     this.executor = executor;
     this.parallelism = parallelism;
     stream = new StreamFile(output);
@@ -84,11 +83,10 @@ public final class ParquetEventWriter {
   }
 
   /**
-   * Sends one byte between row groups, which readers skip, so that an idle connection stays open.
+   * Writes one byte between row groups, which readers skip, so that an idle connection stays open.
    */
   public void writePadding() throws IOException {
     stream.write(0);
-    output.flush();
   }
 
   /** Writes the footer, without which no reader accepts the file. Returns the number of events. */
