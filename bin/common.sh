@@ -104,7 +104,7 @@ get_aot_cache_file() {
 # Records cache file $1, once. The cache only shortens start-up, so a failure is ignored.
 # It holds no adapters, which are machine code that the JVM would also run on a different CPU.
 create_aot_cache() {
-  local training_directory training_class=com.caravel.adrollup.cli.local.AotTraining
+  local training_directory training_class=com.caravel.adrollup.cli.AotTraining
   [[ ! -e $1.log && -w $(dirname "$1") ]] || return 0
   (set -o noclobber && : >"$1.log") 2>/dev/null || return 0
   echo "Recording the start-up cache..." >&2

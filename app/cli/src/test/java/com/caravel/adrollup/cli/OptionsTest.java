@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.caravel.adrollup.cli.admin.InitCommand;
+import com.caravel.adrollup.cli.connection.ConnectionOptions;
 import com.caravel.adrollup.cli.query.ReportRequestOptions;
 import com.caravel.adrollup.cli.topology.TopologyCommand;
 import com.caravel.adrollup.model.topology.NodeRole;

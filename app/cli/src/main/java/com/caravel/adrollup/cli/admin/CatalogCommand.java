@@ -1,6 +1,6 @@
 package com.caravel.adrollup.cli.admin;
 
-import com.caravel.adrollup.cli.ConnectionOptions;
+import com.caravel.adrollup.cli.connection.ConnectionOptions;
 import com.caravel.adrollup.client.ApiClient;
 import com.caravel.adrollup.client.ApiRequest;
 import com.caravel.adrollup.model.Json;

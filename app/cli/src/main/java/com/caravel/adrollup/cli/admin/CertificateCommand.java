@@ -1,5 +1,6 @@
 package com.caravel.adrollup.cli.admin;
 
+import com.caravel.adrollup.cli.connection.DirectoryOption;
 import com.caravel.adrollup.cli.topology.ChangeExecutor;
 import com.caravel.adrollup.cli.topology.ChangeOptions;
 import com.caravel.adrollup.control.change.UpdateSettings;

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.cli.admin;
 
+import com.caravel.adrollup.cli.connection.DirectoryOption;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Topology;

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.cli.admin;
 
+import com.caravel.adrollup.cli.connection.DirectoryOption;
 import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.cli.local.LocalCluster;
 import com.caravel.adrollup.cli.topology.ChangeExecutor;

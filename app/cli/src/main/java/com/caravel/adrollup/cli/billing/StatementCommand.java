@@ -1,6 +1,6 @@
 package com.caravel.adrollup.cli.billing;
 
-import com.caravel.adrollup.cli.ConnectionOptions;
+import com.caravel.adrollup.cli.connection.ConnectionOptions;
 import com.caravel.adrollup.cli.query.ReportPrinter;
 import com.caravel.adrollup.cli.query.TextTable;
 import com.caravel.adrollup.cli.query.TimeArguments;

@@ -1,6 +1,6 @@
 package com.caravel.adrollup.cli.correct;
 
-import com.caravel.adrollup.cli.load.InputOptions;
+import com.caravel.adrollup.cli.input.InputOptions;
 import com.caravel.adrollup.cli.query.SelectionOptions;
 import com.caravel.adrollup.client.ApiRequest;
 import com.caravel.adrollup.model.event.EventIdentity;

@@ -1,7 +1,7 @@
 package com.caravel.adrollup.cli.correct;
 
-import com.caravel.adrollup.cli.load.InputOptions;
-import com.caravel.adrollup.cli.load.LoadInputs;
+import com.caravel.adrollup.cli.input.InputOptions;
+import com.caravel.adrollup.cli.input.LoadInputs;
 import com.caravel.adrollup.ingest.EventRecord;
 import com.caravel.adrollup.ingest.EventSink;
 import com.caravel.adrollup.ingest.LineError;

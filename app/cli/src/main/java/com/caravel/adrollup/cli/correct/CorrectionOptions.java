@@ -1,6 +1,6 @@
 package com.caravel.adrollup.cli.correct;
 
-import com.caravel.adrollup.cli.ConnectionOptions;
+import com.caravel.adrollup.cli.connection.ConnectionOptions;
 import com.caravel.adrollup.client.EventProducer;
 import com.caravel.adrollup.client.ProducerOptions;
 import com.caravel.adrollup.model.topology.NodeRole;

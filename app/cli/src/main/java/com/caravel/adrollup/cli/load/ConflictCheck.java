@@ -1,6 +1,7 @@
 package com.caravel.adrollup.cli.load;
 
 import com.caravel.adrollup.cli.correct.StoredEvents;
+import com.caravel.adrollup.cli.input.LoadInputs;
 import com.caravel.adrollup.ingest.EventRules;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventIdentity;

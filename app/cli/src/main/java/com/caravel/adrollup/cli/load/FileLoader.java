@@ -1,5 +1,7 @@
 package com.caravel.adrollup.cli.load;
 
+import com.caravel.adrollup.cli.input.InputOptions;
+import com.caravel.adrollup.cli.input.LoadInputs;
 import com.caravel.adrollup.client.AdEvent;
 import com.caravel.adrollup.client.EventProducer;
 import com.caravel.adrollup.client.SendResult;

@@ -1,6 +1,6 @@
 package com.caravel.adrollup.cli.load;
 
-import com.caravel.adrollup.cli.ConnectionOptions;
+import com.caravel.adrollup.cli.connection.ConnectionOptions;
 import com.caravel.adrollup.client.ProducerStats;
 import com.caravel.adrollup.kafka.KafkaSource;
 import com.caravel.adrollup.kafka.KafkaSourceConfig;

@@ -1,11 +1,13 @@
 package com.caravel.adrollup.cli.load;
 
-import com.caravel.adrollup.cli.ConnectionOptions;
+import com.caravel.adrollup.cli.connection.ConnectionOptions;
 import com.caravel.adrollup.cli.correct.EventSender;
 import com.caravel.adrollup.cli.correct.EventSpool;
 import com.caravel.adrollup.cli.correct.ReasonOption;
 import com.caravel.adrollup.cli.correct.SiteOptions;
 import com.caravel.adrollup.cli.correct.StoredEvents;
+import com.caravel.adrollup.cli.input.InputOptions;
+import com.caravel.adrollup.cli.input.LoadInputs;
 import com.caravel.adrollup.client.Compression;
 import com.caravel.adrollup.client.ConnectionConfig;
 import com.caravel.adrollup.client.EventProducer;

@@ -2,6 +2,8 @@ package com.caravel.adrollup.cli.load;
 
 import com.caravel.adrollup.cli.correct.CorrectionTotals;
 import com.caravel.adrollup.cli.correct.StoredEvents;
+import com.caravel.adrollup.cli.input.InputOptions;
+import com.caravel.adrollup.cli.input.LoadInputs;
 import com.caravel.adrollup.ingest.EventRules;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.error.ServiceException;

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.cli.load;
 
+import com.caravel.adrollup.cli.input.LoadInputs;
 import com.caravel.adrollup.client.EventProducer;
 import java.io.PrintWriter;
 import java.util.Locale;

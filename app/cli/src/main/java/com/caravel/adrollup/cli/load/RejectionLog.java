@@ -2,6 +2,7 @@ package com.caravel.adrollup.cli.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.caravel.adrollup.cli.input.InputOptions;
 import com.caravel.adrollup.ingest.LineError;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;

@@ -92,7 +92,7 @@ public final class LocalConfiguration {
   }
 
   /** Rewrites cluster.json from the topology and the pid files. Existing tokens are kept. */
-  void writeClusterFile() throws IOException {
+  public void writeClusterFile() throws IOException {
     Topology topology = directory.readTopology();
     List<ClusterFile.Node> nodes = new ArrayList<>();
     for (SiteGroup group : topology.groups()) {

@@ -1,6 +1,5 @@
 package com.caravel.adrollup.cli.local;
 
-import com.caravel.adrollup.cli.Main;
 import com.caravel.adrollup.server.config.ConfigFiles;
 import com.caravel.adrollup.transport.system.JvmCommands;
 import java.io.IOException;
@@ -53,7 +52,8 @@ public record ManagedProcess(Path dataDirectory, String name) {
       command.add(SETSID.toString());
     }
     command.addAll(
-        List.of(JvmCommands.EXECUTABLE, getArgumentFileReference(), Main.class.getName()));
+        List.of(
+            JvmCommands.EXECUTABLE, getArgumentFileReference(), "com.caravel.adrollup.cli.Main"));
     command.addAll(List.of(arguments));
     Files.createDirectories(dataDirectory.resolve("logs"));
     Process process =

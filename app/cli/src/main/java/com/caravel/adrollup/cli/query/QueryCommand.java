@@ -1,6 +1,6 @@
 package com.caravel.adrollup.cli.query;
 
-import com.caravel.adrollup.cli.ConnectionOptions;
+import com.caravel.adrollup.cli.connection.ConnectionOptions;
 import com.caravel.adrollup.client.ApiClient;
 import com.caravel.adrollup.client.ApiException;
 import com.caravel.adrollup.client.ApiRequest;

@@ -1,6 +1,6 @@
 package com.caravel.adrollup.cli.status;
 
-import com.caravel.adrollup.cli.ConnectionOptions;
+import com.caravel.adrollup.cli.connection.ConnectionOptions;
 import com.caravel.adrollup.cli.query.TextTable;
 import com.caravel.adrollup.client.ApiException;
 import com.caravel.adrollup.model.Json;

@@ -1,6 +1,6 @@
 package com.caravel.adrollup.cli.topology;
 
-import com.caravel.adrollup.cli.admin.DirectoryOption;
+import com.caravel.adrollup.cli.connection.DirectoryOption;
 import com.caravel.adrollup.server.setup.ClusterDirectory;
 import java.io.IOException;
 import java.nio.file.Path;

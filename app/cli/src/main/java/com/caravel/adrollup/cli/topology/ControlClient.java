@@ -1,6 +1,6 @@
 package com.caravel.adrollup.cli.topology;
 
-import com.caravel.adrollup.cli.admin.OperatorConnections;
+import com.caravel.adrollup.cli.connection.OperatorConnections;
 import com.caravel.adrollup.client.ApiClient;
 import com.caravel.adrollup.client.ApiRequest;
 import com.caravel.adrollup.control.ClusterObservation;

@@ -1,6 +1,6 @@
 package com.caravel.adrollup.cli.topology;
 
-import com.caravel.adrollup.cli.admin.DirectoryOption;
+import com.caravel.adrollup.cli.connection.DirectoryOption;
 import com.caravel.adrollup.cli.query.TextTable;
 import com.caravel.adrollup.control.ClusterObservation;
 import com.caravel.adrollup.model.Json;

@@ -2,9 +2,8 @@ package com.caravel.adrollup.cli.topology;
 
 import com.caravel.adrollup.backup.ClusterStorage;
 import com.caravel.adrollup.backup.Takeover;
-import com.caravel.adrollup.cli.admin.DirectoryOption;
-import com.caravel.adrollup.cli.admin.OperatorConnections;
-import com.caravel.adrollup.cli.admin.SiteCommand;
+import com.caravel.adrollup.cli.connection.DirectoryOption;
+import com.caravel.adrollup.cli.connection.OperatorConnections;
 import com.caravel.adrollup.client.ApiClient;
 import com.caravel.adrollup.control.TopologyRules;
 import com.caravel.adrollup.model.Json;

@@ -3,6 +3,7 @@ package com.caravel.adrollup.cli.load;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.caravel.adrollup.cli.input.InputOptions;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;

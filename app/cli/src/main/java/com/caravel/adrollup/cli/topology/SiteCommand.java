@@ -1,5 +1,7 @@
-package com.caravel.adrollup.cli.admin;
+package com.caravel.adrollup.cli.topology;
 
+import com.caravel.adrollup.cli.connection.DirectoryOption;
+import com.caravel.adrollup.cli.connection.OperatorConnections;
 import com.caravel.adrollup.client.ApiClient;
 import com.caravel.adrollup.client.ApiRequest;
 import com.caravel.adrollup.model.Json;

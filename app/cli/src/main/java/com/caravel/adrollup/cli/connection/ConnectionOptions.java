@@ -1,6 +1,5 @@
-package com.caravel.adrollup.cli;
+package com.caravel.adrollup.cli.connection;
 
-import com.caravel.adrollup.cli.admin.OperatorConnections;
 import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.client.ApiClient;
 import com.caravel.adrollup.client.ConnectionConfig;

@@ -1,4 +1,4 @@
-package com.caravel.adrollup.cli.load;
+package com.caravel.adrollup.cli.input;
 
 import java.io.IOException;
 import java.nio.file.DirectoryStream;

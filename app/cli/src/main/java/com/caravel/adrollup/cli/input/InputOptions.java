@@ -1,4 +1,4 @@
-package com.caravel.adrollup.cli.load;
+package com.caravel.adrollup.cli.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

@@ -1,6 +1,6 @@
-package com.caravel.adrollup.cli.local;
+package com.caravel.adrollup.cli;
 
-import com.caravel.adrollup.cli.Main;
+import com.caravel.adrollup.cli.local.LocalCluster;
 import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.server.Features;
 import com.caravel.adrollup.server.config.NodeConfig;

@@ -1,4 +1,4 @@
-package com.caravel.adrollup.cli.admin;
+package com.caravel.adrollup.cli.connection;
 
 import com.caravel.adrollup.client.ConnectionConfig;
 import com.caravel.adrollup.model.topology.NodeSpec;

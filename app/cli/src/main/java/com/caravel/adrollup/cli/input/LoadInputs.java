@@ -1,4 +1,4 @@
-package com.caravel.adrollup.cli.load;
+package com.caravel.adrollup.cli.input;
 
 import com.caravel.adrollup.client.AdEvent;
 import com.caravel.adrollup.ingest.EventField;
@@ -129,13 +129,13 @@ public final class LoadInputs {
   }
 
   /** Sets the progress of the current file, if it is not read through its stream. */
-  void setFractionRead(Path file, double fraction) {
+  public void setFractionRead(Path file, double fraction) {
     readByteCount.set(
         openedByteCount - (long) ((1 - fraction) * sizesByFile.getOrDefault(file, 0L)));
   }
 
   /** Returns the share of bytes that has been read, if the total size is known. Thread-safe. */
-  OptionalInt getPercentRead() {
+  public OptionalInt getPercentRead() {
     long totalByteCount = sizesByFile.values().stream().mapToLong(Long::longValue).sum();
     return totalByteCount == 0 || sizesByFile.containsKey(STANDARD_INPUT)
         ? OptionalInt.empty()
