@@ -116,6 +116,17 @@ public record ClusterObservation(
         .reduce(Coverage.EMPTY, Coverage::union);
   }
 
+  /** Returns the time before which every shard has all events of all sites, or 0. */
+  public long getOldestWatermarkMs() {
+    return topology.shards().stream()
+        .flatMapToLong(
+            shard ->
+                topology.getReportedGroups().stream()
+                    .mapToLong(group -> getWatermarkMs(shard, group.name())))
+        .min()
+        .orElse(0);
+  }
+
   /** Returns the newest watermark of group among the replicas of shard, or 0. */
   public long getWatermarkMs(Shard shard, String group) {
     return getReplicas(shard).stream()

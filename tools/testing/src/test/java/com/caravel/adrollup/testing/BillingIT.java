@@ -7,6 +7,9 @@ import com.caravel.adrollup.client.ApiClient;
 import com.caravel.adrollup.client.ApiException;
 import com.caravel.adrollup.client.ApiRequest;
 import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.transport.Disk;
+import com.caravel.adrollup.transport.StateFile;
+import com.caravel.adrollup.transport.system.LocalDisk;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Files;
@@ -89,8 +92,12 @@ class BillingIT {
       assertThat(commands.runCommand("correct", "void-file", identities).output())
           .contains("changed: 1", "event_id=\"unknown\"");
       commands.runSuccessfully("load", events);
-
       assertThat(commands.runSuccessfully("reconcile", "--full")).contains("Differences: 0");
+      String[] rollingExpiry = {
+        "retention", "expire", "--keep-raw", "30d", "--keep-rollups", "40d", "--yes"
+      };
+      assertThat(commands.runSuccessfully(rollingExpiry))
+          .contains("Raw rows are kept from 2026-03-01", "Rollups are kept from 2026-03-01");
       assertThat(
               commands
                   .runSuccessfully(
@@ -112,6 +119,20 @@ class BillingIT {
               "adjustment,7,1,0,-1,0,-100,0,,2026-03-01T00:00:00.000Z",
               "adjustment,7,2,0,0,0,-50,0,,2026-03-01T00:00:00.000Z",
               "adjustment,7,3,0,-1,0,-400,0,,2026-03-01T00:00:00.000Z");
+
+      // All clocks seem to have jumped from this time since the last run.
+      StateFile<ObjectNode> boundFile = new StateFile<>("retention-clock", 1, ObjectNode.class);
+      Disk disk = new LocalDisk(root.resolve("cluster"));
+      boundFile.write(
+          disk,
+          boundFile
+              .read(disk)
+              .put("time_ms", Instant.parse("2026-05-03T12:00:00Z").toEpochMilli()));
+      assertThat(commands.runSuccessfully(rollingExpiry))
+          .contains(
+              "--trust-clock",
+              "Raw rows are kept from 2026-04-03",
+              "Rollups are kept from 2026-03-24");
     }
   }
 

@@ -24,6 +24,7 @@ public final class RetentionCommand {
   void expireEvents(
       @Mixin ChangeOptions options,
       @Mixin UnbilledGuard guard,
+      @Mixin RollingWindow window,
       @Option(
               names = "--raw-before",
               paramLabel = "DATE",
@@ -36,8 +37,13 @@ public final class RetentionCommand {
           @Nullable String rollupFloor,
       @Option(names = "--yes", description = YES_DESCRIPTION) boolean confirmed)
       throws IOException, InterruptedException {
-    if (rawFloor == null && rollupFloor == null) {
-      throw new IllegalArgumentException("--raw-before or --rollups-before is required");
+    if (window.isRequested() == (rawFloor != null || rollupFloor != null)) {
+      throw new IllegalArgumentException(
+          "Give either dates (--raw-before, --rollups-before) or ages (--keep-raw, --keep-rollups)");
+    } else if (window.isRequested()) {
+      checkConfirmed(confirmed);
+      window.expireEvents(options, guard);
+      return;
     }
     RaiseRetentionFloors change = new RaiseRetentionFloors(rawFloor, rollupFloor);
     checkConfirmed(confirmed);

@@ -12,8 +12,10 @@ import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.settings.Setting;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.query.result.Timestamp;
+import com.caravel.adrollup.store.row.Grain;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -21,6 +23,7 @@ import picocli.CommandLine.Option;
 /** Keeps a retention command from deleting amounts that a chain of statements has yet to bill. */
 final class UnbilledGuard {
   private static final String REMEDY = "or pass --discard-unbilled";
+  private static final String PATH = "/v1/unbilled?";
   private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(5);
 
   @Option(
@@ -76,14 +79,50 @@ final class UnbilledGuard {
     }
   }
 
+  /**
+   * Returns a floor in [currentMs, targetMs] before which everything is billed, or else currentMs.
+   *
+   * @param maxPeriodEndMs the floor lies in no billed period that ends later
+   */
+  long limitToBilled(ChangeExecutor executor, long targetMs, long currentMs, long maxPeriodEndMs)
+      throws IOException, InterruptedException {
+    long floorMs = targetMs;
+    long stepMs = Grain.DAY.getWidthMs();
+    while (floorMs > currentMs && !discardUnbilled) {
+      UnbilledAmounts.Exposure exposure =
+          fetchExposure(executor, PATH + "before=" + RollingWindow.formatFloor(floorMs));
+      Timestamp affectedUntil = exposure.affectedUntil();
+      if (!exposure.rows().isEmpty()) {
+        for (StatementRow row : exposure.rows()) {
+          floorMs =
+              Math.min(
+                  floorMs,
+                  Grain.DAY.getCellStart(Objects.requireNonNull(row.periodFrom()).epochMs()));
+        }
+        System.out.printf(
+            "Amounts from %s on wait for the next statement%n", RollingWindow.formatFloor(floorMs));
+      } else if (affectedUntil != null && affectedUntil.epochMs() > maxPeriodEndMs) {
+        floorMs -= stepMs;
+        stepMs *= 2;
+      } else {
+        break;
+      }
+    }
+    return Math.max(floorMs, currentMs);
+  }
+
+  private static UnbilledAmounts.Exposure fetchExposure(ChangeExecutor executor, String path)
+      throws IOException, InterruptedException {
+    return Json.MAPPER.readValue(
+        new ControlClient(executor.getDirectory())
+            .sendRequest(ApiRequest.of("GET", path), REQUEST_TIMEOUT),
+        UnbilledAmounts.Exposure.class);
+  }
+
   private static UnbilledAmounts.Exposure checkBilled(ChangeExecutor executor, String parameter)
       throws IOException, InterruptedException {
-    String path = "/v1/unbilled?" + parameter;
-    UnbilledAmounts.Exposure exposure =
-        Json.MAPPER.readValue(
-            new ControlClient(executor.getDirectory())
-                .sendRequest(ApiRequest.of("GET", path), REQUEST_TIMEOUT),
-            UnbilledAmounts.Exposure.class);
+    String path = PATH + parameter;
+    UnbilledAmounts.Exposure exposure = fetchExposure(executor, path);
     if (!exposure.rows().isEmpty()) {
       StatementRow first = exposure.rows().getFirst();
       throw new IllegalArgumentException(

@@ -36,13 +36,16 @@ public record ControlClient(ClusterDirectory directory) {
 
   /** Returns the builds of the nodes that answer a central node. */
   Map<String, Build> fetchBuilds() throws IOException, InterruptedException {
+    return fetchStatuses().stream().collect(Collectors.toMap(NodeStatus::name, NodeStatus::build));
+  }
+
+  /** Returns the statuses of the nodes that answer a central node. */
+  public List<NodeStatus> fetchStatuses() throws IOException, InterruptedException {
     ClusterStatus cluster =
         Json.convertMessage(
             Json.MAPPER.readTree(sendRequest(ApiRequest.of("GET", "/v1/cluster/status"))),
             ClusterStatus.class);
-    return cluster.nodes().stream()
-        .flatMap(member -> Stream.ofNullable(member.status()))
-        .collect(Collectors.toMap(NodeStatus::name, NodeStatus::build));
+    return cluster.nodes().stream().flatMap(member -> Stream.ofNullable(member.status())).toList();
   }
 
   void publishTopology(Topology signed, boolean skipVote) throws IOException, InterruptedException {

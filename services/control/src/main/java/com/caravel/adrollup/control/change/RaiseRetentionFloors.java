@@ -104,7 +104,7 @@ public final class RaiseRetentionFloors implements TopologyChange {
     }
     // Watermarks come from the sites' clocks, so every clock would have to be wrong at once.
     long limitMs =
-        Math.min(observation.wallTimeMs(), getOldestWatermarkMs(observation))
+        Math.min(observation.wallTimeMs(), observation.getOldestWatermarkMs())
             - target.getMillis(CommonSettings.MAX_LATENESS)
             - CommonSettings.CLOCK_TOLERANCE.toMillis();
     if (rawFloorMs > limitMs) {
@@ -112,16 +112,5 @@ public final class RaiseRetentionFloors implements TopologyChange {
           "retention_raw_floor=%s is after %s, the oldest watermark minus max_lateness"
               .formatted(Instant.ofEpochMilli(rawFloorMs), Instant.ofEpochMilli(limitMs)));
     }
-  }
-
-  private static long getOldestWatermarkMs(ClusterObservation observation) {
-    Topology topology = observation.topology();
-    return topology.shards().stream()
-        .flatMapToLong(
-            shard ->
-                topology.getReportedGroups().stream()
-                    .mapToLong(group -> observation.getWatermarkMs(shard, group.name())))
-        .min()
-        .orElse(0);
   }
 }
