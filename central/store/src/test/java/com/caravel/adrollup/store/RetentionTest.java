@@ -8,6 +8,11 @@ import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.store.rollup.CellGrid;
+import com.caravel.adrollup.store.row.Grain;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -15,6 +20,7 @@ import java.util.SplittableRandom;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RetentionTest {
@@ -63,6 +69,55 @@ class RetentionTest {
             .hasMessageContaining("expired");
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-480, 345, 780})
+  void answersByTheAdvertisersDaysAndByUtcDays(int offsetMinutes) {
+    SplittableRandom random = new SplittableRandom(offsetMinutes);
+    StoreFixture fixture = new StoreFixture(1, StoreFixture.createSmallSettings(random));
+    long offsetMs = offsetMinutes * 60_000L;
+    fixture.getStore().setAdvertiserZones((_, _) -> offsetMs);
+    List<Event> events = new ArrayList<>(new RandomEvents(random).createEvents(1_000));
+    fixture.foldEvents(0, events);
+    long floorMs = RAW_FLOOR_MS + 2 * DAY_MS;
+    fixture.await(
+        fixture.getStore().applyRetention(new Retention(floorMs, Long.MIN_VALUE, Set.of())));
+    fixture.await(fixture.getStore().compact());
+    // The purge writes the rollups again, after the restart has reset the zones.
+    fixture.restartAfterPowerCut();
+    fixture.await(
+        fixture
+            .getStore()
+            .applyRetention(new Retention(floorMs, Long.MIN_VALUE, Set.of(PURGED_ADVERTISER))));
+    fixture.await(fixture.getStore().compact());
+    events.removeIf(event -> event.advertiser() == PURGED_ADVERTISER);
+
+    try (StoreSnapshot snapshot = fixture.getStore().pinSnapshot()) {
+      for (ScanRequest request : List.of(createDailyRequest(offsetMs), createDailyRequest(0))) {
+        assertThat(StoreModel.aggregateScans(snapshot, request))
+            .isNotEmpty()
+            .isEqualTo(new StoreModel(events).aggregateEvents(request));
+      }
+      assertThatThrownBy(() -> snapshot.planScans(createDailyRequest(offsetMs + 3_600_000)))
+          .hasMessageContaining("expired");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Europe/London, 2026-03-28, 0",
+    "Europe/London, 2026-03-29, 92",
+    "America/New_York, 2026-03-08, 20",
+    "America/New_York, 2026-03-09, 16",
+    "Asia/Kathmandu, 2026-03-08, 73"
+  })
+  void cutsAtMidnightWhenClocksChange(ZoneId zone, LocalDate date, int expectedQuarter) {
+    AdvertiserZones zones =
+        (_, timeMs) ->
+            1_000L * zone.getRules().getOffset(Instant.ofEpochMilli(timeMs)).getTotalSeconds();
+    assertThat(CellGrid.findMidnightQuarter(zones, 1, date.toEpochDay() * DAY_MS))
+        .isEqualTo(expectedQuarter);
   }
 
   @Test
@@ -115,6 +170,16 @@ class RetentionTest {
           .isNotEmpty()
           .noneMatch(event -> event.advertiser() == PURGED_ADVERTISER);
     }
+  }
+
+  private static ScanRequest createDailyRequest(long offsetMs) {
+    return new ScanRequest(
+        null,
+        RandomEvents.FIRST_TIME_MS - offsetMs,
+        RAW_FLOOR_MS + DAY_MS - offsetMs,
+        new TreeSet<>(List.of(Dimension.PUBLISHER, Dimension.PLACEMENT)),
+        timeMs -> Grain.DAY.getCellEnd(timeMs + offsetMs) - offsetMs,
+        false);
   }
 
   private static ScanRequest createRequest(long fromMs, Dimension... dimensions) {

@@ -7,6 +7,7 @@ import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.cube.CubeFactory;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.file.StoreDirectory;
+import com.caravel.adrollup.store.rollup.CellGrid;
 import com.caravel.adrollup.store.rollup.RollupInput;
 import com.caravel.adrollup.store.rollup.RollupWriter;
 import com.caravel.adrollup.store.row.DigestAccumulator;
@@ -145,11 +146,15 @@ public record JobRunner(
     try (RollupWriter rollups = startRollups(inputs)) {
       for (int advertiserCode : Partition.listAdvertiserCodes(inputs, buffers)) {
         int liveSection = Sections.getLiveSection(advertiserCode);
-        if (!retention.isPurged(
-            Sections.getAdvertiser(inputs.getFirst().getDictionary(), liveSection))) {
+        long advertiser = Sections.getAdvertiser(inputs.getFirst().getDictionary(), liveSection);
+        if (!retention.isPurged(advertiser)) {
+          int midnightQuarter =
+              CellGrid.findMidnightQuarter(
+                  cubes.zones(), advertiser, inputs.getFirst().getDayStartMs());
           for (int sectionId :
               new int[] {liveSection, Sections.getRetractionSection(liveSection)}) {
-            rollups.writeLongTermRollups(sectionId, createRollupInputs(inputs, sectionId, buffers));
+            rollups.writeLongTermRollups(
+                sectionId, createRollupInputs(inputs, sectionId, buffers), midnightQuarter);
           }
         }
       }

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.store.read;
 
 import com.caravel.adrollup.store.ScanRequest;
+import com.caravel.adrollup.store.rollup.CellGrid;
 import com.caravel.adrollup.store.row.Grain;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,10 +17,12 @@ public final class CellCover {
   /** The times [fromMs, toMs), to be read from cells of grain, or from raw rows if it is null. */
   public record CellRange(@Nullable Grain grain, long fromMs, long toMs) {}
 
+  private final long dayStartMs;
   private final List<Long> bucketBoundsMs = new ArrayList<>();
-  private final Map<Integer, List<CellRange>> rangesByGrainMask = new HashMap<>();
+  private final Map<Integer, List<CellRange>> rangesByKey = new HashMap<>();
 
   public CellCover(ScanRequest request, long dayStartMs) {
+    this.dayStartMs = dayStartMs;
     long endMs = Math.min(request.toMs(), Grain.DAY.getCellEnd(dayStartMs));
     long timeMs = Math.max(request.fromMs(), dayStartMs);
     while (timeMs < endMs) {
@@ -34,20 +37,42 @@ public final class CellCover {
     bucketBoundsMs.add(endMs);
   }
 
-  /** Returns adjacent ranges that use only the grains whose index is a set bit of grainMask. */
-  public List<CellRange> getRanges(int grainMask) {
-    return rangesByGrainMask.computeIfAbsent(grainMask, this::computeRanges);
+  /**
+   * Returns adjacent ranges that use only the grains whose index is a set bit of grainMask.
+   *
+   * @param midnightQuarter as in {@link CellGrid}
+   */
+  public List<CellRange> getRanges(int grainMask, int midnightQuarter) {
+    return rangesByKey.computeIfAbsent(
+        (midnightQuarter << Grain.ALL.size()) | grainMask,
+        _ -> computeRanges(grainMask, midnightQuarter));
   }
 
-  private List<CellRange> computeRanges(int grainMask) {
+  /** Returns the quarter hour of the first bound after the day's start, or 0 if that is its end. */
+  int findFirstCutQuarter() {
+    long boundMs =
+        bucketBoundsMs.stream()
+            .filter(timeMs -> timeMs > dayStartMs)
+            .findFirst()
+            .orElse(dayStartMs);
+    return (int) ((boundMs - Grain.DAY.getCellStart(boundMs)) / Grain.QUARTER_HOUR.getWidthMs());
+  }
+
+  private List<CellRange> computeRanges(int grainMask, int midnightQuarter) {
     List<CellRange> ranges = new ArrayList<>();
     for (int bucket = 1; bucket < bucketBoundsMs.size(); bucket++) {
-      coverRange(grainMask, bucketBoundsMs.get(bucket - 1), bucketBoundsMs.get(bucket), ranges);
+      coverRange(
+          grainMask,
+          midnightQuarter,
+          bucketBoundsMs.get(bucket - 1),
+          bucketBoundsMs.get(bucket),
+          ranges);
     }
     return ranges;
   }
 
-  private static void coverRange(int grainMask, long fromMs, long toMs, List<CellRange> target) {
+  private static void coverRange(
+      int grainMask, int midnightQuarter, long fromMs, long toMs, List<CellRange> target) {
     if (fromMs >= toMs) {
       return;
     }
@@ -58,14 +83,15 @@ public final class CellCover {
     int coarsestBit = Integer.highestOneBit(grainMask);
     Grain grain = Grain.ALL.get(Integer.numberOfTrailingZeros(coarsestBit));
     int finerMask = grainMask ^ coarsestBit;
-    long innerFromMs = grain.getCellEnd(fromMs - 1);
-    long innerToMs = grain.getCellStart(toMs);
+    CellGrid cells = new CellGrid(grain, midnightQuarter);
+    long innerFromMs = cells.getCellEnd(fromMs - 1);
+    long innerToMs = cells.getCellStart(toMs);
     if (innerFromMs >= innerToMs) {
-      coverRange(finerMask, fromMs, toMs, target);
+      coverRange(finerMask, midnightQuarter, fromMs, toMs, target);
     } else {
-      coverRange(finerMask, fromMs, innerFromMs, target);
+      coverRange(finerMask, midnightQuarter, fromMs, innerFromMs, target);
       addRange(grain, innerFromMs, innerToMs, target);
-      coverRange(finerMask, innerToMs, toMs, target);
+      coverRange(finerMask, midnightQuarter, innerToMs, toMs, target);
     }
   }
 

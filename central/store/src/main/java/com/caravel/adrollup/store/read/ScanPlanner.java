@@ -88,15 +88,20 @@ final class ScanPlanner {
     }
   }
 
-  /** Refuses a day before the raw floor that the long-term rollups cannot answer. */
+  /** Refuses a day before the raw floor that long-term rollups cannot answer in any zone. */
   private void checkLongTermCover(CellCover cover) {
     int grainMask = mayMixTypes ? LongTermRollup.findGrains(dimensionMask) : 0;
-    if (cover.getRanges(grainMask).stream().anyMatch(range -> range.grain() == null)) {
-      throw ServiceException.invalidRequest(
-          "data_expired",
-          "Raw events before %s have expired. For earlier times a report may use %s"
-              .formatted(Instant.ofEpochMilli(retention.rawFloorMs()), LongTermRollup.DESCRIPTION));
+    if (cover.getRanges(grainMask, cover.findFirstCutQuarter()).stream()
+        .anyMatch(range -> range.grain() == null)) {
+      throw createRawExpiredError();
     }
+  }
+
+  private ServiceException createRawExpiredError() {
+    return ServiceException.invalidRequest(
+        "data_expired",
+        "Raw events before %s have expired. For earlier times a report may use %s"
+            .formatted(Instant.ofEpochMilli(retention.rawFloorMs()), LongTermRollup.DESCRIPTION));
   }
 
   private void addDay(long dayStartMs, List<Partition> partitions) {
@@ -182,9 +187,13 @@ final class ScanPlanner {
 
   private void addRollups(Partition partition, CellCover cover, int sectionId, long advertiser) {
     List<Rollup> rollups = partition.findRollups(buffers, sectionId, advertiser, dimensionMask);
-    for (CellCover.CellRange range : cover.getRanges(selectGrains(rollups))) {
+    int midnightQuarter =
+        rollups.stream().mapToInt(rollup -> rollup.cells().midnightQuarter()).max().orElse(0);
+    for (CellCover.CellRange range : cover.getRanges(selectGrains(rollups), midnightQuarter)) {
       Grain grain = range.grain();
-      if (grain == null) {
+      if (grain == null && partition.hasExpired() && !rollups.isEmpty()) {
+        throw createRawExpiredError();
+      } else if (grain == null) {
         addRawRows(partition, sectionId, advertiser, range.fromMs(), range.toMs());
       } else {
         Rollup rollup =

@@ -1,7 +1,6 @@
 package com.caravel.adrollup.store.rollup;
 
 import com.caravel.adrollup.store.ReadBuffers;
-import com.caravel.adrollup.store.row.Grain;
 import com.caravel.adrollup.store.segment.TableScan;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,7 +9,7 @@ import java.util.List;
 /** Iterates over the non-empty time cells of time-ordered scans. Not thread-safe. */
 final class CellCursor {
   private final ReadBuffers buffers;
-  private final Grain grain;
+  private final CellGrid cells;
   private final TableScan[] remainingRows;
 
   /** The first time of each of remainingRows, or Long.MAX_VALUE if it is empty. */
@@ -19,9 +18,9 @@ final class CellCursor {
   private final List<TableScan> cellRows = new ArrayList<>();
   private long cellStartMs;
 
-  CellCursor(ReadBuffers buffers, List<TableScan> sources, Grain grain) {
+  CellCursor(ReadBuffers buffers, List<TableScan> sources, CellGrid cells) {
     this.buffers = buffers;
-    this.grain = grain;
+    this.cells = cells;
     remainingRows = sources.toArray(new TableScan[0]);
     nextTimesMs = new long[remainingRows.length];
     Arrays.setAll(nextTimesMs, this::readNextTimeMs);
@@ -36,8 +35,8 @@ final class CellCursor {
     if (firstTimeMs == Long.MAX_VALUE) {
       return false;
     }
-    cellStartMs = grain.getCellStart(firstTimeMs);
-    long cellEndMs = cellStartMs + grain.getWidthMs();
+    cellStartMs = cells.getCellStart(firstTimeMs);
+    long cellEndMs = cells.getCellEnd(firstTimeMs);
     cellRows.clear();
     for (int index = 0; index < remainingRows.length; index++) {
       if (nextTimesMs[index] < cellEndMs) {

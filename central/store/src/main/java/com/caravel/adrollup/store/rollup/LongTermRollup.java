@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 public record LongTermRollup(int dimensionMask, Grain grain) {
   /** Describes {@link #ALL} to users. */
   public static final String DESCRIPTION =
-      "whole quarter hours with campaign alone, or whole UTC days with one of these sets: campaign, ad_group, creative; publisher, placement; country, region; device, os, browser, ad_format; campaign, country, device";
+      "whole quarter hours with campaign alone, or whole days, in UTC or in the zone that the advertiser had when they expired, with one of these sets: campaign, ad_group, creative; publisher, placement; country, region; device, os, browser, ad_format; campaign, country, device";
 
   static final List<LongTermRollup> ALL =
       Stream.concat(

@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
  *
  * <p>The body is one {@link Table} per rollup, sorted by time, then a directory table with one row
  * per rollup: {@code (section id << 19) | (an ignored bit << 18) | (dimension mask << 2) | grain
- * index}, and the table's offset, length and row count.
+ * index}, the table's offset and length, and {@code (midnight quarter << 32) | row count}.
  */
 public final class RollupFile implements SummaryFile {
   public static final String EXTENSION = ".rollup";
@@ -63,12 +63,17 @@ public final class RollupFile implements SummaryFile {
   }
 
   static long[] createDirectoryEntry(
-      int sectionId, GroupingKey groupingKey, Grain grain, long offset, TableLocation location) {
+      int sectionId, GroupingKey groupingKey, CellGrid cells, long offset, TableLocation location) {
     long key =
         ((long) sectionId << SECTION_SHIFT)
             | ((long) groupingKey.getDimensionMask() << GRAIN_BITS)
-            | grain.getIndex();
-    return new long[] {key, offset, location.length(), location.rowCount()};
+            | cells.grain().getIndex();
+    return new long[] {
+      key,
+      offset,
+      location.length(),
+      ((long) cells.midnightQuarter() << Integer.SIZE) | location.rowCount()
+    };
   }
 
   /** Returns a scan of a whole rollup table, given the inclusive time bounds of its raw rows. */
@@ -77,12 +82,12 @@ public final class RollupFile implements SummaryFile {
       Dictionary dictionary,
       int sectionId,
       long advertiser,
-      Grain grain,
+      CellGrid cells,
       long minTimeMs,
       long maxTimeMs) {
     return new TableScan(
         new EventTable(
-            table, dictionary, true, grain.getCellStart(minTimeMs), grain.getCellStart(maxTimeMs)),
+            table, dictionary, true, cells.getCellStart(minTimeMs), cells.getCellStart(maxTimeMs)),
         advertiser,
         Sections.isRetraction(sectionId),
         0,
@@ -134,17 +139,20 @@ public final class RollupFile implements SummaryFile {
       }
       int dimensionMask = (char) (key >>> GRAIN_BITS);
       if (DimensionMask.containsAll(dimensionMask, requiredMask)) {
-        Grain grain = Grain.ALL.get((int) key & ((1 << GRAIN_BITS) - 1));
+        CellGrid cells =
+            new CellGrid(
+                Grain.ALL.get((int) key & ((1 << GRAIN_BITS) - 1)),
+                (int) (directory.getValue(buffers, ROW_COUNT_COLUMN, entry) >>> Integer.SIZE));
         rollups.add(
             new Rollup(
                 dimensionMask,
-                grain,
+                cells,
                 createScan(
                     openTable(buffers, entry),
                     dictionary,
                     sectionId,
                     advertiser,
-                    grain,
+                    cells,
                     metadata.minTimeMs(),
                     metadata.maxTimeMs())));
       }

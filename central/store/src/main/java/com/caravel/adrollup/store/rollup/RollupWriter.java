@@ -65,10 +65,24 @@ public final class RollupWriter implements Closeable {
     return new ReadBuffers((int) (memoryBytes / 2 / BYTES_PER_RUN));
   }
 
-  /** Writes every {@link LongTermRollup} of the union of a section's inputs, whatever its size. */
-  public void writeLongTermRollups(int sectionId, List<RollupInput> inputs) throws IOException {
+  /**
+   * Writes every {@link LongTermRollup} of the union of a section's inputs, whatever its size.
+   *
+   * @param midnightQuarter where to cut the day, unless an input has only rollups
+   */
+  public void writeLongTermRollups(int sectionId, List<RollupInput> inputs, int midnightQuarter)
+      throws IOException {
+    int cutQuarter =
+        inputs.stream()
+            .filter(input -> input.rawScans().isEmpty())
+            .flatMap(input -> input.rollups().stream())
+            .filter(rollup -> rollup.grain() == Grain.DAY)
+            .mapToInt(rollup -> rollup.cells().midnightQuarter())
+            .reduce((first, second) -> first == second ? first : 0)
+            .orElse(midnightQuarter);
     for (LongTermRollup rollup : LongTermRollup.ALL) {
-      List<TableScan> sources = selectSources(inputs, rollup.dimensionMask(), rollup.grain());
+      CellGrid grid = new CellGrid(rollup.grain(), cutQuarter);
+      List<TableScan> sources = selectSources(inputs, rollup.dimensionMask(), grid);
       if (sources.isEmpty()) {
         return;
       }
@@ -77,18 +91,13 @@ public final class RollupWriter implements Closeable {
       try {
         location =
             writeUnboundedTable(
-                sources,
-                key,
-                rollup.grain(),
-                Table.BLOCK_ROW_COUNT,
-                memoryBytes / BYTES_PER_CELL_GROUP);
+                sources, key, grid, Table.BLOCK_ROW_COUNT, memoryBytes / BYTES_PER_CELL_GROUP);
       } catch (ArithmeticException e) {
         // One row per source row cannot overflow.
-        location = writeUnboundedTable(sources, key, rollup.grain(), 1, 0);
+        location = writeUnboundedTable(sources, key, grid, 1, 0);
       }
       directoryEntries.add(
-          RollupFile.createDirectoryEntry(
-              sectionId, key, rollup.grain(), location.offset(), location));
+          RollupFile.createDirectoryEntry(sectionId, key, grid, location.offset(), location));
     }
   }
 
@@ -113,12 +122,12 @@ public final class RollupWriter implements Closeable {
    * stepRowCount source rows leaves more than maxGroupCount groups in memory.
    */
   private TableLocation writeUnboundedTable(
-      List<TableScan> sources, GroupingKey key, Grain grain, int stepRowCount, long maxGroupCount)
+      List<TableScan> sources, GroupingKey key, CellGrid grid, int stepRowCount, long maxGroupCount)
       throws IOException {
 
     int adTupleCode = readAdTupleCode(sources);
     table.startTable(file);
-    for (CellCursor cells = new CellCursor(buffers, sources, grain); cells.advanceCell(); ) {
+    for (CellCursor cells = new CellCursor(buffers, sources, grid); cells.advanceCell(); ) {
       aggregator.startCell(key, maxGroupCount);
       for (TableScan rows : cells.getCellRows()) {
         for (int start = 0; start < rows.getRowCount(); start += stepRowCount) {
@@ -141,13 +150,14 @@ public final class RollupWriter implements Closeable {
     return codes[0];
   }
 
-  /** Returns the fewest rows from which the rollup by dimensionMask and grain can be computed. */
+  /** Returns the fewest rows from which the rollup by dimensionMask and grid can be computed. */
   private static List<TableScan> selectSources(
-      List<RollupInput> inputs, int dimensionMask, Grain grain) {
+      List<RollupInput> inputs, int dimensionMask, CellGrid grid) {
     List<TableScan> sources = new ArrayList<>();
     for (RollupInput input : inputs) {
-      Rollup rollup =
-          Rollup.findSmallest(input.rollups(), dimensionMask, Grain.QUARTER_HOUR, grain);
+      List<Rollup> usable =
+          input.rollups().stream().filter(rollup -> rollup.cells().refinesGrid(grid)).toList();
+      Rollup rollup = Rollup.findSmallest(usable, dimensionMask, Grain.QUARTER_HOUR, grid.grain());
       sources.addAll(rollup == null ? input.rawScans() : List.of(rollup.rows()));
     }
     return sources;
