@@ -71,6 +71,7 @@ public final class Replica {
             store -> {
               store.setAdvertiserZones(
                   (advertiser, timeMs) -> zones.getOffsetMs(advertiser, timeMs));
+              store.connectArchivePeers();
               ReplicaNode started =
                   new ReplicaNode(
                       new ReplicaContext(environment, shard.id(), shard.range(), store),

@@ -114,6 +114,12 @@ public interface ShardStore {
    */
   DaySealer startSealing();
 
+  /**
+   * Makes the store one of its shard's replicas: it verifies what the others archive, and archives
+   * only what one of them has verified. Call it once, right after opening.
+   */
+  void connectArchivePeers();
+
   /** Returns whether a fold of batches may wait for the archive. */
   boolean needsArchive(List<EventBatch> batches);
 

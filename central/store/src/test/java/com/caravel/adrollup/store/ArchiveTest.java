@@ -3,6 +3,7 @@ package com.caravel.adrollup.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.caravel.adrollup.model.Checksums;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
@@ -11,10 +12,9 @@ import com.caravel.adrollup.simulation.MemoryStorage;
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.store.archive.Archive;
 import com.caravel.adrollup.store.archive.ArchiveSettings;
-import com.caravel.adrollup.store.archive.ArchivedRange;
+import com.caravel.adrollup.store.archive.ArchivedFile;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -155,11 +155,19 @@ class ArchiveTest {
     Archive archive = new Archive(environment, _ -> storage);
     byte[] contents = new byte[(9 << 20) + 3];
     new SplittableRandom(1).nextBytes(contents);
-    ArchivedRange range = archive.writeRange(MemorySegment.ofArray(contents));
+    var id = FileObjectsTest.computeId(contents);
+    archive.storeFile(id, FileObjectsTest.createCopy(contents), () -> {});
+    var file =
+        new ArchivedFile(
+            id,
+            contents.length,
+            page ->
+                Checksums.computeChecksum(
+                    contents, page << 20, Math.min(1 << 20, contents.length - (page << 20))));
     for (int pageIndex = 1; pageIndex <= 9; pageIndex++) {
       byte[] actual = new byte[10];
       int offset = (pageIndex << 20) - 7;
-      archive.readRange(range, offset, actual, actual.length);
+      archive.readRange(file, offset, actual, actual.length);
       assertThat(actual).isEqualTo(Arrays.copyOfRange(contents, offset, offset + actual.length));
     }
   }
@@ -170,7 +178,7 @@ class ArchiveTest {
     Map<String, byte[]> intactObjects = new TreeMap<>(storage.getObjects());
     List<String> keys =
         fixture.getStore().listArchiveReferences().stream()
-            .flatMap(id -> intactObjects.keySet().stream().filter(key -> key.endsWith(id + ".0")))
+            .flatMap(id -> intactObjects.keySet().stream().filter(key -> key.endsWith(id + "/0")))
             .sorted()
             .toList();
     assertThat(runScrubInterval(1)).isZero();

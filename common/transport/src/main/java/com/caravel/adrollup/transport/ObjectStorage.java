@@ -1,6 +1,10 @@
 package com.caravel.adrollup.transport;
 
+import com.caravel.adrollup.model.Checksums;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.util.HexFormat;
 import java.util.List;
 
 /**
@@ -25,7 +29,17 @@ public interface ObjectStorage {
    * @param name the last segment of the key
    * @param version changes whenever the contents are replaced by others, as an ETag does
    */
-  record ListedObject(String name, long sizeBytes, String version) {}
+  record ListedObject(String name, long sizeBytes, String version) {
+    /** Returns hexadecimal digits that change whenever one of objects does. */
+    public static String computeFingerprint(List<ListedObject> objects) {
+      MessageDigest digest = Checksums.createSha256();
+      for (ListedObject object : objects) {
+        String line = object.name + " " + object.sizeBytes + " " + object.version + "\n";
+        digest.update(line.getBytes(StandardCharsets.UTF_8));
+      }
+      return HexFormat.of().formatHex(digest.digest(), 0, Long.BYTES);
+    }
+  }
 
   /** The storage works, but has kept asking the client to slow down. */
   final class ThrottledException extends IOException {

@@ -6,7 +6,10 @@ import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.replica.ReplicaStatus;
+import com.caravel.adrollup.store.FileSnapshot;
+import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.archive.ArchiveId;
+import com.caravel.adrollup.store.archive.ArchiveRepository;
 import com.caravel.adrollup.store.archive.ArchiveSettings;
 import com.caravel.adrollup.transport.Access;
 import com.caravel.adrollup.transport.Empty;
@@ -27,8 +30,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs the {@link ArchiveSweeper} on schedule. Repairs and restores copy references, so no node
- * owns a segment. The first central node does the work, and only while all central nodes are ready.
+ * Runs the {@link ArchiveSweeper}s on schedule. Replicas and backups share files, so no node owns
+ * one. The first central node does the work, and only while all central nodes are ready.
  */
 public final class ArchiveCleaner implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveCleaner.class);
@@ -40,16 +43,22 @@ public final class ArchiveCleaner implements AutoCloseable {
       new Endpoint<>(
           "backup.list_archive_references", Empty.class, References.class, Access.CENTRAL);
 
-  record References(long topologyVersion, List<ArchiveId> ids, List<Long> watermarksMs) {}
+  record References(
+      long topologyVersion,
+      List<ArchiveId> archivedIds,
+      List<ArchiveId> localIds,
+      List<Long> watermarksMs) {}
 
   private final NodeEnvironment environment;
   private final Replica replica;
   private final Thread thread;
-  private final ArchiveSweeper sweeper =
-      new ArchiveSweeper(id -> LOGGER.info("Deleted the unreferenced archive_id={}", id));
+  private final BackupService backups;
+  private final ArchiveSweeper archiveSweeper = createSweeper(ArchiveRepository.Use.ARCHIVE);
+  private final ArchiveSweeper backupSweeper = createSweeper(ArchiveRepository.Use.BACKUP);
   private volatile boolean closed;
 
-  public ArchiveCleaner(NodeEnvironment environment, Replica replica) {
+  public ArchiveCleaner(NodeEnvironment environment, Replica replica, BackupService backups) {
+    this.backups = backups;
     this.environment = environment;
     this.replica = replica;
     thread = Thread.ofPlatform().daemon().name("archive-cleaner").unstarted(this::runSchedule);
@@ -64,15 +73,19 @@ public final class ArchiveCleaner implements AutoCloseable {
     thread.start();
   }
 
-  /** Returns the number of segments that this node's last sweep kept only for drills. */
+  /** Returns the number of files that this node's last sweep kept only for drills. */
   public int getPinnedCount() {
-    return sweeper.getPinnedCount();
+    return archiveSweeper.getPinnedCount();
   }
 
   @Override
   public void close() {
     closed = true;
     thread.interrupt();
+  }
+
+  private static ArchiveSweeper createSweeper(ArchiveRepository.Use use) {
+    return new ArchiveSweeper(use, id -> LOGGER.info("Deleted the unreferenced archive_id={}", id));
   }
 
   private References listReferences() {
@@ -83,10 +96,23 @@ public final class ArchiveCleaner implements AutoCloseable {
           "node=%s may yet copy references from a peer".formatted(environment.nodeName()),
           MAX_POLL_INTERVAL_MS);
     }
-    List<ArchiveId> ids = List.copyOf(replica.getStore().listArchiveReferences());
+    // A file passes from the store to a running backup or to the archive, so this order misses
+    // none.
+    List<FileEntry> files = new ArrayList<>();
+    try (FileSnapshot snapshot = replica.getStore().pinFiles()) {
+      files.addAll(snapshot.getDescriptor().files());
+    }
+    files.addAll(backups.getPinnedFiles());
+    List<ArchiveId> localIds = new ArrayList<>();
+    for (FileEntry file : files) {
+      if (file.contentHash() != null) {
+        localIds.add(new ArchiveId.WholeFile(file.contentHash(), file.sizeBytes()));
+      }
+    }
     return new References(
         environment.topology().version(),
-        ids,
+        replica.getStore().listArchiveReferences(),
+        localIds,
         status.groups().stream()
             .map(group -> Objects.requireNonNullElse(group.watermarkMs(), 0L))
             .toList());
@@ -100,7 +126,9 @@ public final class ArchiveCleaner implements AutoCloseable {
             environment.settings().getMillis(ArchiveSettings.DELETION_DELAY) / SWEEPS_PER_DELAY;
         Thread.sleep(Math.clamp(intervalMs, MIN_POLL_INTERVAL_MS, MAX_POLL_INTERVAL_MS));
         if (environment.clock().getMonotonicMs() - lastSweepMs >= intervalMs) {
-          runSweep(environment.topology());
+          ClusterStorage storage = new ClusterStorage(environment.topology());
+          runSweep(archiveSweeper, storage, storage.hasArchiveUrl());
+          runSweep(backupSweeper, storage, storage.hasBackupUrl());
           lastSweepMs = environment.clock().getMonotonicMs();
         }
       }
@@ -109,9 +137,10 @@ public final class ArchiveCleaner implements AutoCloseable {
     }
   }
 
-  private void runSweep(Topology topology) throws InterruptedException {
-    ClusterStorage storage = new ClusterStorage(topology);
-    if (!storage.hasArchiveUrl()
+  private void runSweep(ArchiveSweeper sweeper, ClusterStorage storage, boolean hasLocation)
+      throws InterruptedException {
+    Topology topology = storage.topology();
+    if (!hasLocation
         || LineageSettings.isDrill(topology.settings())
         || !topology.getCentralNodes().getFirst().name().equals(environment.nodeName())) {
       sweeper.resetState();
@@ -121,13 +150,14 @@ public final class ArchiveCleaner implements AutoCloseable {
       sweeper.runSweep(
           storage, () -> collectReferences(topology), environment.clock().getMonotonicMs());
     } catch (IOException | RuntimeException e) {
-      LOGGER.warn("The archive's cleanup is postponed: {}", Futures.unwrap(e).toString());
+      LOGGER.warn("The cleanup of object storage is postponed: {}", Futures.unwrap(e).toString());
     }
   }
 
   private ArchiveSweeper.NodeReferences collectReferences(Topology topology)
       throws IOException, InterruptedException {
-    Set<ArchiveId> ids = new HashSet<>();
+    Set<ArchiveId> archivedIds = new HashSet<>();
+    Set<ArchiveId> localIds = new HashSet<>();
     List<Long> watermarksMs = new ArrayList<>();
     for (NodeSpec node : topology.getCentralNodes()) {
       References references =
@@ -146,10 +176,11 @@ public final class ArchiveCleaner implements AutoCloseable {
             "node=%s has topology_version=%d, expected %d"
                 .formatted(node.name(), references.topologyVersion(), topology.version()));
       }
-      ids.addAll(references.ids());
+      archivedIds.addAll(references.archivedIds());
+      localIds.addAll(references.localIds());
       watermarksMs.addAll(references.watermarksMs());
     }
     return new ArchiveSweeper.NodeReferences(
-        ids, Collections.min(watermarksMs), Collections.max(watermarksMs));
+        archivedIds, localIds, Collections.min(watermarksMs), Collections.max(watermarksMs));
   }
 }

@@ -3,6 +3,7 @@ package com.caravel.adrollup.backup;
 import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.store.archive.ArchiveId;
 import com.caravel.adrollup.store.archive.ArchiveRepository;
+import com.caravel.adrollup.store.archive.ArchiveRepository.Use;
 import com.caravel.adrollup.store.archive.ArchiveSettings;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -15,34 +16,46 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Deletes the archived segments that no replica, backup or drill has referred to for {@code
- * archive_deletion_delay}. Methods block, and calls must not overlap.
+ * Deletes the archived or backed-up files that no replica, backup or drill has referred to for
+ * {@code archive_deletion_delay}. Methods block, and calls must not overlap.
  */
 final class ArchiveSweeper {
-  /** What all central nodes refer to, and the range of their watermarks for all site groups. */
-  record NodeReferences(Set<ArchiveId> ids, long minWatermarkMs, long maxWatermarkMs) {}
+  /**
+   * What all central nodes refer to, and the range of their watermarks for all site groups.
+   *
+   * @param localIds the sealed files on their disks, whose objects they may start to use at any
+   *     time
+   */
+  record NodeReferences(
+      Set<ArchiveId> archivedIds,
+      Set<ArchiveId> localIds,
+      long minWatermarkMs,
+      long maxWatermarkMs) {}
 
   interface ReferenceSource {
     NodeReferences collectReferences() throws IOException, InterruptedException;
   }
 
-  /** The monotonic time and the newest watermark when a segment was first unreferenced. */
+  /** The monotonic time and the newest watermark when a file was first unreferenced. */
   private record Mark(long timeMs, long watermarkMs) {}
 
   private final Map<ArchiveId, Mark> marks = new HashMap<>();
+  private final Use use;
   private final Consumer<ArchiveId> deletionListener;
   private volatile int pinnedCount;
 
-  ArchiveSweeper(Consumer<ArchiveId> deletionListener) {
+  /** Creates the sweeper of archive_url or of backup_url. The two may be one location. */
+  ArchiveSweeper(Use use, Consumer<ArchiveId> deletionListener) {
+    this.use = use;
     this.deletionListener = deletionListener;
   }
 
-  /** Returns the number of segments that the last sweep kept only for drills. Thread-safe. */
+  /** Returns the number of files that the last sweep kept only for drills. Thread-safe. */
   int getPinnedCount() {
     return pinnedCount;
   }
 
-  /** Forgets earlier sweeps, so that every segment's delay starts again. */
+  /** Forgets earlier sweeps, so that every file's delay starts again. */
   void resetState() {
     marks.clear();
     pinnedCount = 0;
@@ -53,43 +66,50 @@ final class ArchiveSweeper {
     if (!storage.isReclaimed()) {
       resetState();
       throw new IOException(
-          "an earlier lineage may need any segment until 'adrollup backup reclaim' has run");
+          "an earlier lineage may need any file until 'adrollup backup reclaim' has run");
     }
     // A reference passes from a node to a backup, and from there to a pin or a later lineage. Each
     // holder has it before the previous one drops it, so reading them in this order misses none.
-    ArchiveRepository archive = storage.openArchive();
-    Set<ArchiveId> ids = new LinkedHashSet<>(archive.listSegments());
+    ArchiveRepository repository =
+        use == Use.ARCHIVE
+            ? storage.openArchive()
+            : storage.openBackups().getSharedFiles(storage.topology().getStorageClusterId());
+    Set<ArchiveId> ids = new LinkedHashSet<>(repository.listFiles(use));
     NodeReferences references = nodes.collectReferences();
-    ids.removeAll(references.ids());
+    ids.removeAll(references.localIds());
+    // A file that was also archived at this location is left to the archive's sweeper.
+    (use == Use.ARCHIVE ? references.archivedIds() : repository.listFiles(Use.ARCHIVE))
+        .forEach(ids::remove);
     if (!ids.isEmpty() && storage.hasBackupUrl()) {
       removeBackedUpIds(storage.openBackups(), ids);
     }
-    int unusedCount = ids.size();
-    new DrillPins(archive).readPins().forEach(pin -> pin.archiveIds().forEach(ids::remove));
-    pinnedCount = unusedCount - ids.size();
+    if (use == Use.ARCHIVE) {
+      int unusedCount = ids.size();
+      new DrillPins(repository).readPins().forEach(pin -> pin.archiveIds().forEach(ids::remove));
+      pinnedCount = unusedCount - ids.size();
+    }
     storage.checkOwnership();
     long delayMs = storage.topology().settings().getMillis(ArchiveSettings.DELETION_DELAY);
     List<ArchiveId> expiredIds = updateMarks(ids, references, nowMs, delayMs);
-    if (!expiredIds.isEmpty()) {
-      checkSegmentsExist(archive, references.ids());
+    if (!expiredIds.isEmpty() && !references.archivedIds().isEmpty()) {
+      checkFilesExist(storage.openArchive(), references.archivedIds());
     }
     for (ArchiveId id : expiredIds) {
-      archive.deleteSegment(id);
+      repository.deleteFile(id);
       deletionListener.accept(id);
     }
   }
 
   /**
-   * A replica that is rebuilt from one with a missing segment leaves its own intact copy
-   * unreferenced.
+   * A replica that is rebuilt from one with a missing file leaves its own intact copy unreferenced.
    */
-  private static void checkSegmentsExist(ArchiveRepository archive, Set<ArchiveId> ids)
+  private static void checkFilesExist(ArchiveRepository archive, Set<ArchiveId> ids)
       throws IOException {
-    Set<ArchiveId> storedIds = new HashSet<>(archive.listSegments());
+    Set<ArchiveId> storedIds = new HashSet<>(archive.listFiles(Use.ARCHIVE));
     for (ArchiveId id : ids) {
       if (!storedIds.contains(id)) {
         throw new IOException(
-            "archive_id=%s is referenced but is missing or still uploading; an unreferenced segment may hold its rows"
+            "archive_id=%s is referenced but is missing or still uploading; an unreferenced file may hold its rows"
                 .formatted(id));
       }
     }
@@ -120,16 +140,19 @@ final class ArchiveSweeper {
     return expiredIds;
   }
 
-  private static void removeBackedUpIds(BackupRepository repository, Set<ArchiveId> ids)
+  private void removeBackedUpIds(BackupRepository repository, Set<ArchiveId> ids)
       throws IOException {
     List<BackupId> backups = repository.listBackups();
     if (backups.isEmpty()) {
       throw new IOException("backup_url has no backup; its share may not be mounted");
     }
     for (BackupId backup : backups) {
-      BackupManifest manifest = repository.findIntactManifest(backup);
+      BackupManifest manifest = ids.isEmpty() ? null : repository.findIntactManifest(backup);
       if (manifest != null) {
-        manifest.archiveIds().forEach(ids::remove);
+        manifest.listSharedIds().forEach(ids::remove);
+        if (use == Use.ARCHIVE) {
+          manifest.archiveIds().forEach(ids::remove);
+        }
       }
     }
   }

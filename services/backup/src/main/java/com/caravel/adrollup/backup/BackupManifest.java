@@ -4,11 +4,15 @@ import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.store.archive.ArchiveId;
+import com.caravel.adrollup.store.archive.ArchiveRepository;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A complete description of one backup of one shard and of all documents.
@@ -16,7 +20,7 @@ import java.util.stream.Collectors;
  * @param range identifies the shard, because a cancelled split frees the ids of its children
  * @param coverage the batches whose events the backup holds
  * @param files in the order of restoration, which ends with the store's manifest
- * @param archiveIds the archived segments that the files refer to, and the backup does not copy
+ * @param archiveIds the archived files that the files refer to, and the backup does not copy
  */
 public record BackupManifest(
     BackupId id,
@@ -30,15 +34,31 @@ public record BackupManifest(
   /**
    * A file of a data directory.
    *
-   * @param chunks the SHA-256 digests of its consecutive parts
+   * @param chunks the SHA-256 digests of its consecutive parts; empty if it has a contentHash
+   * @param contentHash set for a sealed file, which is stored in an {@link ArchiveRepository}
+   * @param fingerprint that of the chunks' versions after the upload; null before format version 2
    */
-  public record StoredFile(String path, long sizeBytes, List<String> chunks) {
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  public record StoredFile(
+      String path,
+      long sizeBytes,
+      List<String> chunks,
+      @Nullable String contentHash,
+      @Nullable String fingerprint) {
     private static final Pattern PATH = Pattern.compile("\\w+(/\\w[\\w.-]*){1,2}");
 
     public StoredFile {
       if (!PATH.matcher(path).matches()) {
         throw new IllegalArgumentException("path=%s is outside a data directory".formatted(path));
       }
+    }
+
+    StoredFile(String path, long sizeBytes, List<String> chunks) {
+      this(path, sizeBytes, chunks, null, null);
+    }
+
+    Optional<ArchiveId.WholeFile> findSharedId() {
+      return Optional.ofNullable(contentHash).map(hash -> new ArchiveId.WholeFile(hash, sizeBytes));
     }
   }
 
@@ -53,6 +73,10 @@ public record BackupManifest(
 
   List<String> listChunkDigests() {
     return files.stream().flatMap(file -> file.chunks().stream()).toList();
+  }
+
+  List<ArchiveId.WholeFile> listSharedIds() {
+    return files.stream().flatMap(file -> file.findSharedId().stream()).toList();
   }
 
   public long computeSizeBytes() {

@@ -4,13 +4,18 @@ import com.caravel.adrollup.backup.storage.ObjectStorages;
 import com.caravel.adrollup.metadata.DocumentId;
 import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.store.archive.ArchiveRepository;
 import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.transport.ObjectStorage;
+import com.caravel.adrollup.transport.ObjectStorage.ListedObject;
 import com.caravel.adrollup.transport.StateFile;
 import java.io.IOException;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,9 +23,11 @@ import org.slf4j.LoggerFactory;
 /**
  * The backups of one cluster. Methods block.
  *
- * <p>Format version 1: {@code manifests/ID} is a {@link BackupManifest} in the encoding of {@link
- * StateFile}, written after its chunks; {@code chunks/LINEAGE.NODE/DIGEST} is a part of a file. A
- * node writes and deletes only its own objects, so the storage needs no lock or conditional write.
+ * <p>Format version 2: {@code manifests/ID} is a {@link BackupManifest} in the encoding of {@link
+ * StateFile}, written after its files. {@code chunks/LINEAGE.NODE/DIGEST} is a part of a file that
+ * only its author has. A node writes and deletes only its own manifests and chunks, so the storage
+ * needs no lock or conditional write. Sealed files are in an {@link ArchiveRepository}, which
+ * version 1 lacks.
  */
 public record BackupRepository(ObjectStorage storage) {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackupRepository.class);
@@ -33,11 +40,24 @@ public record BackupRepository(ObjectStorage storage) {
 
   /** Returns the complete backups by shard, oldest first. */
   public List<BackupId> listBackups() throws IOException {
-    return storage.listNames(MANIFEST_DIRECTORY).stream()
-        .filter(BackupId.TEXT_FORM.asMatchPredicate())
-        .map(BackupId::parse)
-        .sorted(BackupId.ORDER)
-        .toList();
+    return List.copyOf(listManifests().keySet());
+  }
+
+  /** Returns the object of each manifest of a shard, oldest first. */
+  NavigableMap<BackupId, ListedObject> listManifests(int shardId) throws IOException {
+    NavigableMap<BackupId, ListedObject> manifests = listManifests();
+    manifests.keySet().removeIf(id -> id.shard() != shardId);
+    return manifests;
+  }
+
+  private NavigableMap<BackupId, ListedObject> listManifests() throws IOException {
+    NavigableMap<BackupId, ListedObject> manifests = new TreeMap<>(BackupId.ORDER);
+    for (ListedObject object : storage.listObjects(MANIFEST_DIRECTORY)) {
+      if (BackupId.TEXT_FORM.matcher(object.name()).matches()) {
+        manifests.put(BackupId.parse(object.name()), object);
+      }
+    }
+    return manifests;
   }
 
   public List<BackupId> listBackups(int shardId) throws IOException {
@@ -81,39 +101,21 @@ public record BackupRepository(ObjectStorage storage) {
     storage.putObject(file.path(), file.encode(manifest));
   }
 
-  Set<String> listChunks(BackupId.Author author) throws IOException {
-    return new HashSet<>(storage.listNames(getChunkDirectory(author)));
+  ArchiveRepository getSharedFiles(String clusterId) {
+    return new ArchiveRepository(storage, clusterId);
+  }
+
+  /** Returns a new map of the chunks of author, by digest. */
+  Map<String, ListedObject> listChunks(BackupId.Author author) throws IOException {
+    Map<String, ListedObject> chunks = new HashMap<>();
+    storage
+        .listObjects(getChunkDirectory(author))
+        .forEach(chunk -> chunks.put(chunk.name(), chunk));
+    return chunks;
   }
 
   void writeChunk(BackupId.Author author, String digest, byte[] contents) throws IOException {
     storage.putObject(getChunkKey(author, digest), contents);
-  }
-
-  /**
-   * Deletes the backups of author that are not among the newest retainedCount of its shard and
-   * lineage, and its unreferenced chunks. Only the author may call this, and not while it writes a
-   * backup.
-   */
-  void deleteExpiredBackups(int shardId, BackupId.Author author, int retainedCount)
-      throws IOException {
-    List<BackupId> ids =
-        listBackups(shardId).stream().filter(id -> id.lineage() == author.lineage()).toList();
-    Set<String> unusedChunks = listChunks(author);
-    for (int index = 0; index < ids.size(); index++) {
-      BackupId id = ids.get(index);
-      if (!id.getAuthor().equals(author)) {
-        continue;
-      }
-      if (index < ids.size() - retainedCount) {
-        deleteManifest(id);
-      } else {
-        BackupManifest manifest = findIntactManifest(id);
-        if (manifest != null) {
-          manifest.listChunkDigests().forEach(unusedChunks::remove);
-        }
-      }
-    }
-    deleteChunks(author, unusedChunks);
   }
 
   void deleteManifest(BackupId id) throws IOException {
@@ -139,7 +141,7 @@ public record BackupRepository(ObjectStorage storage) {
   }
 
   private static StateFile<BackupManifest> getManifestFile(BackupId id) {
-    return new StateFile<>(MANIFEST_DIRECTORY + "/" + id, 1, BackupManifest.class);
+    return new StateFile<>(MANIFEST_DIRECTORY + "/" + id, 2, BackupManifest.class);
   }
 
   private static String getChunkDirectory(BackupId.Author author) {

@@ -2,12 +2,15 @@ package com.caravel.adrollup.backup;
 
 import com.caravel.adrollup.model.settings.LineageSettings;
 import com.caravel.adrollup.model.topology.HashRange;
+import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.version.Manifest;
 import com.caravel.adrollup.transport.Disk;
-import com.caravel.adrollup.transport.DiskFile;
+import com.caravel.adrollup.transport.StateFile;
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,37 +23,41 @@ import org.jspecify.annotations.Nullable;
  * @param storage has the topology in the node's configuration
  */
 public record BackupRestorer(ClusterStorage storage, BackupRepository repository, String nodeName) {
+  /** Lets a repeated call repeat its own claim. The store deletes it when it opens. */
+  private static final StateFile<Long> TOKEN_FILE =
+      new StateFile<>(StoreDirectory.getPath("restore-token"), 1, Long.class);
+
   /**
    * Restores the backup selectedId or, if it is null, the newest intact one of the node's shard. An
-   * interrupted call leaves no store.
+   * interrupted call leaves no store, and the next one continues it.
    *
-   * @param token a random number that identifies this call
+   * @param newToken a random number that identifies this restore, unless it continues another
    */
-  public BackupManifest restoreBackup(@Nullable BackupId selectedId, Disk disk, long token)
+  public BackupManifest restoreBackup(@Nullable BackupId selectedId, Disk disk, long newToken)
       throws IOException {
     if (disk.exists(Manifest.FILE.path())) {
       throw new IOException("data_dir already holds a store; move its contents away first");
     }
     List<BackupId> ids = repository.listBackups(getShardId());
     BackupManifest manifest = selectManifest(ids, selectedId);
+    long token = Objects.requireNonNullElse(TOKEN_FILE.read(disk), newToken);
     boolean drill = LineageSettings.isDrill(storage.topology().settings());
     if (drill) {
       pinSegments(manifest);
     } else {
-      checkTakeover(ids);
+      checkTakeover(ids, token);
     }
+    deleteOtherFiles(manifest, disk);
     StatementCopies.downloadStatements(repository, manifest, storage.getLineage(), disk);
-    for (BackupManifest.StoredFile file : manifest.files()) {
-      String temporaryPath = downloadFile(manifest.id(), file, disk);
-      // The claim comes last, so that a failed download can be repeated.
-      if (!drill
-          && file.path().equals(Manifest.FILE.path())
-          && !getClaims().claimNumber(getShardId(), token)) {
-        throw createRestoredError();
-      }
-      disk.rename(temporaryPath, file.path());
-      disk.syncDirectory(Disk.getParent(file.path()));
+    downloadFiles(manifest, disk);
+    TOKEN_FILE.write(disk, token);
+    // The claim comes last, so that a failed download can be repeated on another node.
+    if (!drill && !getClaims().claimNumber(getShardId(), token)) {
+      throw createRestoredError();
     }
+    disk.rename(FileDownloader.getTemporaryPath(Manifest.FILE.path()), Manifest.FILE.path());
+    disk.syncDirectory(StoreDirectory.PATH);
+    disk.delete(TOKEN_FILE.path());
     return manifest;
   }
 
@@ -90,7 +97,7 @@ public record BackupRestorer(ClusterStorage storage, BackupRepository repository
     }
   }
 
-  private void checkTakeover(List<BackupId> ids) throws IOException {
+  private void checkTakeover(List<BackupId> ids, long token) throws IOException {
     if (!Takeover.hasReplaced(storage, nodeName)
         || ids.getLast().lineage() == storage.getLineage()) {
       throw new IOException(
@@ -99,7 +106,7 @@ public record BackupRestorer(ClusterStorage storage, BackupRepository repository
               .formatted(nodeName));
     }
     storage.checkOwnership();
-    if (getClaims().listNumbers().contains(getShardId())) {
+    if (getClaims().hasOtherClaimant(getShardId(), token)) {
       throw createRestoredError();
     }
   }
@@ -111,17 +118,38 @@ public record BackupRestorer(ClusterStorage storage, BackupRepository repository
             .formatted(getShardId(), storage.getLineage()));
   }
 
-  private String downloadFile(BackupId id, BackupManifest.StoredFile file, Disk disk)
-      throws IOException {
-    String temporaryPath = file.path() + ".tmp";
-    disk.createDirectory(Disk.getParent(file.path()));
-    try (DiskFile target = disk.create(temporaryPath)) {
-      for (String digest : file.chunks()) {
-        target.append(ByteBuffer.wrap(repository.readChunk(id.getAuthor(), digest)));
-      }
-      target.sync();
+  /** Frees the space of an interrupted restore of another backup. */
+  private static void deleteOtherFiles(BackupManifest manifest, Disk disk) throws IOException {
+    Set<String> keptPaths = new HashSet<>(Set.of(TOKEN_FILE.path()));
+    for (String path : manifest.listPaths()) {
+      keptPaths.addAll(List.of(path, FileDownloader.getTemporaryPath(path)));
     }
-    return temporaryPath;
+    for (String name : disk.list(StoreDirectory.PATH)) {
+      if (!keptPaths.contains(StoreDirectory.getPath(name))) {
+        disk.delete(StoreDirectory.getPath(name));
+      }
+    }
+  }
+
+  /** Leaves the store's manifest at its temporary path. */
+  private void downloadFiles(BackupManifest manifest, Disk disk) throws IOException {
+    List<String> directories =
+        manifest.listPaths().stream().map(Disk::getParent).distinct().toList();
+    for (String directory : directories) {
+      disk.createDirectory(directory);
+    }
+    List<BackupManifest.StoredFile> files = manifest.files();
+    try (TransferPool pool = TransferPool.createForCommand()) {
+      FileDownloader downloader = new FileDownloader(repository, manifest, disk, pool);
+      downloader.completeTemporaryFile(files.getLast());
+      pool.transferFiles(
+          files.subList(0, files.size() - 1),
+          BackupManifest.StoredFile::sizeBytes,
+          downloader::restoreFile);
+    }
+    for (String directory : directories) {
+      disk.syncDirectory(directory);
+    }
   }
 
   /** The claims are at backup_url, because repository may be one of several copies of it. */

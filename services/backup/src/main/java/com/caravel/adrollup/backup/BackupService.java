@@ -1,6 +1,7 @@
 package com.caravel.adrollup.backup;
 
 import com.caravel.adrollup.log.LogProtocol;
+import com.caravel.adrollup.metadata.DocumentId;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.error.ErrorCategory;
@@ -13,14 +14,17 @@ import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.replica.ReplicaProtocol;
 import com.caravel.adrollup.replica.ReplicaProtocol.BackupState;
 import com.caravel.adrollup.store.FileSnapshot;
+import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.archive.ArchiveSettings;
 import com.caravel.adrollup.transport.Clock;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Lane;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.ObjectStorage.ListedObject;
 import java.io.IOException;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -35,8 +39,8 @@ import org.slf4j.LoggerFactory;
  * Backs up a replica's shard on schedule and on request, and tells the sites what the newest backup
  * covers. Thread-safe; one background thread does all the work.
  *
- * <p>Replicas coordinate only through the repository. The author of the newest backup writes the
- * next one, because its chunks are there, and the others take over when it is overdue.
+ * <p>The author of the newest backup writes the next one, because its chunks are there. The others
+ * take over when it is overdue and no replica is writing one.
  */
 public final class BackupService implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackupService.class);
@@ -50,6 +54,9 @@ public final class BackupService implements AutoCloseable {
   private final DocumentStore documents;
   private final Shard shard;
   private final ChangeDemand demand;
+  private final BackupActivity activity;
+  private final NewestManifestCache manifestCache = new NewestManifestCache();
+  private final BackupPruner pruner = new BackupPruner();
   private final Semaphore wakeups = new Semaphore(0);
   private final AtomicLong requestCount = new AtomicLong();
   private final Thread thread;
@@ -58,6 +65,7 @@ public final class BackupService implements AutoCloseable {
 
   // Only the background thread writes these. It writes completedRequest last.
   private volatile @Nullable BackupManifest newest;
+  private volatile List<FileEntry> pinnedFiles = List.of();
   private volatile BackupState restorable = BackupState.NONE;
   private final AtomicLong uploadedBytes = new AtomicLong();
   private volatile @Nullable String error;
@@ -87,6 +95,7 @@ public final class BackupService implements AutoCloseable {
     this.documents = documents;
     shard = environment.topology().getShardOfNode(environment.nodeName());
     demand = new ChangeDemand(shard);
+    activity = new BackupActivity(environment);
     startMonotonicMs = environment.clock().getMonotonicMs();
     thread = Thread.ofPlatform().daemon().name("backup").unstarted(this::runSchedule);
   }
@@ -97,6 +106,7 @@ public final class BackupService implements AutoCloseable {
         .register(
             ReplicaProtocol.GET_BACKUP,
             (_, _) -> CompletableFuture.completedFuture(Message.of(restorable)));
+    activity.registerEndpoint();
     environment.topologyStore().addListener(_ -> wakeups.release());
     thread.start();
   }
@@ -127,6 +137,11 @@ public final class BackupService implements AutoCloseable {
         request,
         requestError,
         isConfigured() ? error : null);
+  }
+
+  /** Returns the files of the running backup, which the store may have replaced since. */
+  List<FileEntry> getPinnedFiles() {
+    return pinnedFiles;
   }
 
   @Override
@@ -180,7 +195,9 @@ public final class BackupService implements AutoCloseable {
     var author = new BackupId.Author(storage.getLineage(), environment.nodeName());
     if (requested
         || (replica.getStatus().ready()
-            && (isDue(author) || isUrgent(repository, author) || hasNewStatement()))) {
+            && (shouldStart(storage, author)
+                || isUrgent(repository, author)
+                || hasNewStatement()))) {
       writeBackup(repository, author);
     }
     BackupManifest manifest = newest;
@@ -201,8 +218,11 @@ public final class BackupService implements AutoCloseable {
     }
     // A replaced machine that still runs has the same author, but its watermarks do not advance.
     if (hasWatermarkAfter(cleanupWatermarkMs)) {
-      repository.deleteExpiredBackups(
-          shard.id(), author, environment.settings().get(BackupSettings.RETAINED_COUNT));
+      pruner.deleteExpiredBackups(
+          repository,
+          shard.id(),
+          author,
+          environment.settings().get(BackupSettings.RETAINED_COUNT));
       lastCleanupBackup = manifest.id();
       cleanupWatermarkMs = Long.MAX_VALUE;
     }
@@ -233,10 +253,10 @@ public final class BackupService implements AutoCloseable {
       scheduleStartMs = clock.getMonotonicMs();
     }
     BackupRepository repository = storage.openBackups();
-    List<BackupId> ids = repository.listBackups(shard.id());
-    lastSequence = ids.isEmpty() ? 0 : ids.getLast().sequence();
-    // Sites delete what the newest backup covers, so each round checks that it is still intact.
-    BackupManifest manifest = repository.findNewestManifest(ids, shard.range());
+    NavigableMap<BackupId, ListedObject> listing = repository.listManifests(shard.id());
+    lastSequence = listing.isEmpty() ? 0 : listing.lastKey().sequence();
+    // Sites delete what the newest backup covers, so each round checks that it is unchanged.
+    BackupManifest manifest = manifestCache.findManifest(repository, listing, shard.range());
     BackupManifest known = newest;
     if (manifest == null) {
       newest = null;
@@ -251,6 +271,16 @@ public final class BackupService implements AutoCloseable {
       }
     }
     return repository;
+  }
+
+  private boolean shouldStart(ClusterStorage storage, BackupId.Author author)
+      throws IOException, InterruptedException {
+    if (!isDue(author) || activity.isShardWriting(shard)) {
+      return false;
+    }
+    // A peer may have finished its backup just before it answered.
+    var _ = openRepository(storage);
+    return isDue(author);
   }
 
   private boolean isDue(BackupId.Author author) {
@@ -315,12 +345,18 @@ public final class BackupService implements AutoCloseable {
           "The replica lacks batches of backup=%s; it must catch up or be restored first"
               .formatted(previous.id()));
     }
+    List<DocumentId> documentIds = documents.listAllDocuments();
     BackupId id = new BackupId(shard.id(), author.lineage(), lastSequence + 1, author.node());
-    BackupWriter writer =
-        new BackupWriter(repository, author, previous == null ? List.of() : previous.files());
-    writer.addDocuments(documents);
-    try (FileSnapshot snapshot = replica.getStore().pinFiles()) {
-      writer.addStore(snapshot, environment.disk(), replica.getStore()::reportCorruptFile);
+    activity.recordProgress();
+    // The pool closes first, so that no task reads a released file.
+    try (FileSnapshot snapshot = replica.getStore().pinFiles();
+        TransferPool pool = TransferPool.createForNode(activity::recordProgress)) {
+      pinnedFiles = snapshot.getDescriptor().files();
+      BackupWriter writer =
+          new BackupWriter(repository, environment.topology().clusterId(), author, previous, pool);
+      writer.addDocuments(documents, documentIds);
+      List<BackupManifest.StoredFile> files =
+          writer.addStore(snapshot, environment.disk(), replica.getStore()::reportCorruptFile);
       BackupManifest manifest =
           new BackupManifest(
               id,
@@ -328,15 +364,18 @@ public final class BackupService implements AutoCloseable {
               shard.range(),
               createdAtMs,
               snapshot.getDescriptor().coverage(),
-              writer.getFiles(),
+              files,
               environment.settings().get(ArchiveSettings.URL),
               snapshot.getDescriptor().archiveIds());
       repository.writeManifest(manifest);
       newest = manifest;
+      scheduleStartMs = startMs;
+      uploadedBytes.addAndGet(writer.getUploadedBytes());
+      LOGGER.info("Wrote backup={} with uploaded_bytes={}", id, writer.getUploadedBytes());
+    } finally {
+      pinnedFiles = List.of();
+      activity.recordEnd();
     }
-    scheduleStartMs = startMs;
-    uploadedBytes.addAndGet(writer.getUploadedBytes());
-    LOGGER.info("Wrote backup={} with uploaded_bytes={}", id, writer.getUploadedBytes());
   }
 
   /** Sites keep reports in memory only, so every round repeats them. */

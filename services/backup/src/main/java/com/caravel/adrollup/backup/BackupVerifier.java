@@ -2,23 +2,27 @@ package com.caravel.adrollup.backup;
 
 import com.caravel.adrollup.store.archive.ArchiveId;
 import com.caravel.adrollup.store.archive.ArchiveRepository;
+import com.caravel.adrollup.store.archive.PartScheduler;
 import com.caravel.adrollup.transport.ObjectStorage;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the objects of backups, each one once. Methods block, and calls must not overlap. */
 public final class BackupVerifier {
   private interface ObjectCheck {
-    void verifyObject() throws IOException;
+    void verifyObject(PartScheduler scheduler) throws IOException;
   }
 
   private final BackupRepository repository;
   private final ObjectStorage.@Nullable Factory archiveFactory;
-  private final Set<String> intactObjects = new HashSet<>();
+  private final Set<String> intactObjects = ConcurrentHashMap.newKeySet();
 
   /**
    * Creates a verifier.
@@ -45,36 +49,46 @@ public final class BackupVerifier {
   }
 
   private List<IOException> findFailures(BackupId id) {
-    List<IOException> failures = new ArrayList<>();
-    try {
-      BackupManifest manifest = repository.readManifest(id);
-      for (String digest : manifest.listChunkDigests()) {
-        verifyOnce(
-            id.getAuthor() + digest, () -> repository.readChunk(id.getAuthor(), digest), failures);
-      }
-      if (archiveFactory != null && !manifest.archiveIds().isEmpty()) {
-        var archive =
-            new ArchiveRepository(
-                archiveFactory.openStorage(manifest.archiveUrl()), manifest.clusterId());
-        for (ArchiveId archiveId : manifest.archiveIds()) {
-          verifyOnce(
-              manifest.archiveUrl() + archiveId, () -> archive.verifySegment(archiveId), failures);
-        }
-      }
+    List<IOException> failures = Collections.synchronizedList(new ArrayList<>());
+    try (TransferPool pool = TransferPool.createForCommand()) {
+      Map<String, ObjectCheck> checksByName = createChecks(repository.readManifest(id));
+      checksByName.keySet().removeAll(intactObjects);
+      pool.transferFiles(
+          checksByName.entrySet(),
+          _ -> 0,
+          check -> {
+            try {
+              check.getValue().verifyObject(pool);
+              intactObjects.add(check.getKey());
+            } catch (IOException e) {
+              failures.add(e);
+            }
+          });
     } catch (IOException e) {
       failures.add(e);
     }
     return failures;
   }
 
-  private void verifyOnce(String objectName, ObjectCheck check, List<IOException> failures) {
-    try {
-      if (!intactObjects.contains(objectName)) {
-        check.verifyObject();
-        intactObjects.add(objectName);
-      }
-    } catch (IOException e) {
-      failures.add(e);
+  private Map<String, ObjectCheck> createChecks(BackupManifest manifest) throws IOException {
+    Map<String, ObjectCheck> checksByName = new LinkedHashMap<>();
+    BackupId.Author author = manifest.id().getAuthor();
+    for (String digest : manifest.listChunkDigests()) {
+      checksByName.put(author + digest, _ -> repository.readChunk(author, digest));
     }
+    ArchiveRepository sharedFiles = repository.getSharedFiles(manifest.clusterId());
+    for (ArchiveId id : manifest.listSharedIds()) {
+      checksByName.put(id.toString(), scheduler -> sharedFiles.verifyFile(id, scheduler));
+    }
+    if (archiveFactory != null && !manifest.archiveIds().isEmpty()) {
+      var archive =
+          new ArchiveRepository(
+              archiveFactory.openStorage(manifest.archiveUrl()), manifest.clusterId());
+      for (ArchiveId id : manifest.archiveIds()) {
+        checksByName.put(
+            manifest.archiveUrl() + id, scheduler -> archive.verifyFile(id, scheduler));
+      }
+    }
+    return checksByName;
   }
 }

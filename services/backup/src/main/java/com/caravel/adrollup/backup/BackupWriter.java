@@ -5,11 +5,15 @@ import com.caravel.adrollup.metadata.DocumentId;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.store.FileSnapshot;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
+import com.caravel.adrollup.store.archive.ArchiveId;
+import com.caravel.adrollup.store.archive.ArchiveRepository;
+import com.caravel.adrollup.store.archive.FileObjects;
 import com.caravel.adrollup.store.dictionary.DictionaryFile;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.version.Manifest;
 import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.transport.Disk;
+import com.caravel.adrollup.transport.ObjectStorage.ListedObject;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
@@ -18,34 +22,62 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Uploads the chunks of one backup that the repository lacks. Methods block. */
+/** Uploads what the repository lacks of one backup. Methods block, and calls must not overlap. */
 final class BackupWriter {
+  /** The size of all but the last chunk of a file. */
+  static final int CHUNK_BYTES = 16 << 20;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(BackupWriter.class);
-  private static final int CHUNK_BYTES = 16 << 20;
 
   private final BackupRepository repository;
+  private final ArchiveRepository sharedFiles;
   private final BackupId.Author author;
-  private final Set<String> storedChunks;
+  private final TransferPool pool;
+  private final Set<String> storedChunks = ConcurrentHashMap.newKeySet();
   private final Map<String, StoredFile> previousFilesByPath = new HashMap<>();
-  private final List<StoredFile> files = new ArrayList<>();
-  private long uploadedBytes;
+  private final Map<String, StoredFile> filesByPath = new ConcurrentSkipListMap<>();
+  private final AtomicLong uploadedBytes = new AtomicLong();
 
-  BackupWriter(BackupRepository repository, BackupId.Author author, List<StoredFile> previousFiles)
+  BackupWriter(
+      BackupRepository repository,
+      String clusterId,
+      BackupId.Author author,
+      @Nullable BackupManifest previous,
+      TransferPool pool)
       throws IOException {
     this.repository = repository;
     this.author = author;
-    storedChunks = repository.listChunks(author);
-    previousFiles.forEach(file -> previousFilesByPath.put(file.path(), file));
+    this.pool = pool;
+    sharedFiles = repository.getSharedFiles(clusterId);
+    Map<String, ListedObject> chunks = repository.listChunks(author);
+    storedChunks.addAll(chunks.keySet());
+    if (previous != null) {
+      for (StoredFile file : previous.files()) {
+        previousFilesByPath.put(file.path(), file);
+        if (previous.id().getAuthor().equals(author)
+            && file.fingerprint() != null
+            && !file.fingerprint().equals(computeFingerprint(file, chunks))) {
+          LOGGER.warn(
+              "A chunk of {} was replaced or lost after backup={}", file.path(), previous.id());
+          file.chunks().forEach(storedChunks::remove);
+        }
+      }
+    }
   }
 
-  /** Adds every document, and fails if one of the previous backup is missing from the cluster. */
-  void addDocuments(DocumentStore documents) throws IOException, InterruptedException {
-    List<DocumentId> ids = documents.listAllDocuments();
+  /** Adds ids, all documents of the cluster. Fails if one of the previous backup is missing. */
+  void addDocuments(DocumentStore documents, List<DocumentId> ids) throws IOException {
     Set<String> keys = ids.stream().map(DocumentId::getKey).collect(Collectors.toSet());
     for (String path : previousFilesByPath.keySet()) {
       if (!Disk.getParent(path).equals(StoreDirectory.PATH)
@@ -54,68 +86,120 @@ final class BackupWriter {
             "The cluster lacks %s of the previous backup; restore that first".formatted(path));
       }
     }
-    for (DocumentId id : ids) {
-      if (!reuseFile(DocumentStore.getPath(id))) {
-        byte[] content = documents.readLocalContent(id);
-        if (content == null) {
-          throw new IOException("document=%s was replaced during the backup".formatted(id));
-        }
-        addSmallFile(DocumentStore.getPath(id), content);
-      }
-    }
+    pool.transferFiles(ids, _ -> 0, id -> addDocument(documents, id));
   }
 
-  /** Adds the files of snapshot, which is a snapshot of the store on disk. Call this last. */
-  void addStore(FileSnapshot snapshot, Disk disk, BiConsumer<String, String> corruptionListener)
+  /**
+   * Adds the files of snapshot, which is a snapshot of the store on disk, and returns all files of
+   * the backup.
+   */
+  List<StoredFile> addStore(
+      FileSnapshot snapshot, Disk disk, BiConsumer<String, String> corruptionListener)
       throws IOException {
-    for (FileEntry entry : snapshot.getDescriptor().files()) {
-      String path = StoreDirectory.getPath(entry.name());
-      // Dictionaries grow, so their paths do not identify their contents.
-      if (!path.endsWith(DictionaryFile.EXTENSION) && reuseFile(path)) {
-        continue;
-      }
-      try {
-        Manifest.verifyFile(disk, entry);
-      } catch (CorruptFileException e) {
-        corruptionListener.accept(entry.name(), String.valueOf(e.getMessage()));
-        throw e;
-      } catch (NoSuchFileException e) {
-        LOGGER.debug("Compaction has read and deleted {}; uploading its mapping", path, e);
-      }
-      List<String> chunks = new ArrayList<>();
-      for (long offset = 0; offset < entry.sizeBytes(); offset += CHUNK_BYTES) {
-        chunks.add(uploadChunk(snapshot.readFile(entry.name(), offset, CHUNK_BYTES).array()));
-      }
-      files.add(new StoredFile(path, entry.sizeBytes(), chunks));
-    }
-    addSmallFile(
-        Manifest.FILE.path(), Base64.getDecoder().decode(snapshot.getDescriptor().manifest()));
-  }
-
-  List<StoredFile> getFiles() {
-    return List.copyOf(files);
+    pool.transferFiles(
+        snapshot.getDescriptor().files(),
+        FileEntry::sizeBytes,
+        entry -> {
+          try {
+            addStoreFile(snapshot, disk, entry);
+          } catch (CorruptFileException e) {
+            corruptionListener.accept(entry.name(), String.valueOf(e.getMessage()));
+            throw e;
+          }
+        });
+    List<StoredFile> files = new ArrayList<>(filesByPath.values());
+    files.add(
+        uploadSmallFile(
+            Manifest.FILE.path(), Base64.getDecoder().decode(snapshot.getDescriptor().manifest())));
+    Map<String, ListedObject> chunks = repository.listChunks(author);
+    files.replaceAll(
+        file ->
+            file.chunks().isEmpty()
+                ? file
+                : new StoredFile(
+                    file.path(),
+                    file.sizeBytes(),
+                    file.chunks(),
+                    null,
+                    computeFingerprint(file, chunks)));
+    return files;
   }
 
   long getUploadedBytes() {
-    return uploadedBytes;
+    return uploadedBytes.get();
+  }
+
+  private void addDocument(DocumentStore documents, DocumentId id) throws IOException {
+    String path = DocumentStore.getPath(id);
+    if (!reuseFile(path)) {
+      byte[] content = documents.readLocalContent(id);
+      if (content == null) {
+        throw new IOException("document=%s was replaced during the backup".formatted(id));
+      }
+      filesByPath.put(path, uploadSmallFile(path, content));
+    }
+  }
+
+  private void addStoreFile(FileSnapshot snapshot, Disk disk, FileEntry entry) throws IOException {
+    String path = StoreDirectory.getPath(entry.name());
+    FileObjects.LocalCopy copy =
+        (offset, length) -> snapshot.readFile(entry.name(), offset, length).array();
+    if (entry.contentHash() != null) {
+      var id = new ArchiveId.WholeFile(entry.contentHash(), entry.sizeBytes());
+      if (!sharedFiles.getObjects(id).isUnchanged()) {
+        uploadedBytes.addAndGet(
+            sharedFiles.storeFile(id, ArchiveRepository.Use.BACKUP, copy, pool));
+      }
+      filesByPath.put(
+          path, new StoredFile(path, entry.sizeBytes(), List.of(), id.contentHash(), null));
+      return;
+    }
+    // Dictionaries grow, so their paths do not identify their contents.
+    if (!path.endsWith(DictionaryFile.EXTENSION) && reuseFile(path)) {
+      return;
+    }
+    try {
+      Manifest.verifyFile(disk, entry);
+    } catch (NoSuchFileException e) {
+      LOGGER.debug("Compaction has read and deleted {}; uploading its mapping", path, e);
+    }
+    String[] digests = new String[(int) Math.ceilDiv(entry.sizeBytes(), CHUNK_BYTES)];
+    pool.processParts(
+        IntStream.range(0, digests.length).toArray(),
+        index -> {
+          byte[] chunk = copy.readBytes((long) index * CHUNK_BYTES, CHUNK_BYTES);
+          digests[index] = uploadChunk(chunk);
+          return chunk;
+        },
+        _ -> {});
+    filesByPath.put(path, new StoredFile(path, entry.sizeBytes(), List.of(digests)));
   }
 
   /** Adds an immutable file without reading it, if this node has uploaded all of its chunks. */
   private boolean reuseFile(String path) {
     StoredFile previous = previousFilesByPath.get(path);
-    return previous != null && storedChunks.containsAll(previous.chunks()) && files.add(previous);
+    if (previous == null || !storedChunks.containsAll(previous.chunks())) {
+      return false;
+    }
+    filesByPath.put(path, previous);
+    return true;
   }
 
-  private void addSmallFile(String path, byte[] contents) throws IOException {
-    files.add(new StoredFile(path, contents.length, List.of(uploadChunk(contents))));
+  private StoredFile uploadSmallFile(String path, byte[] contents) throws IOException {
+    return new StoredFile(path, contents.length, List.of(uploadChunk(contents)));
   }
 
   private String uploadChunk(byte[] contents) throws IOException {
     String digest = DocumentId.computeDigest(contents);
     if (storedChunks.add(digest)) {
       repository.writeChunk(author, digest, contents);
-      uploadedBytes += contents.length;
+      uploadedBytes.addAndGet(contents.length);
     }
     return digest;
+  }
+
+  private static String computeFingerprint(StoredFile file, Map<String, ListedObject> chunks) {
+    return ListedObject.computeFingerprint(
+        file.chunks().stream().flatMap(digest -> Stream.ofNullable(chunks.get(digest))).toList());
   }
 }

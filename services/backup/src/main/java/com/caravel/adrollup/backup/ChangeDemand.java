@@ -11,6 +11,7 @@ import java.util.List;
 /** Determines what topology changes need in a shard's newest backup. Not thread-safe. */
 final class ChangeDemand {
   private final Shard shard;
+  private final NewestManifestCache parentManifest = new NewestManifestCache();
   private Coverage previousDrained = Coverage.EMPTY;
 
   ChangeDemand(Shard shard) {
@@ -28,7 +29,11 @@ final class ChangeDemand {
    */
   Coverage readInherited(Topology topology, BackupRepository repository) throws IOException {
     Shard parent = topology.findParent(shard);
-    BackupManifest manifest = parent == null ? null : repository.findNewestManifest(parent);
+    BackupManifest manifest =
+        parent == null
+            ? null
+            : parentManifest.findManifest(
+                repository, repository.listManifests(parent.id()), parent.range());
     return manifest == null
         ? Coverage.EMPTY
         : manifest.coverage().difference(topology.getLostCoverage());

@@ -25,8 +25,17 @@ record Claims(ObjectStorage storage, String directory) {
 
   /** Returns whether the caller, whom the random token identifies, is the only claimant. */
   boolean claimNumber(int number, long token) throws IOException {
-    storage.putObject(
-        directory + "/" + number + "." + HexFormat.of().toHexDigits(token), new byte[1]);
+    storage.putObject(directory + "/" + getName(number, token), new byte[1]);
     return Collections.frequency(listNumbers(), number) == 1;
+  }
+
+  boolean hasOtherClaimant(int number, long token) throws IOException {
+    return storage.listNames(directory).stream()
+        .filter(NAME.asMatchPredicate())
+        .anyMatch(name -> name.startsWith(number + ".") && !name.equals(getName(number, token)));
+  }
+
+  private static String getName(int number, long token) {
+    return number + "." + HexFormat.of().toHexDigits(token);
   }
 }

@@ -50,7 +50,7 @@ public record ObsoleteBackups(ClusterStorage storage, List<BackupId> ids) {
       authors.remove(new BackupId.Author(storage.getLineage(), node.name()));
     }
     for (BackupId.Author author : authors) {
-      repository.deleteChunks(author, repository.listChunks(author));
+      repository.deleteChunks(author, repository.listChunks(author).keySet());
     }
     for (BackupId id : ids) {
       repository.deleteManifest(id);

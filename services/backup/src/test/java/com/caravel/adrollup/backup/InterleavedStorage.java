@@ -119,9 +119,9 @@ final class InterleavedStorage implements ObjectStorage {
     contents.deleteObject(key);
   }
 
-  /** Requests from outside a task have no faults. */
+  /** Requests from outside a task, and the reads of a task's transfer threads, have no faults. */
   private void injectFault() throws IOException {
-    Task task = runningTask;
+    Task task = Thread.currentThread().isVirtual() ? runningTask : null;
     if (task != null && random.nextInt(5) == 0) {
       task.resumeTime = time + random.nextInt(random.nextInt(8) == 0 ? 200 : 3);
       schedulerPermit.release();

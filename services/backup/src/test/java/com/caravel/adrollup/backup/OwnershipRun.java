@@ -9,6 +9,7 @@ import com.caravel.adrollup.simulation.MemoryStorage;
 import com.caravel.adrollup.simulation.SimulatedDisk;
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.store.archive.ArchiveRepository;
+import com.caravel.adrollup.store.archive.ArchiveRepository.Use;
 import com.caravel.adrollup.transport.ObjectStorage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -90,8 +91,9 @@ final class OwnershipRun {
     reclaimStorage(cluster);
     cluster.sweepArchive(++step);
     cluster.sweepArchive(++step);
-    assertThat(successor.openArchive().listSegments())
+    assertThat(successor.openArchive().listFiles(Use.ARCHIVE))
         .containsExactlyInAnyOrderElementsOf(cluster.segments);
+    assertThat(successor.openArchive().listFiles(Use.BACKUP)).isSubsetOf(cluster.segments);
     assertThat(backups.listBackups()).hasSize(1);
     assertThat(contents.getObjects().keySet())
         .filteredOn(key -> key.startsWith("chunks/"))
@@ -100,6 +102,9 @@ final class OwnershipRun {
 
   private void startNodeTask(int index) {
     ModelCluster cluster = clusters.get(index);
+    if (random.nextInt(4) == 0) {
+      cluster.sealFile(random.nextLong());
+    }
     switch (random.nextInt(3)) {
       case 0 ->
           storage.startTask("upload " + index, () -> cluster.replaceSegment(random.nextLong()));
@@ -165,7 +170,7 @@ final class OwnershipRun {
     }
     var cluster = new ModelCluster(configuration, manifest.archiveIds());
     (cluster.isDrill() ? drills : clusters).add(cluster);
-    assertThat(new ArchiveRepository(contents, manifest.clusterId()).listSegments())
+    assertThat(new ArchiveRepository(contents, manifest.clusterId()).listFiles(Use.ARCHIVE))
         .containsAll(cluster.segments);
     eventCounts.merge(cluster.isDrill() ? "drill" : "takeover", 1, Integer::sum);
   }
@@ -203,6 +208,7 @@ final class OwnershipRun {
       for (BackupId id : ids) {
         BackupManifest manifest = backups.readManifest(id);
         neededNames.addAll(manifest.archiveIds());
+        neededNames.addAll(manifest.listSharedIds());
         neededNames.add(
             "/%d.%s/%s".formatted(id.lineage(), id.node(), manifest.listChunkDigests().getFirst()));
         if (ids.stream()
@@ -219,7 +225,7 @@ final class OwnershipRun {
     assertThat(neededNames)
         .as("removal of key=%s", key)
         .noneMatch(name -> key.contains(name.toString()));
-    if (key.contains("/rows/") && step <= STEP_COUNT) {
+    if (key.contains("/files/") && key.endsWith("/0") && step <= STEP_COUNT) {
       eventCounts.merge(
           reclaimedLineage == 0 ? "deletion" : "deletion after reclaim", 1, Integer::sum);
     }

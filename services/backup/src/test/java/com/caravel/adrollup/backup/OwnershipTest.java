@@ -7,6 +7,7 @@ import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.simulation.MemoryStorage;
 import com.caravel.adrollup.simulation.SimulatedDisk;
 import com.caravel.adrollup.simulation.Simulation;
+import com.caravel.adrollup.store.archive.ArchiveRepository.Use;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -42,7 +43,9 @@ class OwnershipTest {
     for (int sweep = 0; sweep < 3; sweep++) {
       copy.sweepArchive(1_000);
     }
-    assertThat(storage.openArchive().listSegments()).hasSize(1).isEqualTo(original.segments);
+    assertThat(storage.openArchive().listFiles(Use.ARCHIVE))
+        .hasSize(1)
+        .isEqualTo(original.segments);
   }
 
   @Test
@@ -52,7 +55,7 @@ class OwnershipTest {
     cluster.writeBackup(1);
     cluster.replaceSegment(1);
     var missingId = cluster.segments.getFirst();
-    storage.openArchive().deleteSegment(missingId);
+    storage.openArchive().deleteFile(missingId);
     // A peer that is then rebuilt from the first replica leaves its own copy unreferenced.
     ModelCluster peer = new ModelCluster(storage, List.of());
     peer.replaceSegment(2);
@@ -64,7 +67,7 @@ class OwnershipTest {
               }
             })
         .hasMessageContaining("archive_id=" + missingId);
-    assertThat(storage.openArchive().listSegments()).isEqualTo(peer.segments);
+    assertThat(storage.openArchive().listFiles(Use.ARCHIVE)).isEqualTo(peer.segments);
   }
 
   @Test

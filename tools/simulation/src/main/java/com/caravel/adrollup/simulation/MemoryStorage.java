@@ -9,10 +9,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** Objects in memory, which can become unreachable. */
+/** Objects in memory, which can become unreachable. Its requests are thread-safe. */
 public final class MemoryStorage implements ObjectStorage {
   private final Map<String, byte[]> objects = new TreeMap<>();
+  private final AtomicLong uploadedBytes = new AtomicLong();
+  private final AtomicLong downloadedBytes = new AtomicLong();
   private boolean reachable = true;
 
   /** Returns the mutable contents by key. */
@@ -20,32 +23,42 @@ public final class MemoryStorage implements ObjectStorage {
     return objects;
   }
 
+  public long getUploadedBytes() {
+    return uploadedBytes.get();
+  }
+
+  public long getDownloadedBytes() {
+    return downloadedBytes.get();
+  }
+
   public void setReachable(boolean reachable) {
     this.reachable = reachable;
   }
 
   @Override
-  public void putObject(String key, byte[] contents) throws IOException {
+  public synchronized void putObject(String key, byte[] contents) throws IOException {
     checkReachable();
     objects.put(key, contents);
+    uploadedBytes.addAndGet(contents.length);
   }
 
   @Override
-  public byte[] getObject(String key) throws IOException {
+  public synchronized byte[] getObject(String key) throws IOException {
     checkReachable();
     if (!objects.containsKey(key)) {
       throw new NoSuchFileException(key);
     }
+    downloadedBytes.addAndGet(objects.get(key).length);
     return objects.get(key);
   }
 
   @Override
-  public byte[] getRange(String key, long offset, int length) throws IOException {
+  public synchronized byte[] getRange(String key, long offset, int length) throws IOException {
     return Arrays.copyOfRange(getObject(key), (int) offset, (int) offset + length);
   }
 
   @Override
-  public List<ListedObject> listObjects(String directory) throws IOException {
+  public synchronized List<ListedObject> listObjects(String directory) throws IOException {
     checkReachable();
     return objects.keySet().stream()
         .filter(key -> Disk.getParent(key).equals(directory))
@@ -58,7 +71,7 @@ public final class MemoryStorage implements ObjectStorage {
   }
 
   @Override
-  public void deleteObject(String key) throws IOException {
+  public synchronized void deleteObject(String key) throws IOException {
     checkReachable();
     objects.remove(key);
   }

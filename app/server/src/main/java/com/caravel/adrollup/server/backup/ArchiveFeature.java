@@ -1,6 +1,7 @@
 package com.caravel.adrollup.server.backup;
 
 import com.caravel.adrollup.backup.ArchiveCleaner;
+import com.caravel.adrollup.backup.BackupService;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.server.metrics.MetricSink;
@@ -19,7 +20,8 @@ public final class ArchiveFeature implements Feature {
       return;
     }
     Replica replica = node.getComponent(Replica.class);
-    ArchiveCleaner cleaner = new ArchiveCleaner(node.getEnvironment(), replica);
+    ArchiveCleaner cleaner =
+        new ArchiveCleaner(node.getEnvironment(), replica, node.getComponent(BackupService.class));
     cleaner.start();
     node.addResource(cleaner);
     node.addStatusSection(STATUS_SECTION, () -> getStatus(replica));
@@ -36,15 +38,15 @@ public final class ArchiveFeature implements Feature {
       MetricSink sink, ArchiveStatus status, ArchiveCleaner cleaner) {
     sink.addGauge(
         "adrollup_archive_corrupt_segments",
-        "Archived segments of this replica with a missing or corrupt object.",
+        "Archived files of this replica with a missing or corrupt object.",
         status.corruptSegmentCount());
     sink.addGauge(
         "adrollup_archive_pinned_segments",
-        "Segments that this node's last cleanup kept only for drills.",
+        "Files that this node's last cleanup kept only for drills.",
         cleaner.getPinnedCount());
     sink.addGauge(
         "adrollup_archive_bytes",
-        "Raw rows that this replica keeps only in the archive.",
+        "Size of the files that this replica has moved to the archive.",
         status.archivedBytes());
     sink.addCounter(
         "adrollup_archive_read_bytes_total", "Bytes fetched from the archive.", status.readBytes());

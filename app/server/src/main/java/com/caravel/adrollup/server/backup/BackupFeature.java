@@ -40,6 +40,7 @@ public final class BackupFeature implements Feature {
             node.getComponent(DocumentStore.class));
     service.start();
     node.addResource(service);
+    node.addComponent(BackupService.class, service);
     node.addStatusSection(STATUS_SECTION, service::getStatus);
     node.getRouter()
         .addRoute(

@@ -22,6 +22,7 @@ import com.caravel.adrollup.server.billing.BillingCluster;
 import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.store.archive.ArchiveId;
 import com.caravel.adrollup.store.archive.ArchiveRepository;
+import com.caravel.adrollup.store.archive.ArchiveRepository.Use;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
@@ -113,11 +114,16 @@ class ArchiveRecoveryTest {
       assertThat(row.path("cost_micros").asLong())
           .isEqualTo(EVENT_COUNT * (EVENT_COUNT - 1L) / 2 + CORRECTED_COST_MICROS);
 
-      // The two destroyed replicas that had no backup leave their objects unreferenced.
+      // The destroyed replicas shared their objects, so only an abandoned upload is unreferenced.
       ArchiveRepository repository = successor.openArchive();
-      assertThat(repository.listSegments()).hasSizeGreaterThan(backedUpIds.size());
+      RecoverySteps.storeUnreferencedFile(repository, Use.ARCHIVE);
+      ArchiveRepository sharedFiles =
+          new ArchiveRepository(backups.storage(), repository.clusterId());
+      ArchiveId unreferencedId = RecoverySteps.storeUnreferencedFile(sharedFiles, Use.BACKUP);
+      assertThat(repository.listFiles(Use.ARCHIVE)).hasSize(backedUpIds.size() + 1);
       changeSetting(cluster, LineageSettings.RECLAIMED.key(), "1");
-      TestCluster.waitUntil(() -> backedUpIds.containsAll(repository.listSegments()));
+      TestCluster.waitUntil(() -> backedUpIds.containsAll(repository.listFiles(Use.ARCHIVE)));
+      TestCluster.waitUntil(() -> !sharedFiles.listFiles(Use.BACKUP).contains(unreferencedId));
       assertThat(verifyBackups(backups, List.of(backup))).isEmpty();
     }
   }

@@ -10,6 +10,7 @@ import com.caravel.adrollup.backup.ClusterStorage;
 import com.caravel.adrollup.backup.Takeover;
 import com.caravel.adrollup.backup.storage.ObjectStorages;
 import com.caravel.adrollup.control.TopologyService;
+import com.caravel.adrollup.metadata.DocumentId;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Topology;
@@ -22,7 +23,11 @@ import com.caravel.adrollup.server.node.NodeContext;
 import com.caravel.adrollup.server.setup.ClusterDirectory;
 import com.caravel.adrollup.server.setup.ClusterInitializer;
 import com.caravel.adrollup.server.setup.NodeOptions;
+import com.caravel.adrollup.store.FileSnapshot;
 import com.caravel.adrollup.store.ShardStore;
+import com.caravel.adrollup.store.archive.ArchiveId;
+import com.caravel.adrollup.store.archive.ArchiveRepository;
+import com.caravel.adrollup.store.archive.PartScheduler;
 import com.caravel.adrollup.transport.Futures;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -105,12 +110,24 @@ final class RecoverySteps {
     return node.getComponent(Replica.class).getStore();
   }
 
+  /** Waits until every replica has archived the segment and the cube of one sealed day. */
   static void waitUntilArchived(BillingCluster cluster) throws Exception {
     for (String nodeName : CENTRAL_NODES) {
       TestCluster.waitUntil(
-          () ->
-              getStore(cluster.nodes.getContext(nodeName)).getArchiveStatus().archivedBytes() > 0);
+          () -> {
+            try (FileSnapshot files = getStore(cluster.nodes.getContext(nodeName)).pinFiles()) {
+              return files.getDescriptor().archiveIds().size() == 2;
+            }
+          });
     }
+  }
+
+  static ArchiveId storeUnreferencedFile(ArchiveRepository repository, ArchiveRepository.Use use)
+      throws IOException {
+    byte[] contents = {1};
+    var id = new ArchiveId.WholeFile(DocumentId.computeDigest(contents), contents.length);
+    repository.storeFile(id, use, (_, _) -> contents, PartScheduler.SEQUENTIAL);
+    return id;
   }
 
   static void changeSetting(BillingCluster cluster, String key, String value) throws Exception {

@@ -30,6 +30,7 @@ import com.caravel.adrollup.server.setup.DrillLayout;
 import com.caravel.adrollup.server.setup.HostList;
 import com.caravel.adrollup.store.archive.ArchiveId;
 import com.caravel.adrollup.store.archive.ArchiveRepository;
+import com.caravel.adrollup.store.archive.ArchiveRepository.Use;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -79,14 +80,19 @@ class SharedStorageTest {
       sendEvents(original, 0, EVENT_COUNT);
       waitUntilArchived(original);
       assertThat(createBackup(original, "central-1").requestError()).isNull();
-      List<ArchiveId> originalIds = archive.listSegments();
 
-      // The backup refers to one replica's segment, and the drill's cleanup runs four times a
-      // second.
+      // The drill's cleanup runs four times a second, and it lacks the day that is archived next.
       List<ArchiveId> drillIds = startDrill(new ClusterDirectory(root.resolve("drill")), storage);
-      original.sendEvents(List.of(BillingCluster.createEvent(0, System.currentTimeMillis(), 0)));
+      original.sendEvents(
+          List.of(
+              BillingCluster.createEvent(0, System.currentTimeMillis(), 0),
+              BillingCluster.createEvent(0, BillingCluster.MARCH_MS - 1, 0)));
+      TestCluster.waitUntil(() -> archive.listFiles(Use.ARCHIVE).size() > drillIds.size());
+      List<ArchiveId> originalIds = archive.listFiles(Use.ARCHIVE);
       waitForBackups(storage, 2);
-      assertThat(archive.listSegments()).hasSizeGreaterThan(drillIds.size()).isEqualTo(originalIds);
+      assertThat(archive.listFiles(Use.ARCHIVE))
+          .hasSizeGreaterThan(drillIds.size())
+          .isEqualTo(originalIds);
       assertThat(drillNodes)
           .allMatch(node -> getStore(node.getContext()).getStatus().eventCount() == EVENT_COUNT);
 
@@ -100,12 +106,12 @@ class SharedStorageTest {
                   .sendRequest("central-1", Scope.MONITOR, "/metrics", null)
                   .body()
                   .contains("\nadrollup_archive_pinned_segments " + drillIds.size()));
-      TestCluster.waitUntil(() -> drillIds.containsAll(archive.listSegments()));
+      TestCluster.waitUntil(() -> drillIds.containsAll(archive.listFiles(Use.ARCHIVE)));
       waitForBackups(storage, 2);
-      assertThat(archive.listSegments()).isNotEmpty().hasSameElementsAs(drillIds);
+      assertThat(archive.listFiles(Use.ARCHIVE)).isNotEmpty().hasSameElementsAs(drillIds);
       stopDrill();
       assertThat(new DrillPins(archive).deletePins("drill")).isOne();
-      TestCluster.waitUntil(() -> archive.listSegments().isEmpty());
+      TestCluster.waitUntil(() -> archive.listFiles(Use.ARCHIVE).isEmpty());
 
       // A takeover that no site learns of stops the original's backups, and cannot be reclaimed.
       var successor = new ClusterStorage(Takeover.startLineage(storage, List.of(), 1));

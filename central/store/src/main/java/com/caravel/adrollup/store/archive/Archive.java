@@ -1,6 +1,7 @@
 package com.caravel.adrollup.store.archive;
 
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.settings.LineageSettings;
 import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.Futures;
@@ -10,7 +11,6 @@ import com.caravel.adrollup.transport.WorkerPool;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.foreign.MemorySegment;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Map;
@@ -69,39 +69,50 @@ public final class Archive {
         && error.getCode().equals(UNAVAILABLE);
   }
 
-  /** Uploads bytes. The caller must {@link #removeReference} the result's id. */
-  public ArchivedRange writeRange(MemorySegment bytes) {
-    ArchiveId id =
-        new ArchiveId(
-            environment.random().nextLong(),
-            Math.toIntExact(Math.ceilDiv(bytes.byteSize(), ArchivedRange.OBJECT_BYTES)));
-    addReference(id);
-    try {
-      return sendRequest(repository -> repository.writeSegment(id, bytes));
-    } catch (RuntimeException e) {
-      removeReference(id);
-      throw e;
-    }
+  /**
+   * Uploads what the archive lacks of a file, verifies the result unless this node has already, and
+   * returns the nodes that have verified it. The caller must hold a reference to id.
+   *
+   * @param corruptionHandler runs if copy does not have the hash of id
+   */
+  public List<String> storeFile(
+      ArchiveId.WholeFile id, FileObjects.LocalCopy copy, Runnable corruptionHandler) {
+    return sendRequest(
+        repository -> {
+          try {
+            repository.storeFile(id, ArchiveRepository.Use.ARCHIVE, copy, PartScheduler.SEQUENTIAL);
+          } catch (CorruptFileException e) {
+            corruptionHandler.run();
+            throw e;
+          }
+          verifyOnce(repository.getObjects(id));
+          return repository.getObjects(id).listVerifiers();
+        });
   }
 
-  /** Copies length verified bytes from offset of range to the start of target. */
-  public void readRange(ArchivedRange range, long offset, byte[] target, int length) {
+  /** Verifies a file that a peer has uploaded, unless this node has already. */
+  public boolean verifyUpload(ArchiveId.WholeFile id) {
+    return sendRequest(repository -> verifyOnce(repository.getObjects(id)));
+  }
+
+  /** Copies length verified bytes from offset of file to the start of target. */
+  public void readRange(ArchivedFile file, long offset, byte[] target, int length) {
     for (int copiedBytes = 0; copiedBytes < length; ) {
       long position = offset + copiedBytes;
-      byte[] page = getPage(range, (int) (position / ArchivedRange.PAGE_BYTES));
-      int start = (int) (position % ArchivedRange.PAGE_BYTES);
-      int byteCount = Math.min(length - copiedBytes, ArchivedRange.PAGE_BYTES - start);
+      byte[] page = getPage(file, (int) (position / ArchivedFile.PAGE_BYTES));
+      int start = (int) (position % ArchivedFile.PAGE_BYTES);
+      int byteCount = Math.min(length - copiedBytes, ArchivedFile.PAGE_BYTES - start);
       System.arraycopy(page, start, target, copiedBytes, byteCount);
       copiedBytes += byteCount;
     }
   }
 
-  /** Throws unless the storage has the objects of id. */
-  public void checkExists(ArchiveId id) {
+  /** Throws unless id was archived at the present location. */
+  public void checkArchived(ArchiveId id) {
     var _ =
         sendRequest(
             repository -> {
-              repository.checkSegmentExists(id);
+              repository.checkArchived(id);
               return true;
             });
   }
@@ -124,20 +135,40 @@ public final class Archive {
     return findError(RETRY_DELAY_MS) == null;
   }
 
-  public ArchiveStatus createStatus(List<ArchivedRange> ranges) {
+  public ArchiveStatus createStatus(List<ArchivedFile> files) {
     return new ArchiveStatus(
-        ranges.stream().mapToLong(ArchivedRange::sizeBytes).sum(),
+        files.stream().mapToLong(ArchivedFile::sizeBytes).sum(),
         readBytes.get(),
         failureCount.get(),
-        scrubber.countCorruptSegments(ranges),
+        scrubber.countCorruptFiles(files),
         findError(ERROR_REPORT_DURATION_MS));
+  }
+
+  private boolean verifyOnce(FileObjects objects) throws IOException {
+    return objects.listVerifiers().contains(environment.nodeName()) || recordVerification(objects);
+  }
+
+  private boolean recordVerification(FileObjects objects) throws IOException {
+    boolean isIntact = objects.recordVerification(environment.nodeName());
+    if (!isIntact) {
+      LOG.error("An object under {} is missing or corrupt", objects.directory());
+    }
+    return isIntact;
   }
 
   private boolean isIntact(ArchiveId id) {
     return sendRequest(
         repository -> {
+          if (id instanceof ArchiveId.WholeFile file) {
+            FileObjects objects = repository.getObjects(file);
+            if (repository.storage().verifiesContents() && objects.isUnchanged()) {
+              return true;
+            } else if (!LineageSettings.isDrill(environment.settings())) {
+              return recordVerification(objects);
+            }
+          }
           try {
-            repository.verifySegment(id);
+            repository.verifyFile(id, PartScheduler.SEQUENTIAL);
             return true;
           } catch (NoSuchFileException | CorruptFileException e) {
             LOG.error("An object of archive_id={} is missing or corrupt: {}", id, e.toString());
@@ -146,11 +177,11 @@ public final class Archive {
         });
   }
 
-  private byte[] getPage(ArchivedRange range, int pageIndex) {
-    PageCache.Key key = new PageCache.Key(range.id(), pageIndex);
+  private byte[] getPage(ArchivedFile file, int pageIndex) {
+    PageCache.Key key = new PageCache.Key(file.id(), pageIndex);
     byte[] page = cache.findPage(key);
     if (page == null) {
-      page = sendRequest(repository -> repository.readPage(range, pageIndex));
+      page = sendRequest(repository -> repository.readPage(file, pageIndex));
       readBytes.addAndGet(page.length);
       cache.addPage(key, page);
     }

@@ -15,8 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads each archived segment of a store once per {@code archive_scrub_interval}, at a point of the
- * interval that its random id selects, so the reads are spread evenly. Steps must not overlap.
+ * Checks each archived file of a store once per {@code archive_scrub_interval}, at a point of the
+ * interval that its id selects, so the requests are spread evenly. Steps must not overlap.
  */
 public final class ArchiveScrubber {
   private static final Logger LOG = LoggerFactory.getLogger(ArchiveScrubber.class);
@@ -25,7 +25,7 @@ public final class ArchiveScrubber {
   private static final long RECHECK_INTERVAL_MS = 300_000;
 
   /**
-   * The wall time up to which all due segments were read, and those that were missing or corrupt.
+   * The wall time up to which all due files were checked, and those that were missing or corrupt.
    */
   record Progress(long cursorMs, List<ArchiveId> corruptIds) {}
 
@@ -39,7 +39,7 @@ public final class ArchiveScrubber {
     this.verifier = verifier;
   }
 
-  /** Verifies the segment of ids that is due first, and returns whether one was due. Blocks. */
+  /** Verifies the file of ids that is due first, and returns whether one was due. Blocks. */
   public boolean runStep(List<ArchiveId> ids) throws IOException {
     long intervalMs = Math.max(1, environment.settings().getMillis(ArchiveSettings.SCRUB_INTERVAL));
     long nowMs = environment.clock().getWallTimeMs();
@@ -67,11 +67,11 @@ public final class ArchiveScrubber {
     return !dueIds.isEmpty();
   }
 
-  /** Returns how many of ranges were missing or corrupt when they were last read. Thread-safe. */
-  int countCorruptSegments(List<ArchivedRange> ranges) {
+  /** Returns how many of files were missing or corrupt when they were last checked. Thread-safe. */
+  int countCorruptFiles(List<ArchivedFile> files) {
     Progress current = progress;
     Set<ArchiveId> corruptIds = new HashSet<>(current == null ? List.of() : current.corruptIds());
-    return (int) ranges.stream().map(ArchivedRange::id).filter(corruptIds::contains).count();
+    return (int) files.stream().map(ArchivedFile::id).filter(corruptIds::contains).count();
   }
 
   private Progress loadProgress(long nowMs) throws IOException {

@@ -98,7 +98,7 @@ final class Block {
 
     boolean sequential = newSource == source && newEntryOffset == entryOffset + Long.BYTES;
     source = null;
-    long entry = newSource.getBytes().get(LittleEndian.LONG_LAYOUT, newEntryOffset);
+    long entry = newSource.readLong(newEntryOffset);
     long offset = tableOffset + (entry >>> Character.SIZE);
     int length = (char) entry;
     if (length < SHORT_HEADER_BYTES || length > MAX_BYTES || offset + length > newEntryOffset) {
@@ -149,14 +149,14 @@ final class Block {
    */
   static void prefetchBlocks(
       ByteSource source, long tableOffset, long firstEntryOffset, long lastEntryOffset) {
-    long firstEntry = source.getBytes().get(LittleEndian.LONG_LAYOUT, firstEntryOffset);
+    long firstEntry = source.readLong(firstEntryOffset);
     source.prefetchBytes(
         tableOffset + (firstEntry >>> Character.SIZE),
         readEndOffset(source, tableOffset, lastEntryOffset));
   }
 
   private static long readEndOffset(ByteSource source, long tableOffset, long entryOffset) {
-    long entry = source.getBytes().get(LittleEndian.LONG_LAYOUT, entryOffset);
+    long entry = source.readLong(entryOffset);
     return tableOffset + (entry >>> Character.SIZE) + (char) entry;
   }
 

@@ -9,14 +9,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Immutable bytes whose readers verify checksums and report mismatches to one listener. */
 public final class ByteSource {
-  /** Reads the bytes before offset 0, which are not in memory. */
-  public interface PrefixReader {
-    /** Copies length bytes from the negative offset to the start of target. Blocks. */
+  /** Reads a file whose bytes are not all in memory. */
+  public interface RangeReader {
+    /** Copies length bytes from offset to the start of target. Blocks. */
     void readBytes(long offset, byte[] target, int length);
   }
 
   private final String name;
-  private final @Nullable PrefixReader prefix;
+  private final @Nullable RangeReader reader;
   private final MemorySegment bytes;
   private final Consumer<String> corruptionListener;
 
@@ -26,21 +26,33 @@ public final class ByteSource {
 
   private ByteSource(
       String name,
-      @Nullable PrefixReader prefix,
+      @Nullable RangeReader reader,
       MemorySegment bytes,
       Consumer<String> corruptionListener) {
-    this.prefix = prefix;
+    this.reader = reader;
     this.name = name;
     this.bytes = bytes;
     this.corruptionListener = corruptionListener;
   }
 
+  /** Returns the bytes in memory, which for an archived file are those of its stub. */
   public MemorySegment getBytes() {
     return bytes;
   }
 
-  public ByteSource withPrefix(PrefixReader reader) {
-    return new ByteSource(name, reader, bytes, corruptionListener);
+  /** Returns a source whose reads all go through newReader. */
+  public ByteSource withReader(RangeReader newReader) {
+    return new ByteSource(name, newReader, bytes, corruptionListener);
+  }
+
+  /** Returns the unverified little-endian int64 at offset. */
+  public long readLong(long offset) {
+    if (reader == null) {
+      return bytes.get(LittleEndian.LONG_LAYOUT, offset);
+    }
+    byte[] word = new byte[Long.BYTES];
+    reader.readBytes(offset, word, word.length);
+    return LittleEndian.getLong(word, 0);
   }
 
   /** Leaves it to {@link #prefetchBytes} to read more of a mapped file than the accessed pages. */
@@ -51,7 +63,7 @@ public final class ByteSource {
   /** Starts to read from the disk those of the bytes [start, end) that are mapped. */
   public void prefetchBytes(long start, long end) {
     long mappedEnd = Math.min(end, bytes.byteSize());
-    if (bytes.isMapped() && mappedEnd > Math.max(0, start)) {
+    if (reader == null && bytes.isMapped() && mappedEnd > Math.max(0, start)) {
       PageAdvice.prefetchPages(bytes, Math.max(0, start), mappedEnd);
     }
   }
@@ -65,21 +77,12 @@ public final class ByteSource {
     }
   }
 
-  /** Copies length bytes from offset, which may lie in the prefix, to the start of target. */
-  void copyBytes(long offset, byte[] target, int length) {
-    int prefixLength = 0;
-    if (offset < 0 && prefix != null) {
-      prefixLength = (int) Math.min(length, -offset);
-      prefix.readBytes(offset, target, prefixLength);
-    }
-    if (prefixLength < length) {
-      MemorySegment.copy(
-          bytes,
-          ValueLayout.JAVA_BYTE,
-          offset + prefixLength,
-          target,
-          prefixLength,
-          length - prefixLength);
+  /** Copies length unverified bytes from offset to the start of target. */
+  public void copyBytes(long offset, byte[] target, int length) {
+    if (reader == null) {
+      MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, offset, target, 0, length);
+    } else {
+      reader.readBytes(offset, target, length);
     }
   }
 

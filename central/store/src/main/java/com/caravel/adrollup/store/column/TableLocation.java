@@ -1,8 +1,4 @@
 package com.caravel.adrollup.store.column;
 
 /** The position and shape of a {@link Table} within its file. */
-public record TableLocation(long offset, long length, int rowCount, int columnCount) {
-  public TableLocation addOffset(long byteCount) {
-    return new TableLocation(offset + byteCount, length, rowCount, columnCount);
-  }
-}
+public record TableLocation(long offset, long length, int rowCount, int columnCount) {}

@@ -8,12 +8,15 @@ import com.caravel.adrollup.store.column.Table;
 import com.caravel.adrollup.store.column.TableLocation;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.dictionary.Translation;
+import com.caravel.adrollup.store.file.ByteRange;
 import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.file.SummaryFile;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,9 +99,29 @@ public final class CubeFile implements SummaryFile {
         || directory.getValue(buffers, Table.KEY_COLUMN, row) != sectionId) {
       return null;
     }
+    return readSection(buffers, row, advertiser);
+  }
+
+  /**
+   * Returns what stays on the disk when the file is archived: the directory, the levels and the
+   * {@link SmallTables}.
+   */
+  public List<ByteRange> listStubRanges() {
+    List<ByteRange> ranges = new ArrayList<>();
+    Stream.concat(Stream.of(metadata.directory()), metadata.levels().stream().flatMap(List::stream))
+        .forEach(
+            table -> ranges.add(new ByteRange(table.offset(), table.offset() + table.length())));
+    ReadBuffers buffers = new ReadBuffers();
+    for (int row = 0; row < directory.getRowCount(); row++) {
+      SmallTables.collectRanges(readSection(buffers, row, /* advertiser= */ 0), ranges);
+    }
+    return ranges;
+  }
+
+  private CubeSection readSection(ReadBuffers buffers, int row, long advertiser) {
     return new CubeSection(
         this,
-        sectionId,
+        (int) directory.getValue(buffers, Table.KEY_COLUMN, row),
         advertiser,
         directory.getValue(buffers, 1, row),
         (int) directory.getValue(buffers, 2, row),

@@ -4,8 +4,7 @@ import com.caravel.adrollup.model.Checksums;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
-import com.caravel.adrollup.store.archive.Archive;
-import com.caravel.adrollup.store.archive.ArchiveId;
+import com.caravel.adrollup.store.archive.ArchivedFile;
 import com.caravel.adrollup.store.archive.ArchivedRange;
 import com.caravel.adrollup.store.column.ByteSource;
 import com.caravel.adrollup.store.column.LittleEndian;
@@ -17,6 +16,7 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.List;
@@ -32,10 +32,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Format, little-endian: the body; JSON metadata that locates the body's parts; int32 metadata
  * length; int32 format version; int32 magic {@code ADRF}; int32 CRC-32C of the metadata and those
- * three fields; int32 CRC-32C of all preceding bytes.
+ * three fields; int32 CRC-32C of all preceding bytes. A {@link Stub} has the magic {@code ADRS}.
  */
 public final class DataFile {
   static final int MAGIC = 0x46524441;
+  static final int STUB_MAGIC = 0x53524441;
   static final int FORMAT_VERSION = 4;
   private static final int MIN_FORMAT_VERSION = 2;
 
@@ -48,7 +49,10 @@ public final class DataFile {
   private final MappedFile mapping;
   private final ByteSource source;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
-  private volatile @Nullable ArchiveId archiveId;
+
+  // These change only while the file is being opened.
+  private ByteSource originalSource;
+  private @Nullable ArchivedFile archivedFile;
 
   private DataFile(StoreDirectory directory, FileEntry entry, MappedFile mapping) {
     this.directory = directory;
@@ -61,6 +65,7 @@ public final class DataFile {
             description ->
                 directory.corruptionListener().reportCorruptFile(entry.name(), description));
     source.disableReadAhead();
+    originalSource = source;
   }
 
   /**
@@ -77,7 +82,7 @@ public final class DataFile {
         new DataFile(
             directory, entry, directory.getDisk().map(StoreDirectory.getPath(entry.name())));
     try {
-      return factory.apply(file, Json.fromBytes(file.readMetadata(), metadataType));
+      return factory.apply(file, Json.fromBytes(file.readOriginalMetadata(), metadataType));
     } catch (IOException | RuntimeException e) {
       file.close();
       throw e;
@@ -124,26 +129,39 @@ public final class DataFile {
     return entry;
   }
 
+  /** Returns the bytes that the metadata locates, wherever they are. */
   public ByteSource getSource() {
-    return source;
+    return originalSource;
   }
 
-  /** Returns the bytes before the metadata. */
-  public MemorySegment getBody() {
-    long trailerOffset = entry.sizeBytes() - TRAILER_BYTES;
-    return mapping
-        .segment()
-        .asSlice(0, trailerOffset - mapping.segment().get(LittleEndian.INT_LAYOUT, trailerOffset));
+  /** Returns the bytes that are in the archive, or null if all are on the disk. */
+  public @Nullable ArchivedFile getArchivedFile() {
+    return archivedFile;
   }
 
-  /** Returns the file's bytes preceded by range, which stays referenced while the file is open. */
-  public ByteSource attachArchive(ArchivedRange range) {
-    Archive archive = directory.archive();
-    archive.addReference(range.id());
-    archiveId = range.id();
-    return source.withPrefix(
-        (offset, target, length) ->
-            archive.readRange(range, range.sizeBytes() + offset, target, length));
+  /** Returns unverified bytes of the file on the disk. */
+  public byte[] readBytes(long offset, int length) {
+    byte[] bytes = new byte[length];
+    source.prefetchBytes(offset, offset + length);
+    source.copyBytes(offset, bytes, length);
+    return bytes;
+  }
+
+  /** Gives the row blocks that release 0.1.0 has archived the offsets before 0. */
+  public void attachRowBlocks(ArchivedRange range) {
+    var blocks = new ArchivedFile(range.id(), range.sizeBytes(), range.pageChecksums()::get);
+    attachArchive(
+        blocks,
+        (offset, target, length) -> {
+          if (offset < 0) {
+            directory
+                .archive()
+                .readRange(
+                    blocks, blocks.sizeBytes() + offset, target, (int) Math.min(length, -offset));
+          } else {
+            source.copyBytes(offset, target, length);
+          }
+        });
   }
 
   /** Marks the store as corrupt, and throws, unless the mapped bytes have the file's checksum. */
@@ -182,7 +200,28 @@ public final class DataFile {
 
   private void close() {
     mapping.close();
-    Optional.ofNullable(archiveId).ifPresent(directory.archive()::removeReference);
+    Optional.ofNullable(archivedFile)
+        .map(ArchivedFile::id)
+        .ifPresent(directory.archive()::removeReference);
+  }
+
+  private ByteBuffer readOriginalMetadata() throws IOException {
+    ByteBuffer json = readMetadata();
+    if (source.getBytes().get(LittleEndian.INT_LAYOUT, entry.sizeBytes() - 3 * Integer.BYTES)
+        == MAGIC) {
+      return json;
+    }
+    Stub.Metadata metadata = Json.fromBytes(json, Stub.Metadata.class);
+    Stub stub = new Stub(source, metadata, directory.archive());
+    attachArchive(stub.getArchivedFile(), stub);
+    return ByteBuffer.wrap(metadata.original().getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** The objects of file stay referenced while this file is open. */
+  private void attachArchive(ArchivedFile file, ByteSource.RangeReader reader) {
+    directory.archive().addReference(file.id());
+    archivedFile = file;
+    originalSource = source.withReader(reader);
   }
 
   static void checkSize(FileEntry entry, long actualSize) throws CorruptFileException {
@@ -193,7 +232,7 @@ public final class DataFile {
     }
   }
 
-  private ByteBuffer readMetadata() throws IOException {
+  ByteBuffer readMetadata() throws IOException {
     String path = StoreDirectory.getPath(entry.name());
     MemorySegment bytes = mapping.segment();
     checkSize(entry, bytes.byteSize());
@@ -210,10 +249,11 @@ public final class DataFile {
         LittleEndian.getInt(footer, checksumOffset));
     int formatVersion = LittleEndian.getInt(footer, length + Integer.BYTES);
     int magic = LittleEndian.getInt(footer, length + 2 * Integer.BYTES);
-    if (magic == MAGIC && formatVersion > FORMAT_VERSION) {
+    boolean hasKnownMagic = magic == MAGIC || magic == STUB_MAGIC;
+    if (hasKnownMagic && formatVersion > FORMAT_VERSION) {
       throw new UnsupportedFormatException("File " + path, formatVersion, FORMAT_VERSION);
     }
-    if (magic != MAGIC || formatVersion < MIN_FORMAT_VERSION) {
+    if (!hasKnownMagic || formatVersion < MIN_FORMAT_VERSION) {
       throw new IOException(
           "File %s has magic=%08x and formatVersion=%d, but this release reads %08x and %d"
               .formatted(path, magic, formatVersion, MAGIC, FORMAT_VERSION));

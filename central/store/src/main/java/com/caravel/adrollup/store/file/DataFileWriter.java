@@ -91,7 +91,7 @@ public final class DataFileWriter implements ByteSink, Closeable {
     footer.writeBytes(json, json.length);
     footer.writeInt(json.length);
     footer.writeInt(DataFile.FORMAT_VERSION);
-    footer.writeInt(DataFile.MAGIC);
+    footer.writeInt(metadata instanceof Stub.Metadata ? DataFile.STUB_MAGIC : DataFile.MAGIC);
     footer.writeInt(Checksums.computeChecksum(footer.getBytes(), 0, footer.getLength()));
     footer.drainTo(this);
     buffer.writeInt((int) checksum.getValue());

@@ -83,7 +83,8 @@ public final class ArchivedCopies {
         continue;
       }
       long hash = rows.computeIdentityHash(row, advertisers[row]);
-      if (filter.mayContain(hash, filter.readWord(hash))) {
+      // A filter in the archive would cost a request too, with less locality than the rows.
+      if (!segment.hasLocalFilter() || filter.mayContain(hash, filter.readWord(hash))) {
         long sortKey = RowBuffer.createSortKey(rows.getTimeMs(row), hash);
         for (CopyFinder finder : segment.createSupersededFinders(buffers, advertisers[row])) {
           if (searchedKeys.add(List.of(advertisers[row], sortKey, hash))) {

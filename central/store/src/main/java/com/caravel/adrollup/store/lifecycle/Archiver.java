@@ -3,34 +3,61 @@ package com.caravel.adrollup.store.lifecycle;
 import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.settings.LineageSettings;
 import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.archive.Archive;
 import com.caravel.adrollup.store.archive.ArchiveId;
-import com.caravel.adrollup.store.archive.ArchiveJob;
-import com.caravel.adrollup.store.archive.ArchivePolicy;
 import com.caravel.adrollup.store.archive.ArchiveSettings;
-import com.caravel.adrollup.store.archive.ArchivedRange;
+import com.caravel.adrollup.store.archive.ArchivedFile;
+import com.caravel.adrollup.store.compaction.ArchiveJob;
+import com.caravel.adrollup.store.compaction.ArchivePolicy;
+import com.caravel.adrollup.store.compaction.CompactionJob;
+import com.caravel.adrollup.store.compaction.JobRunner;
+import com.caravel.adrollup.store.cube.CubeFactory;
 import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.version.Partition;
 import com.caravel.adrollup.store.version.Version;
 import com.caravel.adrollup.transport.WorkerPool;
+import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one {@link ArchiveJob} after another. A job reserves nothing while it uploads, so slow
- * storage delays neither compaction nor repair; its result is dropped if its input was replaced
- * meanwhile. For the event loop only.
+ * Runs one {@link ArchiveJob}, or purge of an archived partition, after another. A job reserves
+ * nothing while it uploads, so slow storage delays neither compaction nor repair; its result is
+ * dropped if its input was replaced meanwhile. For the event loop only.
  */
 final class Archiver {
   /** Further threads would be compaction's, and would wait for the storage. */
   private static final int BUILD_THREAD_COUNT = 1;
 
+  /** The flush intervals for which the files of one day wait for peers. */
+  private static final int MAX_WAIT_INTERVAL_COUNT = 360;
+
+  /** An uploaded file, and the partition with its stub if enough nodes have verified it. */
+  private record Attempt(ArchiveId.WholeFile id, @Nullable Partition output) {}
+
   private final StoreState state;
   private final Compactor compactor;
+  private final Archive archive;
+  private @Nullable ArchivePeers peers;
+
+  /** The day of the latest job, and the monotonic time of its first one. */
+  private long currentDayMs = Long.MIN_VALUE;
+
+  private long currentDayStartedMs;
 
   Archiver(StoreState state, Compactor compactor) {
     this.state = state;
     this.compactor = compactor;
+    archive = state.getDirectory().archive();
+  }
+
+  void connectPeers() {
+    peers = new ArchivePeers(state);
+    peers.registerEndpoints();
   }
 
   /** Runs a job if one is due, and completes with whether it did. */
@@ -39,7 +66,7 @@ final class Archiver {
     Settings settings = state.getDirectory().environment().settings();
     if (settings.get(ArchiveSettings.URL).isEmpty()
         || LineageSettings.isDrill(settings)
-        || !state.getDirectory().archive().isHealthy()) {
+        || !archive.isHealthy()) {
       return CompletableFuture.completedFuture(false);
     }
     ArchivePolicy policy = createPolicy(settings);
@@ -48,26 +75,27 @@ final class Archiver {
     if (version.hasArchivedRows(Long.MIN_VALUE, rawFloorMs)) {
       compactor.recheckRetention();
     }
-    return version.getDays(rawFloorMs, Long.MAX_VALUE).entrySet().stream()
-        .filter(day -> compactor.isSettled(day.getKey()))
-        .flatMap(day -> policy.selectPartition(day.getValue()).stream())
-        .findFirst()
-        .map(
-            partition ->
-                runJob(
-                    new ArchiveJob(
-                        state.getDirectory(),
-                        partition,
-                        policy.retention(),
-                        state.createCubeFactory(BUILD_THREAD_COUNT))))
-        .orElseGet(() -> CompletableFuture.completedFuture(false));
+    for (List<Partition> day : version.getDays(rawFloorMs, Long.MAX_VALUE).values()) {
+      if (compactor.isSettled(day.getFirst().getDayStartMs())) {
+        Optional<CompletableFuture<Boolean>> result =
+            policy
+                .selectPurge(day)
+                .map(partition -> purgePartition(partition, policy.retention()))
+                .or(() -> policy.selectJob(day).map(this::runJob));
+        if (result.isPresent()) {
+          return result.get();
+        }
+      }
+    }
+    currentDayMs = Long.MIN_VALUE;
+    return CompletableFuture.completedFuture(false);
   }
 
-  /** Verifies an archived segment if one is due, and completes with whether it did. */
+  /** Checks an archived file if one is due, and completes with whether it did. */
   CompletableFuture<Boolean> runScrubStep() {
-    Archive archive = state.getDirectory().archive();
+
     List<ArchiveId> ids =
-        state.getView().version().getArchivedRanges().stream().map(ArchivedRange::id).toList();
+        state.getView().version().getArchivedFiles().stream().map(ArchivedFile::id).toList();
     return ids.isEmpty() || !archive.isHealthy()
         ? CompletableFuture.completedFuture(false)
         : state.getLoop().offload(WorkerPool.ARCHIVE, () -> archive.getScrubber().runStep(ids));
@@ -79,41 +107,128 @@ final class Archiver {
         Math.max(
             settings.getMillis(ArchiveSettings.AFTER),
             settings.getMillis(CommonSettings.MAX_LATENESS));
+    long nowMs = state.getDirectory().environment().clock().getWallTimeMs();
     return new ArchivePolicy(
-        state.getDirectory().environment().clock().getWallTimeMs() - ageMs,
+        nowMs - ageMs,
+        nowMs - Math.max(ageMs, settings.getMillis(ArchiveSettings.CUBES_AFTER)),
         state.getLimits().compactionPolicy().maxSegmentRows() / 2,
         state.getView().getDurableRetention());
   }
 
+  /** The rewritten files are local, and the next jobs archive them. */
+  private CompletableFuture<Boolean> purgePartition(Partition input, Retention retention) {
+    CubeFactory cubes = state.createCubeFactory(BUILD_THREAD_COUNT);
+    cubes = input.isSealed() ? cubes.forSealedDay(() -> {}) : cubes;
+    var runner =
+        new JobRunner(
+            cubes.directory(),
+            state.getLimits().compactionPolicy(),
+            /* rollupMemoryBytes= */ 0,
+            retention,
+            cubes);
+    var job = new CompactionJob(List.of(input), CompactionJob.Kind.PURGE);
+    return state.runPinned(
+        _ ->
+            offloadTask(() -> runner.runJob(job))
+                .thenCompose(outputs -> commitOutputs(input, outputs)));
+  }
+
   private CompletableFuture<Boolean> runJob(ArchiveJob job) {
+    if (currentDayMs != job.input().getDayStartMs()) {
+      currentDayMs = job.input().getDayStartMs();
+      currentDayStartedMs = state.getMonotonicMs();
+    }
     return state.runPinned(
         view ->
-            state
-                .getLoop()
-                .offload(
-                    WorkerPool.ARCHIVE,
-                    () -> {
-                      checkSameStorage(view.version());
-                      return job.runStep();
-                    })
-                .thenCompose(outputs -> commitOutputs(job.input(), outputs)));
+            mustWaitForPeer(job)
+                .thenCompose(
+                    waits ->
+                        waits
+                            ? CompletableFuture.completedFuture(false)
+                            : moveFile(job, view.version(), peers)));
+  }
+
+  private CompletableFuture<Boolean> mustWaitForPeer(ArchiveJob job) {
+    String contentHash = job.file().getEntry().contentHash();
+    long waitedMs = state.getMonotonicMs() - currentDayStartedMs;
+    return peers != null
+            && contentHash != null
+            && waitedMs < MAX_WAIT_INTERVAL_COUNT * state.getLimits().flushIntervalMs()
+        ? peers.hasPrecedingPeer(currentDayMs, contentHash)
+        : CompletableFuture.completedFuture(false);
+  }
+
+  /** If the upload lacks a second verification, asks verifiers for it and tries once more. */
+  private CompletableFuture<Boolean> moveFile(
+      ArchiveJob job, Version version, @Nullable ArchivePeers verifiers) {
+    return offloadTask(() -> attemptMove(job, version))
+        .thenCompose(
+            attempt -> {
+              CompletableFuture<Boolean> moved;
+              if (attempt.output() != null) {
+                moved = commitOutputs(job.input(), List.of(attempt.output()));
+              } else if (verifiers != null) {
+                moved =
+                    verifiers
+                        .requestVerification(attempt.id())
+                        .thenCompose(_ -> moveFile(job, version, null));
+              } else {
+                moved =
+                    CompletableFuture.failedFuture(
+                        new IOException(
+                            "archive_id=%s is not yet verified by this node and a peer"
+                                .formatted(attempt.id())));
+              }
+              return moved.whenComplete((_, _) -> archive.removeReference(attempt.id()));
+            });
+  }
+
+  /** The result has one reference to its id. Blocks. */
+  private Attempt attemptMove(ArchiveJob job, Version version) throws IOException {
+    checkSameStorage(version);
+    ArchiveId.WholeFile id = job.computeId();
+    archive.addReference(id);
+    try {
+      List<String> verifiers =
+          archive.storeFile(id, job.file()::readBytes, job.file()::verifyMapping);
+      return new Attempt(
+          id, isVerified(verifiers) ? job.writeOutput(state.getDirectory(), id) : null);
+    } catch (IOException | RuntimeException e) {
+      archive.removeReference(id);
+      throw e;
+    }
+  }
+
+  private boolean isVerified(List<String> verifiers) {
+    return verifiers.contains(state.getDirectory().environment().nodeName())
+        && (peers == null || verifiers.size() > 1);
   }
 
   /** Keeps rows from moving to a mistyped URL, or to a mount point whose share is missing. */
   private void checkSameStorage(Version version) {
-    version.getArchivedRanges().stream()
+    version.getArchivedFiles().stream()
         .findFirst()
-        .ifPresent(range -> state.getDirectory().archive().checkExists(range.id()));
+        .ifPresent(file -> archive.checkArchived(file.id()));
   }
 
+  private <T> CompletableFuture<T> offloadTask(Callable<T> task) {
+    return state.getLoop().offload(WorkerPool.ARCHIVE, task);
+  }
+
+  /** Takes one reference to each file of outputs. */
   private CompletableFuture<Boolean> commitOutputs(Partition input, List<Partition> outputs) {
-    List<DataFile> newFiles = Partition.listFiles(outputs);
-    newFiles.removeAll(Partition.listFiles(List.of(input)));
+    List<DataFile> inputFiles = Partition.listFiles(List.of(input));
     return compactor
         .replaceIfUnused(input, outputs)
         .thenApply(
             replaced -> {
-              newFiles.forEach(replaced ? DataFile::release : DataFile::discard);
+              for (DataFile file : Partition.listFiles(outputs)) {
+                if (replaced || inputFiles.contains(file)) {
+                  file.release();
+                } else {
+                  file.discard();
+                }
+              }
               return replaced;
             });
   }

@@ -51,6 +51,7 @@ public final class LogStructuredStore implements ShardStore {
   private final Compactor compactor;
   private final Flusher flusher;
   private final UnionUpdater unionUpdater;
+  private final Archiver archiver;
   private final WriteScheduler scheduler;
   private final Importer importer;
   private CompletableFuture<?> lastExclusiveTask = CompletableFuture.completedFuture(true);
@@ -72,7 +73,7 @@ public final class LogStructuredStore implements ShardStore {
             new DictionaryConverter(state, flusher, scheduler)::runStep)
         .runStep();
     new PeriodicTask(state, "update of the union of dictionaries", unionUpdater::runStep).runStep();
-    Archiver archiver = new Archiver(state, compactor);
+    archiver = new Archiver(state, compactor);
     new PeriodicTask(state, "archiving of a segment", archiver::runStep).scheduleStep();
     new PeriodicTask(state, "scrub of the archive", archiver::runScrubStep).scheduleStep();
     new PeriodicTask(
@@ -240,6 +241,11 @@ public final class LogStructuredStore implements ShardStore {
   }
 
   @Override
+  public void connectArchivePeers() {
+    archiver.connectPeers();
+  }
+
+  @Override
   public boolean needsArchive(List<EventBatch> batches) {
     return !ArchiveLookups.findSegments(state.getView(), batches).isEmpty();
   }
@@ -249,7 +255,7 @@ public final class LogStructuredStore implements ShardStore {
     return state
         .getDirectory()
         .archive()
-        .createStatus(state.getView().version().getArchivedRanges());
+        .createStatus(state.getView().version().getArchivedFiles());
   }
 
   @Override

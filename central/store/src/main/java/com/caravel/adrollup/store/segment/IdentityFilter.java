@@ -3,7 +3,6 @@ package com.caravel.adrollup.store.segment;
 import com.caravel.adrollup.store.column.ByteOutput;
 import com.caravel.adrollup.store.column.ByteSink;
 import com.caravel.adrollup.store.column.ByteSource;
-import com.caravel.adrollup.store.column.LittleEndian;
 import java.io.IOException;
 import java.util.stream.IntStream;
 
@@ -60,7 +59,7 @@ public final class IdentityFilter {
 
   /** Returns the word of hash. Reading many before testing any overlaps their cache misses. */
   public long readWord(long hash) {
-    return source.getBytes().get(LittleEndian.LONG_LAYOUT, getWordOffset(hash));
+    return source.readLong(getWordOffset(hash));
   }
 
   /** Returns false if the identity with hash is absent; word is the result of {@link #readWord}. */

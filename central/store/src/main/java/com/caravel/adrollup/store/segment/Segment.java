@@ -6,9 +6,9 @@ import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.RowDigest;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
-import com.caravel.adrollup.store.archive.ArchivedRange;
 import com.caravel.adrollup.store.column.Table;
 import com.caravel.adrollup.store.dictionary.Dictionary;
+import com.caravel.adrollup.store.file.ByteRange;
 import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.row.DigestAccumulator;
@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,12 +47,10 @@ public final class Segment {
   private Segment(DataFile file, SegmentMetadata metadata, Dictionary dictionary) {
     this.file = file;
     this.metadata = metadata;
-    ArchivedRange archivedRows = metadata.archivedRows();
+    Optional.ofNullable(metadata.archivedRows()).ifPresent(file::attachRowBlocks);
     rows =
         new EventTable(
-            Table.open(
-                archivedRows == null ? file.getSource() : file.attachArchive(archivedRows),
-                metadata.rows()),
+            Table.open(file.getSource(), metadata.rows()),
             dictionary,
             false,
             metadata.minTimeMs(),
@@ -104,16 +103,21 @@ public final class Segment {
     return filter;
   }
 
-  /**
-   * Returns whether reading rows may wait for the archive. Sections and filter are always local.
-   */
+  /** Returns whether reading rows may wait for the archive. Sections are always local. */
   public boolean isArchived() {
-    return metadata.archivedRows() != null;
+    return file.getArchivedFile() != null;
   }
 
-  /** Returns the size of the row blocks at the start of the file. */
-  public long getRowBlockBytes() {
-    return rows.table().getIndexOffset();
+  /**
+   * Returns whether the filter is on the disk. Release 0.1.0 left it there when it archived rows.
+   */
+  public boolean hasLocalFilter() {
+    return !isArchived() || metadata.archivedRows() != null;
+  }
+
+  /** Returns what stays on the disk when the file is archived: the block index and the sections. */
+  public List<ByteRange> listStubRanges() {
+    return List.of(new ByteRange(rows.table().getIndexOffset(), metadata.filterOffset()));
   }
 
   public boolean overlapsRange(long fromMs, long toMs) {

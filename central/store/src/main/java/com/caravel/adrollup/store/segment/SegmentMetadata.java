@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param maxTimeMs inclusive
  * @param eventCount live rows minus their retractions
  * @param retractionCount retractions of all kinds
- * @param archivedRows the row blocks, unless they are in the file. They then have negative offsets
+ * @param archivedRows the row blocks, if release 0.1.0 has archived them. They then have negative
+ *     offsets
  * @param savedTimeColumn the column of the times of saving, which follows the id's words; 0 before
  *     format version 3. Any further column follows it and is located by a field of its own
  * @param maxSavedAtMs the latest time of saving of any row
@@ -42,27 +43,6 @@ public record SegmentMetadata(
     @Nullable AdvertiserRange advertisers) {
   public SegmentMetadata {
     supersededAdjustments = Objects.requireNonNullElse(supersededAdjustments, List.of());
-  }
-
-  /** Returns the metadata of a file that lacks the first bytes of this one, which are range. */
-  public SegmentMetadata withArchivedRows(ArchivedRange range) {
-    return new SegmentMetadata(
-        rows.addOffset(-range.sizeBytes()),
-        sections.addOffset(-range.sizeBytes()),
-        maxSectionId,
-        filterOffset - range.sizeBytes(),
-        filterWordCount,
-        minTimeMs,
-        maxTimeMs,
-        eventCount,
-        retractionCount,
-        digests,
-        range,
-        savedTimeColumn,
-        maxSavedAtMs,
-        minSavedAtMs,
-        supersededAdjustments,
-        advertisers);
   }
 
   boolean hasSavedTimes() {

@@ -4,7 +4,7 @@ import com.caravel.adrollup.store.FileSnapshot;
 import com.caravel.adrollup.store.RowDigest;
 import com.caravel.adrollup.store.SnapshotDescriptor;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
-import com.caravel.adrollup.store.archive.ArchivedRange;
+import com.caravel.adrollup.store.archive.ArchivedFile;
 import com.caravel.adrollup.store.column.ByteSource;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.segment.Segment;
@@ -121,9 +121,9 @@ public final class PinnedFiles implements FileSnapshot {
         manifest.progress().retention(),
         computeDigests(partitions),
         manifest.listFiles().stream().filter(file -> !corruptNames.contains(file.name())).toList(),
-        Partition.listSegments(partitions).stream()
-            .flatMap(segment -> Stream.ofNullable(segment.getMetadata().archivedRows()))
-            .map(ArchivedRange::id)
+        Partition.listFiles(partitions).stream()
+            .flatMap(file -> Stream.ofNullable(file.getArchivedFile()))
+            .map(ArchivedFile::id)
             .toList(),
         Base64.getEncoder().encodeToString(Manifest.FILE.encode(manifest)));
   }

@@ -1,7 +1,7 @@
 package com.caravel.adrollup.store.version;
 
 import com.caravel.adrollup.store.CorruptStoreException;
-import com.caravel.adrollup.store.archive.ArchivedRange;
+import com.caravel.adrollup.store.archive.ArchivedFile;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.dictionary.DictionaryFile;
 import com.caravel.adrollup.store.file.DataFile;
@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -33,7 +34,7 @@ public final class Version {
   private final Contents contents;
   private final Sizes sizes;
   private final List<DataFile> files;
-  private final List<ArchivedRange> archivedRanges;
+  private final List<ArchivedFile> archivedFiles;
   private final NavigableSet<Long> archivedDayEndsMs;
   private final NavigableMap<Long, List<Partition>> partitionsByDay;
   private final Set<Dictionary> memtableDictionaries;
@@ -44,7 +45,7 @@ public final class Version {
 
   /** Creates a version with one reference, which takes its own reference to each file. */
   public Version(Contents contents) {
-    archivedRanges = new ArrayList<>();
+    archivedFiles = new ArrayList<>();
     archivedDayEndsMs = new TreeSet<>();
     partitionsByDay = new TreeMap<>();
     memtableDictionaries = new CopyOnWriteArraySet<>();
@@ -59,14 +60,12 @@ public final class Version {
       partitionsByDay
           .computeIfAbsent(partition.getDayStartMs(), _ -> new ArrayList<>())
           .add(partition);
-      for (Segment segment : partition.segments()) {
-        ArchivedRange range = segment.getMetadata().archivedRows();
-        if (range != null) {
-          archivedRanges.add(range);
-          archivedDayEndsMs.add(Grain.DAY.getCellEnd(segment.getMetadata().minTimeMs()));
-        }
+      if (partition.hasArchivedRows()) {
+        archivedDayEndsMs.add(Grain.DAY.getCellEnd(partition.getDayStartMs()));
       }
     }
+    files.forEach(
+        file -> Optional.ofNullable(file.getArchivedFile()).ifPresent(archivedFiles::add));
   }
 
   private Version(Version original, NavigableMap<Long, String> excludedDays) {
@@ -74,7 +73,7 @@ public final class Version {
     contents = original.contents;
     sizes = original.sizes;
     files = original.files;
-    archivedRanges = original.archivedRanges;
+    archivedFiles = original.archivedFiles;
     archivedDayEndsMs = original.archivedDayEndsMs;
     partitionsByDay = original.partitionsByDay;
     memtableDictionaries = original.memtableDictionaries;
@@ -123,8 +122,8 @@ public final class Version {
     return segments;
   }
 
-  public List<ArchivedRange> getArchivedRanges() {
-    return Collections.unmodifiableList(archivedRanges);
+  public List<ArchivedFile> getArchivedFiles() {
+    return Collections.unmodifiableList(archivedFiles);
   }
 
   /** Returns the end of the last day that has archived rows, or Long.MIN_VALUE. */
@@ -163,7 +162,10 @@ public final class Version {
     long segmentBytes =
         segments.stream().mapToLong(segment -> segment.getFile().getEntry().sizeBytes()).sum();
     long filterBytes =
-        segments.stream().mapToLong(segment -> segment.getMetadata().filterWordCount()).sum()
+        segments.stream()
+                .filter(Segment::hasLocalFilter)
+                .mapToLong(segment -> segment.getMetadata().filterWordCount())
+                .sum()
             * Long.BYTES;
     return new Sizes(
         segments.stream().mapToLong(segment -> segment.getMetadata().eventCount()).sum(),

@@ -22,6 +22,7 @@ public final class ObjectStorages {
     }
     return url.startsWith("/")
         ? new DirectoryStorage(Path.of(url))
-        : BUCKETS_BY_URL.computeIfAbsent(url, _ -> new S3Storage(URI.create(url)));
+        : BUCKETS_BY_URL.computeIfAbsent(
+            url, _ -> new S3Storage(URI.create(url), S3Storage.MAX_PAGE_SIZE));
   }
 }

@@ -30,6 +30,8 @@ import software.amazon.awssdk.utils.Md5Utils;
 
 /** Stores objects in an S3-compatible bucket, with path-style requests. */
 final class S3Storage implements ObjectStorage {
+  static final int MAX_PAGE_SIZE = 1_000;
+
   private static final int MAX_CONNECTION_COUNT = 256;
   private static final Pattern REGIONAL_ENDPOINT =
       Pattern.compile("s3(?:-fips)?(?:\\.dualstack)?\\.([a-z0-9-]+)\\.amazonaws\\.com(?:\\.cn)?");
@@ -38,8 +40,11 @@ final class S3Storage implements ObjectStorage {
   private final String baseUrl;
   private final String bucket;
   private final String keyPrefix;
+  private final int pageSize;
 
-  S3Storage(URI url) {
+  /** Takes the number of keys that one request of a listing returns. */
+  S3Storage(URI url, int pageSize) {
+    this.pageSize = pageSize;
     String path = url.getPath().endsWith("/") ? url.getPath() : url.getPath() + "/";
     int bucketEnd = path.indexOf('/', 1);
     String endpoint = url.getScheme() + "://" + url.getRawAuthority();
@@ -127,6 +132,7 @@ final class S3Storage implements ObjectStorage {
                           request
                               .bucket(bucket)
                               .prefix(prefix)
+                              .maxKeys(pageSize)
                               .continuationToken(token)
                               .overrideConfiguration(attempt)));
       for (S3Object object : page.contents()) {

@@ -20,14 +20,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ObjectStorageTest {
+  private static final int PAGE_SIZE = 4;
 
   @Test
   void storesObjectsInAnExistingDirectory(@TempDir Path root) throws IOException {
@@ -72,16 +71,16 @@ class ObjectStorageTest {
     try (SeaweedServer server = SeaweedServer.start(root);
         FaultyProxy proxy = new FaultyProxy(server.port())) {
       ObjectStorage storage =
-          ObjectStorages.openStorage(
-              "http://127.0.0.1:%d/bucket/some/prefix".formatted(proxy.getPort()));
+          new S3Storage(
+              URI.create("http://127.0.0.1:%d/bucket/some/prefix".formatted(proxy.getPort())),
+              PAGE_SIZE);
       assertThatThrownBy(() -> storage.putObject("first", new byte[1])).hasMessageContaining("403");
       // The SDK looks at the file once a second.
       Thread.sleep(1_100);
       writeCredentials(credentialsFile, SeaweedServer.SECRET_KEY);
       storage.putObject("first", new byte[1]);
 
-      // One page of a listing has at most 1,000 keys.
-      assertContract(storage, 1_003);
+      assertContract(storage, 2 * PAGE_SIZE + 3);
       assertRetries(storage, proxy.getFaults());
     }
   }
@@ -126,15 +125,8 @@ class ObjectStorageTest {
   private static void assertContract(ObjectStorage storage, int objectCount) throws IOException {
     assertThat(storage.listNames("chunks/a")).isEmpty();
     List<String> names = IntStream.range(0, objectCount).mapToObj("%04d"::formatted).toList();
-    try (ExecutorService executor = Executors.newFixedThreadPool(48)) {
-      for (String name : names) {
-        var _ =
-            executor.submit(
-                () -> {
-                  storage.putObject("chunks/a/" + name, new byte[] {1});
-                  return name;
-                });
-      }
+    for (String name : names) {
+      storage.putObject("chunks/a/" + name, new byte[] {1});
     }
     byte[] contents = new byte[16 << 20];
     new Random(1).nextBytes(contents);

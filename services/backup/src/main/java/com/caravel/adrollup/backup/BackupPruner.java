@@ -1,0 +1,57 @@
+package com.caravel.adrollup.backup;
+
+import com.caravel.adrollup.transport.ObjectStorage.ListedObject;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+
+/**
+ * Deletes one author's expired backups and unreferenced chunks. It reads each manifest once.
+ * Methods block, and calls must not overlap.
+ */
+final class BackupPruner {
+  private final Set<ListedObject> readManifests = new HashSet<>();
+
+  /** For each chunk, the highest sequence number of the read manifests that have it. */
+  private final Map<String, Long> lastSequenceByDigest = new HashMap<>();
+
+  /**
+   * Keeps the backups that are among the newest retainedCount of the shard and lineage. Only the
+   * author may call this, and not while it writes a backup.
+   */
+  void deleteExpiredBackups(
+      BackupRepository repository, int shardId, BackupId.Author author, int retainedCount)
+      throws IOException {
+    NavigableMap<BackupId, ListedObject> manifests = repository.listManifests(shardId);
+    manifests.keySet().removeIf(id -> id.lineage() != author.lineage());
+    Set<String> unusedChunks = repository.listChunks(author).keySet();
+    while (manifests.size() > retainedCount) {
+      BackupId id = manifests.pollFirstEntry().getKey();
+      if (id.getAuthor().equals(author)) {
+        repository.deleteManifest(id);
+      }
+    }
+    manifests.keySet().removeIf(id -> !id.getAuthor().equals(author));
+    readManifests.retainAll(new HashSet<>(manifests.values()));
+    long firstSequence = manifests.isEmpty() ? Long.MAX_VALUE : manifests.firstKey().sequence();
+    lastSequenceByDigest.values().removeIf(sequence -> sequence < firstSequence);
+    for (Map.Entry<BackupId, ListedObject> entry : manifests.entrySet()) {
+      BackupManifest manifest =
+          readManifests.contains(entry.getValue())
+              ? null
+              : repository.findIntactManifest(entry.getKey());
+      if (manifest != null) {
+        manifest
+            .listChunkDigests()
+            .forEach(
+                digest -> lastSequenceByDigest.merge(digest, entry.getKey().sequence(), Math::max));
+        readManifests.add(entry.getValue());
+      }
+    }
+    unusedChunks.removeAll(lastSequenceByDigest.keySet());
+    repository.deleteChunks(author, unusedChunks);
+  }
+}
