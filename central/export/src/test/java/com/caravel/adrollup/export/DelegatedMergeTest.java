@@ -46,6 +46,12 @@ class DelegatedMergeTest {
     LongSummaryStatistics bytes =
         bytesByReceiver.values().stream().mapToLong(Long::longValue).summaryStatistics();
     assertThat(bytes.getMax()).as(bytesByReceiver.toString()).isLessThan(bytes.getSum() * 2 / 5);
+    assertThat(
+            cluster
+                .simulation
+                .await(cluster.getNode("central-1").queries().fetchStatus())
+                .delegatedMergeCount())
+        .isPositive();
     cluster.simulation.runFor(100);
     cluster.getNodes().forEach(node -> assertThat(countSessions(cluster, node)).isZero());
   }

@@ -172,6 +172,7 @@ public final class QueryService {
         sessions.getHedgeCount(),
         sessions.getFailoverCount(),
         sessions.getStripedSessionCount(),
+        sessions.getDelegatedMergeCount(),
         queues);
   }
 }

@@ -13,6 +13,7 @@ import java.util.Map;
  * @param hedgeCount calls that were also sent to another replica
  * @param failoverCount calls that were sent to another replica after a failure or refusal
  * @param stripedCount attempts of queries that divided their days among the replicas
+ * @param delegatedMergeCount hash ranges that the shards' nodes have merged for this coordinator
  */
 public record QueryStatus(
     int runningQueryCount,
@@ -21,6 +22,7 @@ public record QueryStatus(
     long hedgeCount,
     long failoverCount,
     long stripedCount,
+    long delegatedMergeCount,
     List<QueueStatus> queues) {
   /** The tasks in one admission queue. */
   public record QueueStatus(QueryClass queryClass, int queuedCount, int runningCount) {}

@@ -107,6 +107,10 @@ public final class QueryFeature implements Feature {
         "adrollup_striped_queries_total",
         "Attempts of large reports that divided their days among the replicas.",
         status.stripedCount());
+    sink.addCounter(
+        "adrollup_delegated_merges_total",
+        "Ranges of groups that the shards' nodes have merged for this coordinator.",
+        status.delegatedMergeCount());
     for (QueryStatus.QueueStatus queue : status.queues()) {
       String label = queue.queryClass().toString();
       sink.addGauge(

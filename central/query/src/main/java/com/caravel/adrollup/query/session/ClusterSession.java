@@ -104,7 +104,12 @@ public final class ClusterSession {
       return CompletableFuture.failedFuture(closeCause);
     }
     return runCall(
-        delegatesByIndex.computeIfAbsent(targetIndex, this::createDelegate), operation, request);
+            delegatesByIndex.computeIfAbsent(targetIndex, this::createDelegate), operation, request)
+        .thenApply(
+            result -> {
+              manager.countDelegatedMerge();
+              return result;
+            });
   }
 
   private SessionTarget createDelegate(int targetIndex) {

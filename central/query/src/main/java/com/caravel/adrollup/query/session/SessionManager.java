@@ -23,6 +23,7 @@ public final class SessionManager {
   private long hedgeCount;
   private long failoverCount;
   private long stripedSessionCount;
+  private long delegatedMergeCount;
 
   public SessionManager(
       NodeEnvironment environment,
@@ -62,6 +63,10 @@ public final class SessionManager {
     return stripedSessionCount;
   }
 
+  public long getDelegatedMergeCount() {
+    return delegatedMergeCount;
+  }
+
   NodeEnvironment getEnvironment() {
     return environment;
   }
@@ -93,6 +98,10 @@ public final class SessionManager {
       PeerSession address, List<PeerSession> peers, SessionOptions options) {
     return new ReplicaSession(
         environment, server, selector.getMonitor(address.nodeName()), address, peers, options);
+  }
+
+  void countDelegatedMerge() {
+    delegatedMergeCount++;
   }
 
   void countHedge() {
