@@ -8,6 +8,7 @@ import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.column.Table;
 import com.caravel.adrollup.store.dictionary.Dictionary;
+import com.caravel.adrollup.store.dictionary.DictionaryCopier;
 import com.caravel.adrollup.store.dictionary.DictionaryFile;
 import com.caravel.adrollup.store.file.ParallelTasks;
 import com.caravel.adrollup.store.file.StoreDirectory;
@@ -15,22 +16,19 @@ import com.caravel.adrollup.store.file.SummaryFile;
 import com.caravel.adrollup.store.rollup.DimensionMask;
 import com.caravel.adrollup.store.rollup.Rollup;
 import com.caravel.adrollup.store.rollup.RollupFile;
-import com.caravel.adrollup.store.row.RowBuffer;
-import com.caravel.adrollup.store.row.RowRun;
 import com.caravel.adrollup.store.row.Sections;
 import com.caravel.adrollup.store.segment.Segment;
 import com.caravel.adrollup.store.version.Contents;
 import com.caravel.adrollup.store.version.Partition;
 import com.caravel.adrollup.store.version.Progress;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Copies a dictionary without the values of purged advertisers. Placeholders take the positions of
@@ -40,9 +38,8 @@ import java.util.Set;
 public final class DictionaryRewrite {
   private final Dictionary source;
   private final Retention retention;
-  private final List<BitSet> usedCodesByGroup =
-      DimensionGroup.ALL.stream().map(_ -> new BitSet()).toList();
-  private final BitSet usedReasonCodes = new BitSet();
+  private final List<BitSet> usedCodes =
+      Stream.generate(BitSet::new).limit(Dictionary.PART_COUNT).toList();
   private final Set<String> markedFileNames = new HashSet<>();
   private final ReadBuffers buffers = new ReadBuffers();
 
@@ -57,12 +54,9 @@ public final class DictionaryRewrite {
     if (!markedFileNames.add(segment.getFile().getEntry().name())) {
       return false;
     }
-    for (RowRun run : segment.createRuns(null, buffers)) {
-      RowBuffer rows = new RowBuffer(run.source().getIdWordCount(), 0);
-      for (int start = run.startRow(); start < run.endRow(); start += Table.BLOCK_ROW_COUNT) {
-        run.source().readRows(start, Math.min(Table.BLOCK_ROW_COUNT, run.endRow() - start), rows);
-        markRows(rows);
-      }
+    List<BitSet> segmentCodes = segment.findUsedCodes();
+    for (int partIndex = 0; partIndex < usedCodes.size(); partIndex++) {
+      usedCodes.get(partIndex).or(segmentCodes.get(partIndex));
     }
     return true;
   }
@@ -80,23 +74,14 @@ public final class DictionaryRewrite {
         markRollups(rollups);
       }
     }
-    Dictionary target = new Dictionary();
-    String placeholderPrefix =
-        HexFormat.of().toHexDigits(directory.environment().random().nextLong());
-    DimensionGroup.ALL.forEach(group -> copyGroup(group, target, placeholderPrefix));
-    for (int code = 1; code <= source.getReasons().getTupleCount(); code++) {
-      if (target.internReason(
-              usedReasonCodes.get(code) ? source.getReason(code) : placeholderPrefix + code)
-          != code) {
-        throw new IllegalStateException("reasonCode=%d is not unique".formatted(code));
-      }
-    }
-    target.makeImmutable(
-        partitions.stream().anyMatch(Partition::isSealed)
-            ? directory.withContentHashes()
-            : directory,
-        ParallelTasks.withAllThreads(directory.environment().loop(), () -> {}));
-    DictionaryFile file = DictionaryFile.ofImmutable(target);
+    DictionaryFile file =
+        new DictionaryCopier(
+                partitions.stream().anyMatch(Partition::isSealed)
+                    ? directory.withContentHashes()
+                    : directory,
+                ParallelTasks.withAllThreads(directory.environment().loop(), () -> {}))
+            .copyUsedTexts(copyAds(), source, usedCodes);
+    Dictionary target = file.dictionary();
     List<Partition> reopened = new ArrayList<>();
     for (Partition partition : partitions) {
       List<Segment> segments = new ArrayList<>();
@@ -131,44 +116,30 @@ public final class DictionaryRewrite {
     return true;
   }
 
-  private void markRows(RowBuffer rows) {
-    for (int row = 0; row < rows.getRowCount(); row++) {
-      usedReasonCodes.set(rows.getReasonCode(row));
-    }
-    for (int groupIndex = 0; groupIndex < DimensionGroup.COUNT; groupIndex++) {
-      BitSet usedCodes = usedCodesByGroup.get(groupIndex);
-      for (int row = 0; row < rows.getRowCount(); row++) {
-        usedCodes.set(rows.getTupleCode(row, groupIndex));
-      }
-    }
-  }
-
   private void markScan(Scan scan, DimensionGroup group) {
     int[] codes = new int[Table.BLOCK_ROW_COUNT];
     for (int start = 0; start < scan.getRowCount(); start += codes.length) {
       int count = Math.min(codes.length, scan.getRowCount() - start);
       scan.readTupleCodes(buffers, group, start, count, codes);
-      Arrays.stream(codes, 0, count).forEach(usedCodesByGroup.get(group.getIndex())::set);
+      Arrays.stream(codes, 0, count).forEach(usedCodes.get(group.getIndex())::set);
     }
   }
 
-  private void copyGroup(DimensionGroup group, Dictionary target, String placeholderPrefix) {
-    for (int code = 0; code < source.getTupleCount(group); code++) {
-      byte[] tuple = source.getGroup(group).getTuple(code);
-      boolean used = usedCodesByGroup.get(group.getIndex()).get(code);
-      if (group == DimensionGroup.AD && retention.isPurged(Tuples.readLong(tuple, 0, 0))) {
-        if (used) {
+  private Dictionary copyAds() {
+    Dictionary ads = new Dictionary();
+    for (int code = 0; code < source.getTupleCount(DimensionGroup.AD); code++) {
+      byte[] tuple = source.getGroup(DimensionGroup.AD).getTuple(code);
+      if (retention.isPurged(Tuples.readLong(tuple, 0, 0))) {
+        if (usedCodes.get(DimensionGroup.AD.getIndex()).get(code)) {
           throw new IllegalStateException("A row still has the purged tupleCode=" + code);
         }
         tuple = createAdPlaceholder(code);
-      } else if (group != DimensionGroup.AD && !used) {
-        tuple = createTextPlaceholder(group, placeholderPrefix + code);
       }
-      if (target.getGroup(group).internTuple(tuple) != code) {
-        throw new IllegalStateException(
-            "tupleCode=%d of group=%s is not unique".formatted(code, group));
+      if (ads.getGroup(DimensionGroup.AD).internTuple(tuple) != code) {
+        throw new IllegalStateException("The ad tupleCode=%d is not unique".formatted(code));
       }
     }
+    return ads;
   }
 
   /** Section ids contain advertisers' value codes, so each advertiser gets one negative id. */
@@ -177,13 +148,6 @@ public final class DictionaryRewrite {
     int position =
         Tuples.writeLong(-1L - source.getValueCode(Dimension.ADVERTISER, code), tuple, 0);
     Tuples.writeLong(code, tuple, position);
-    return tuple;
-  }
-
-  private static byte[] createTextPlaceholder(DimensionGroup group, String text) {
-    byte[] value = text.getBytes(StandardCharsets.UTF_8);
-    byte[] tuple = new byte[value.length + group.getDimensionCount() * Short.BYTES];
-    Tuples.writeString(value, 0, value.length, tuple, 0);
     return tuple;
   }
 }

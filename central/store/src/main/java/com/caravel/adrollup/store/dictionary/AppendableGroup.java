@@ -79,6 +79,11 @@ final class AppendableGroup extends GroupDictionary {
   }
 
   @Override
+  int findTuple(byte[] tuple) {
+    return tuples.findCode(hashTuple(tuple), tuple, 0, tuple.length);
+  }
+
+  @Override
   AppendableColumn getColumn(int columnIndex) {
     return columns[columnIndex];
   }

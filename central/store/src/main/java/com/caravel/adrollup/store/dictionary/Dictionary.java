@@ -33,10 +33,11 @@ public final class Dictionary implements StoreDictionary {
   private volatile List<? extends GroupDictionary> parts;
   private volatile List<NativeBuffer> buffers = List.of();
   private volatile @Nullable MappedDictionary mapped;
+  private @Nullable Dictionary base;
 
   /** Creates an empty, appendable dictionary. */
   public Dictionary() {
-    this(IntStream.range(0, PART_COUNT).mapToObj(AppendableGroup::new).toList());
+    this(createParts());
   }
 
   Dictionary(List<AppendableGroup> parts) {
@@ -48,6 +49,30 @@ public final class Dictionary implements StoreDictionary {
   Dictionary(MappedDictionary mapped) {
     this.mapped = mapped;
     parts = mapped.parts();
+  }
+
+  /**
+   * Returns a temporary dictionary for one thread, in which the present tuples and reasons keep
+   * their codes, and to which others can be added. It has no value codes.
+   */
+  public Dictionary createOverlay() {
+    List<AppendableGroup> interned = createParts();
+    Dictionary overlay = new Dictionary(interned);
+    overlay.parts =
+        IntStream.range(0, PART_COUNT)
+            .mapToObj(index -> new OverlayGroup(getPart(index), interned.get(index)))
+            .toList();
+    overlay.base = this;
+    return overlay;
+  }
+
+  /** Returns whether this is other, or an overlay of it. */
+  public boolean keepsCodesOf(Dictionary other) {
+    return this == other || base == other;
+  }
+
+  private static List<AppendableGroup> createParts() {
+    return IntStream.range(0, PART_COUNT).mapToObj(AppendableGroup::new).toList();
   }
 
   GroupDictionary getPart(int partIndex) {
@@ -120,7 +145,7 @@ public final class Dictionary implements StoreDictionary {
   public synchronized void makeImmutable(StoreDirectory directory, ParallelTasks tasks)
       throws IOException {
     if (mapped == null) {
-      MappedDictionary copy = MappedDictionary.writeCopy(directory, this, tasks);
+      MappedDictionary copy = new DictionaryCopier(directory, tasks).copyDictionary(this);
       parts = copy.parts();
       buffers = List.of();
       mapped = copy;

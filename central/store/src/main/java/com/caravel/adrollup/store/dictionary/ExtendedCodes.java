@@ -3,27 +3,27 @@ package com.caravel.adrollup.store.dictionary;
 import java.util.Arrays;
 
 /**
- * Maps one kind of codes of the live dictionary to those of a {@link UnionDictionary}. What its
- * file lacks gets the codes that follow the file's. Any thread may read while one appends.
+ * Maps one kind of codes of a <i>live</i> dictionary, which grows, to those of a <i>base</i>. What
+ * the base lacks gets the codes that follow its own. Any thread may read while one appends.
  */
 final class ExtendedCodes implements CodeMapping {
-  private final int fileCodeCount;
+  private final int baseCodeCount;
   private volatile int[] codesByLiveCode = new int[0];
   private volatile int[] addedLiveCodes = new int[0];
   private volatile int liveCodeCount;
   private volatile int addedCount;
 
-  ExtendedCodes(int fileCodeCount) {
-    this.fileCodeCount = fileCodeCount;
+  ExtendedCodes(int baseCodeCount) {
+    this.baseCodeCount = baseCodeCount;
   }
 
-  /** Maps the next live code to fileCode, or to a new code if that is -1. */
-  void appendCode(int fileCode) {
+  /** Maps the next live code to baseCode, or to a new code if that is -1. */
+  void appendCode(int baseCode) {
     int liveCode = liveCodeCount;
     int addedIndex = addedCount;
     codesByLiveCode =
-        setElement(codesByLiveCode, liveCode, fileCode < 0 ? fileCodeCount + addedIndex : fileCode);
-    if (fileCode < 0) {
+        setElement(codesByLiveCode, liveCode, baseCode < 0 ? baseCodeCount + addedIndex : baseCode);
+    if (baseCode < 0) {
       addedLiveCodes = setElement(addedLiveCodes, addedIndex, liveCode);
       addedCount = addedIndex + 1;
     }
@@ -36,16 +36,16 @@ final class ExtendedCodes implements CodeMapping {
   }
 
   int getCodeCount() {
-    return fileCodeCount + addedCount;
+    return baseCodeCount + addedCount;
   }
 
-  boolean isInFile(int code) {
-    return code < fileCodeCount;
+  boolean isInBase(int code) {
+    return code < baseCodeCount;
   }
 
-  /** Returns the live code of a code that is not in the file. */
+  /** Returns the live code of a code that is not in the base. */
   int getLiveCode(int code) {
-    return addedLiveCodes[code - fileCodeCount];
+    return addedLiveCodes[code - baseCodeCount];
   }
 
   /** Works like {@link #mapCode}, but returns -1 for -1 and for codes that are not mapped yet. */

@@ -7,7 +7,7 @@ import java.util.function.IntToLongFunction;
  * One part of a {@link Dictionary}: the tuples of a dimension group, or the reasons, with their
  * hashes and their values. Thread-safe.
  */
-public abstract sealed class GroupDictionary permits AppendableGroup, MappedGroup {
+public abstract sealed class GroupDictionary permits AppendableGroup, MappedGroup, OverlayGroup {
   /** Returns the result of {@link #hashTuple} for each tuple of a batch. */
   public static long[] hashTuples(TupleTable table) {
     long[] hashes = new long[table.getTupleCount()];
@@ -37,7 +37,12 @@ public abstract sealed class GroupDictionary permits AppendableGroup, MappedGrou
    *
    * @param hashes the result of {@link #hashTuples}
    */
-  public abstract int[] internTuples(TupleTable table, long[] hashes);
+  public int[] internTuples(TupleTable table, long[] hashes) {
+    throw new IllegalStateException("The dictionary is not appendable");
+  }
+
+  /** Returns the code of tuple, or -1. */
+  abstract int findTuple(byte[] tuple);
 
   abstract Column getColumn(int columnIndex);
 }

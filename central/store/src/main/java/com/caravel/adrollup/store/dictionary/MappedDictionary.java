@@ -1,16 +1,12 @@
 package com.caravel.adrollup.store.dictionary;
 
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
-import com.caravel.adrollup.store.column.ByteSink;
 import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.file.DataFileWriter;
 import com.caravel.adrollup.store.file.ParallelTasks;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -56,47 +52,9 @@ record MappedDictionary(DataFile file, boolean isOrdered, List<MappedGroup> part
     return dictionary;
   }
 
-  /** Writes a copy of source, which no longer grows, with the same codes. Blocks. */
-  static MappedDictionary writeCopy(
-      StoreDirectory directory, Dictionary source, ParallelTasks tasks) throws IOException {
-    try (DataFileWriter writer =
-        new DataFileWriter(directory, DictionaryFile.IMMUTABLE_EXTENSION)) {
-      List<MappedGroup.Location> parts = new ArrayList<>();
-      for (int index = 0; index < Dictionary.PART_COUNT; index++) {
-        parts.add(
-            copyGroup(
-                writer, source.getPart(index), TupleLayout.ofPart(index).columnCount(), tasks));
-      }
-      return finishFile(directory, writer, new Metadata(/* ordered= */ false, parts), tasks);
-    }
-  }
-
   void verifyIndexes(ParallelTasks tasks) throws IOException {
     for (MappedGroup part : parts) {
       part.verifyIndexes(isOrdered, tasks);
     }
-  }
-
-  private static MappedGroup.Location copyGroup(
-      ByteSink file, GroupDictionary group, int columnCount, ParallelTasks tasks)
-      throws IOException {
-    List<MappedColumn.Location> columns = new ArrayList<>();
-    int[] projection = new int[group.getTupleCount()];
-    for (int index = 0; index < columnCount; index++) {
-      Column column = group.getColumn(index);
-      BitSet allCodes = new BitSet();
-      allCodes.set(0, column.getValueCount());
-      ValueMerger merger = new ValueMerger(tasks);
-      int[] ranksByCode = merger.addValues(column, allCodes);
-      SortedValues.Location values = merger.writeValues(file);
-      column.projectRange(0, projection.length, projection);
-      columns.add(MappedColumn.writeColumn(file, values, ranksByCode, projection));
-    }
-    int[] halves = new int[2 * projection.length];
-    IntToLongFunction hashes = group.getTupleHashes();
-    for (int code = 0; code < projection.length; code++) {
-      MappedGroup.setHash(halves, code, hashes.applyAsLong(code));
-    }
-    return new MappedGroup.Location(PackedInts.writeArray(file, halves), columns);
   }
 }

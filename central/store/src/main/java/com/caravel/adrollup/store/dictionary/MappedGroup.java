@@ -1,7 +1,6 @@
 package com.caravel.adrollup.store.dictionary;
 
 import com.caravel.adrollup.model.BinarySearch;
-import com.caravel.adrollup.model.batch.TupleTable;
 import com.caravel.adrollup.store.column.ByteSource;
 import com.caravel.adrollup.store.file.ParallelTasks;
 import java.io.IOException;
@@ -67,8 +66,26 @@ final class MappedGroup extends GroupDictionary {
   }
 
   @Override
-  public int[] internTuples(TupleTable table, long[] tupleHashes) {
-    throw new IllegalStateException("The dictionary is immutable");
+  int findTuple(byte[] tuple) {
+    int[] valueCodes = new int[columns.length];
+    int rarestIndex = 0;
+    long minTupleCount = Long.MAX_VALUE;
+    for (int index = 0; index < columns.length; index++) {
+      int start = layout.findValueStart(tuple, 0, index);
+      valueCodes[index] =
+          columns[index].findValueCode(
+              Arrays.copyOfRange(tuple, start, layout.findValueEnd(tuple, start, tuple.length)));
+      long tupleCount = columns[index].findTuples(valueCodes[index]).count();
+      if (tupleCount < minTupleCount) {
+        minTupleCount = tupleCount;
+        rarestIndex = index;
+      }
+    }
+    return columns[rarestIndex]
+        .findTuples(valueCodes[rarestIndex])
+        .filter(code -> compareTuple(code, valueCodes) == 0)
+        .findFirst()
+        .orElse(-1);
   }
 
   @Override
@@ -77,7 +94,7 @@ final class MappedGroup extends GroupDictionary {
   }
 
   /** Returns the tuple that has valueCodes, or -1. The tuples must be in value order. */
-  int findTuple(int[] valueCodes) {
+  int findOrderedTuple(int[] valueCodes) {
     int tuple =
         BinarySearch.findFirst(getTupleCount(), code -> compareTuple(code, valueCodes) >= 0);
     return tuple < getTupleCount() && compareTuple(tuple, valueCodes) == 0 ? tuple : -1;

@@ -51,7 +51,7 @@ final class UnionGroup {
 
   byte[] getValue(int columnIndex, int valueCode) {
     ExtendedCodes codes = values[columnIndex];
-    return codes.isInFile(valueCode)
+    return codes.isInBase(valueCode)
         ? fileGroup.getColumn(columnIndex).getValue(valueCode)
         : getLiveColumn(columnIndex).getValue(codes.getLiveCode(valueCode));
   }
@@ -62,7 +62,7 @@ final class UnionGroup {
   }
 
   int getValueCode(int columnIndex, int tupleCode) {
-    return tuples.isInFile(tupleCode)
+    return tuples.isInBase(tupleCode)
         ? fileGroup.getColumn(columnIndex).getValueCode(tupleCode)
         : values[columnIndex].mapCode(
             getLiveColumn(columnIndex).getValueCode(tuples.getLiveCode(tupleCode)));
@@ -73,7 +73,7 @@ final class UnionGroup {
     for (int row = 0; row < count; row++) {
       maxCode = Math.max(maxCode, tupleCodes[row]);
     }
-    if (tuples.isInFile(maxCode)) {
+    if (tuples.isInBase(maxCode)) {
       fileGroup.getColumn(columnIndex).projectCodes(tupleCodes, count, valueCodes);
     } else {
       for (int row = 0; row < count; row++) {
@@ -89,7 +89,7 @@ final class UnionGroup {
         fileGroup.getColumn(columnIndex).findTuples(valueCode),
         (liveCode < 0 ? IntStream.empty() : liveColumn.findTuples(liveCode))
             .map(tuples::findCode)
-            .filter(tuple -> !tuples.isInFile(tuple)));
+            .filter(tuple -> !tuples.isInBase(tuple)));
   }
 
   private Column getLiveColumn(int columnIndex) {
@@ -109,9 +109,9 @@ final class UnionGroup {
               fileGroup.getColumn(index).findValueCode(column.getValue(liveCode)));
         }
         valueCodes[index] = values[index].mapCode(liveCode);
-        mayBeInFile &= values[index].isInFile(valueCodes[index]);
+        mayBeInFile &= values[index].isInBase(valueCodes[index]);
       }
-      tuples.appendCode(mayBeInFile ? fileGroup.findTuple(valueCodes) : -1);
+      tuples.appendCode(mayBeInFile ? fileGroup.findOrderedTuple(valueCodes) : -1);
     }
   }
 }

@@ -24,6 +24,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SequencedMap;
 import java.util.TreeMap;
@@ -32,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Exports the rows of a view by merging its segments and memtables, one day at a time. */
 final class ViewExport implements RowExport {
+  private static final long MAX_REUSED_OVERLAY_BYTES = 64 << 20;
+
   private static final long MAX_BATCH_BYTES = 12 << 20;
   private static final int MAX_FILTERED_BLOCK_COUNT = 128;
 
@@ -52,6 +55,7 @@ final class ViewExport implements RowExport {
   private long nextDayFromMs;
   private @Nullable AdvertiserRows current;
   private @Nullable CodedRowFilter codedFilter;
+  private @Nullable Dictionary overlay;
 
   private record AdvertiserRows(
       long advertiser, Dictionary dictionary, RowDifference rows, RowBuffer block) {}
@@ -148,9 +152,7 @@ final class ViewExport implements RowExport {
     }
     List<RowRun> runs = windows.next();
     long advertiser = runs.getFirst().getAdvertiser();
-    List<Dictionary> generations =
-        runs.stream().map(run -> run.source().getDictionary()).distinct().toList();
-    Dictionary dictionary = generations.size() == 1 ? generations.getFirst() : new Dictionary();
+    Dictionary dictionary = selectDictionary(runs);
     List<RowRun> retractions = RowRun.selectRuns(runs, Sections::isRetraction);
     List<RowRun> rows = RowRun.selectRuns(runs, id -> !Sections.isRetraction(id));
     int idWordCount = RowRun.getMaxIdWordCount(runs);
@@ -162,6 +164,24 @@ final class ViewExport implements RowExport {
                 rows, retractions, RowDifference.Part.ALL, advertiser, dictionary, idWordCount),
             new RowBuffer(idWordCount, 0));
     return true;
+  }
+
+  /** Returns a dictionary for all of runs, in which most rows keep their codes. */
+  private Dictionary selectDictionary(List<RowRun> runs) {
+    Map<Dictionary, Long> rowCounts = new LinkedHashMap<>();
+    runs.forEach(
+        run -> rowCounts.merge(run.source().getDictionary(), (long) run.getRowCount(), Long::sum));
+    Dictionary largest =
+        Collections.max(rowCounts.entrySet(), Map.Entry.comparingByValue()).getKey();
+    if (rowCounts.size() == 1) {
+      return largest;
+    }
+    if (overlay == null
+        || !overlay.keepsCodesOf(largest)
+        || overlay.getMemoryBytes() > MAX_REUSED_OVERLAY_BYTES) {
+      overlay = largest.createOverlay();
+    }
+    return overlay;
   }
 
   /** Collects the runs of the next day that may have rows; returns false if there is none. */

@@ -116,7 +116,7 @@ public final class RowCodec {
 
   /** Replaces the codes of all rows by those of target, adding the tuples that it lacks. */
   public static void recodeRows(RowBuffer rows, Dictionary source, Dictionary target) {
-    if (source == target) {
+    if (target.keepsCodesOf(source)) {
       return;
     }
     for (int row = 0; row < rows.getRowCount(); row++) {
