@@ -10,6 +10,12 @@ final class Box {
           IntStream.range(0, Cuboid.AXIS_COUNT).map(_ -> Integer.MAX_VALUE).toArray(),
           IntStream.range(0, Cuboid.AXIS_COUNT).mapToDouble(_ -> 1).toArray());
 
+  /**
+   * The relative number of splits on each axis. Splitting an axis pays until a filter's own rows
+   * outnumber the others in their leaves, which happens early where dimensions have few values.
+   */
+  private static final double[] SPLIT_WEIGHTS = {1, 1.05, 0.75, 0.5, 0.8};
+
   private final int[] lows;
   private final int[] highs;
 
@@ -44,14 +50,15 @@ final class Box {
     return lows[axis] > 0 || highs[axis] < Integer.MAX_VALUE;
   }
 
-  /** Returns the axis that has been split least, except those in excludedMask, or -1. */
+  /** Returns the axis that has been split least for its weight, except those in excludedMask, or -1. */
   int findWidestAxis(int excludedMask) {
     int widest = -1;
+    double minDepth = Double.POSITIVE_INFINITY;
     for (int axis = Cuboid.TIME_AXIS; axis >= 0; axis--) {
-      if ((excludedMask & (1 << axis)) == 0
-          && lows[axis] < highs[axis]
-          && (widest < 0 || shares[axis] > shares[widest])) {
-        widest = axis;
+      if ((excludedMask & (1 << axis)) == 0 && lows[axis] < highs[axis]) {
+        double depth = -StrictMath.log(shares[axis]) / SPLIT_WEIGHTS[axis];
+        widest = depth < minDepth ? axis : widest;
+        minDepth = Math.min(minDepth, depth);
       }
     }
     return widest;

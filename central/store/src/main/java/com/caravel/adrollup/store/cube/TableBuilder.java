@@ -40,6 +40,12 @@ final class TableBuilder {
   /** Raw rows are ordered only by time, so all boxes of one time range read the same rows. */
   private static final int MAX_READS_PER_RAW_ROW = 8;
 
+  /** Up to this many reads are worth keeping a range of time from falling below {@link #MIN_TIME_SHARE}. */
+  private static final int MAX_READS_PER_DENSE_RAW_ROW = 80;
+
+  /** Shorter ranges of time would leave too few splits for the other axes. */
+  private static final double MIN_TIME_SHARE = 1.0 / 14;
+
   /** What rollups save per row, over all tables, by having fewer columns. */
   private static final double OMITTED_COLUMN_BYTES = 0.3;
 
@@ -174,9 +180,9 @@ final class TableBuilder {
     CubeRows distinctSample = new CubeRows(sample.size());
     new RowSource.HeapRows(Cuboid.BASE, sample)
         .readRows(plan.cuboid(), Box.UNBOUNDED, translations, distinctSample::sumRows);
-    double maxTimeShare =
-        source instanceof RowSource.Events
-            ? MAX_READS_PER_RAW_ROW * getMaxPartRows() / section.rowCount
+    double partShare = getMaxPartRows() / section.rowCount;
+    double maxTimeShare = source instanceof RowSource.Events
+            ? Math.clamp(MIN_TIME_SHARE, MAX_READS_PER_RAW_ROW * partShare, MAX_READS_PER_DENSE_RAW_ROW * partShare)
             : 1;
     divideBox(
         distinctSample,
