@@ -27,7 +27,8 @@ final class ArrayPool {
 
   /** Returns the length of the arrays that serve requests for {@code minLength}. */
   static int roundLength(int minLength) {
-    return minLength < MIN_POOLED_LENGTH ? minLength : 2 * Integer.highestOneBit(minLength - 1);
+    int step = minLength < MIN_POOLED_LENGTH ? 1 : Integer.highestOneBit(minLength) / 2;
+    return Math.ceilDiv(minLength, step) * step;
   }
 
   /** Returns an array whose first {@code minLength} elements are zero. */

@@ -1,5 +1,8 @@
 package com.caravel.adrollup.engine.aggregate;
 
+import java.util.stream.IntStream;
+import java.util.BitSet;
+
 import com.caravel.adrollup.engine.scan.Kernels;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
@@ -51,11 +54,10 @@ final class Cells {
     return flags.length;
   }
 
-  /** Returns one of {@code partCount} disjoint subsets of nearly equal size. */
-  Cells selectPart(int partIndex, int partCount) {
-    AtomicInteger memberIndex = new AtomicInteger();
-    return new Cells(
-        flags.length,
-        cell -> contains(cell) && memberIndex.getAndIncrement() % partCount == partIndex);
+  /** Returns the members whose indexes among all members are in [start, end). */
+  Cells selectMembers(int start, int end) {
+    BitSet selected = new BitSet();
+    IntStream.range(0, flags.length).filter(this::contains).limit(end).skip(start).forEach(selected::set);
+    return new Cells(flags.length, selected::get);
   }
 }

@@ -29,6 +29,7 @@ final class DenseAggregator implements Aggregator {
   private final int copyCount;
   private final int keySpace;
   private final long firstKey;
+ private final boolean packsEvents;
 
   /** The copies of all keys, then {@link #COPY_COUNT} slots for rejected rows. */
   private final int slotCount;
@@ -37,8 +38,13 @@ final class DenseAggregator implements Aggregator {
   private final WorkerArrays packedArrays;
   private final @Nullable PackedSums[] packedSums;
 
-  /** Creates an aggregator whose key 0 stands for the query's {@code firstKey}. */
-  DenseAggregator(SumLayout layout, ArrayPool pool, long firstKey, int keySpace, int workerCount) {
+  /**
+   * Creates an aggregator whose key 0 stands for the query's {@code firstKey}.
+   *
+   * @param packsEvents whether enough rows are raw events to pay for {@link PackedSums}
+   */
+  DenseAggregator(SumLayout layout, ArrayPool pool, long firstKey, int keySpace, int workerCount, boolean packsEvents) {
+ this.packsEvents = packsEvents;
     this.firstKey = firstKey;
     this.layout = layout;
     this.keySpace = keySpace;
@@ -59,7 +65,7 @@ final class DenseAggregator implements Aggregator {
 
   @Override
   public long getRequiredBytes() {
-    return arrays.getMaxBytes() + packedArrays.getMaxBytes();
+    return arrays.getMaxBytes() + (packsEvents ? packedArrays.getMaxBytes() : 0);
   }
 
   @Override
@@ -81,7 +87,7 @@ final class DenseAggregator implements Aggregator {
     if (matches != null) {
       redirectRejectedRows(keys, matches, copyCount * keySpace, batch.getSelectedCount());
     }
-    if (!layout.addsPlainEvents(batch) || !tryAddPacked(workerIndex, batch, keys)) {
+    if (!packsEvents || !layout.addsPlainEvents(batch) || !tryAddPacked(workerIndex, batch, keys)) {
       layout.accumulateBatch(batch, keys, arrays.getArray(workerIndex));
     }
   }

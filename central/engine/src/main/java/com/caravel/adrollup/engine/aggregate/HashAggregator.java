@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Aggregates any number of groups. Each worker first sums rows in a cache-sized hash table. When
  * that fills up, its groups are spilled to in-memory runs that are partitioned by key, and while
- * the table reduces too little, rows bypass it. Each partition is then aggregated on its own.
+ * the table reduces too little, rows bypass it. Each partition is then aggregated on its own. Runs that would outgrow their memory are <i>compacted</i>: replaced by runs of their groups.
  */
 final class HashAggregator implements Aggregator {
   private static final int MAX_PARTITION_COUNT = 1 << SpillRun.MAX_PARTITION_BITS;
@@ -31,7 +31,10 @@ final class HashAggregator implements Aggregator {
   private final long recordCount;
   private final List<SpillRun> runs = new ArrayList<>();
   private long spilledRecordCount;
-  private volatile boolean exceedsLimit;
+  private volatile int runCount;
+
+ /** The runs that a compaction is reading. */
+ private final List<SpillRun> compactedRuns = new ArrayList<>();
 
   /** Creates an aggregator for about {@code recordCount} spilled records at most. */
   HashAggregator(SumLayout layout, Resources resources, int workerCount, long recordCount) {
@@ -73,8 +76,34 @@ final class HashAggregator implements Aggregator {
     getWorker(workerIndex).addBatch(batch, keys, scratch);
   }
 
-  @Override
-  public CompletableFuture<?> emitGroups(Job job, GroupCollector collector) {
+  /** Returns whether the expected records exceed the memory for runs. */
+  boolean mayNeedCompaction() {
+    return recordCount > maxRunCount * tuning.runRecordCount();
+  }
+
+  /** Returns whether to call {@link #compactRuns} after {@code progress}, a share of the rows. */
+  boolean needsCompaction(double progress) {
+    // A third of the memory is left for the new runs.
+    return 3L * runCount >= 2 * maxRunCount && runCount > progress * maxRunCount;
+  }
+
+  /** Fails with {@link MemoryLimitException} unless the runs shrink by about half. No task may be running. */
+  CompletableFuture<?> compactRuns(Job job) {
+    compactedRuns.addAll(runs);
+    runs.clear();
+    return job.runStage(partitionCount, workers.length,
+            (workerIndex, partition) -> {
+              Worker worker = getWorker(workerIndex);
+              worker.getPartitionAggregator().aggregatePartition(compactedRuns, partition,
+                  table -> {
+                    worker.getWriter().writeTable(table);
+                    checkRunCount();
+                  });
+            })
+        .thenRun(() -> releaseRuns(compactedRuns));
+  }
+
+  @Override public CompletableFuture<?> emitGroups(Job job, GroupCollector collector) {
     List<Worker> usedWorkers = Arrays.stream(workers).filter(Objects::nonNull).toList();
     if (usedWorkers.stream().allMatch(worker -> worker.writer == null)
         && usedWorkers.stream().mapToInt(worker -> worker.table.size()).sum()
@@ -108,10 +137,15 @@ final class HashAggregator implements Aggregator {
 
   @Override
   public synchronized void releaseMemory() {
-    runs.forEach(run -> resources.pages.releasePage(run.page));
-    runs.clear();
+    releaseRuns(runs); releaseRuns(compactedRuns);
     Arrays.stream(workers).filter(Objects::nonNull).forEach(Worker::releaseMemory);
     Arrays.fill(workers, null);
+  }
+
+  private synchronized void releaseRuns(List<SpillRun> released) {
+    released.forEach(run -> resources.pages.releasePage(run.page));
+    released.clear();
+    runCount = runs.size() + compactedRuns.size();
   }
 
   private Worker getWorker(int workerIndex) {
@@ -130,12 +164,12 @@ final class HashAggregator implements Aggregator {
     synchronized (this) {
       runs.add(run);
       spilledRecordCount += count;
-      exceedsLimit = runs.size() > maxRunCount;
+      runCount = runs.size() + compactedRuns.size();
     }
   }
 
   private void checkRunCount() {
-    if (exceedsLimit) {
+    if (runCount > maxRunCount) {
       throw new MemoryLimitException();
     }
   }

@@ -32,6 +32,14 @@ final class QueryContext {
   /** One worker with an array is about as fast as this many with hash tables. */
   private static final int DENSE_SPEEDUP = 3;
 
+  /** Arrays are used if at least this share of their workers fits in memory. */
+  private static final int MAX_DENSE_WORKER_DIVISOR = 2;
+
+  /** Skewed rows have groups in proportion to about this power of their number. */
+  private static final double GROUP_GROWTH_EXPONENT = 0.7;
+
+  private static final double PART_FILL_FACTOR = 0.8;
+
   final ReportQuery query;
   final ScanSet scans;
   final Job job;
@@ -66,7 +74,7 @@ final class QueryContext {
     }
     if (aggregation.selection().restrictsHashes()) {
       predicates.add(
-          KeyPredicates.matchHashes(encoder.getFields(), aggregation.selection(), scans));
+          KeyPredicates.matchHashes(query.groupBy(), encoder.getFields(), aggregation.selection(), scans));
     }
     morselCount =
         Math.toIntExact(Math.ceilDiv(scans.getWorkUnits(), resources.tuning.morselUnits()));
@@ -104,13 +112,16 @@ final class QueryContext {
     long rowCount = (long) Math.ceil(scans.getRowCount() * Math.min(1, share));
     int denseWorkerCount = countDenseWorkers(keySpace, rowCount);
     if (keySpace <= resources.tuning.maxDenseKeySpace() && denseWorkerCount > 0) {
-      Aggregator dense =
-          new DenseAggregator(layout, resources.arrays, 0, (int) keySpace, denseWorkerCount);
-      if (dense.getRequiredBytes() <= resources.maxPassBytes) {
-        return dense;
+      long fittingCount = resources.maxPassBytes / createDenseAggregator(0, keySpace, 1).getRequiredBytes();
+      if (fittingCount * MAX_DENSE_WORKER_DIVISOR >= denseWorkerCount) {
+        return createDenseAggregator(0, keySpace, (int) Math.min(fittingCount, denseWorkerCount));
       }
     }
     return new HashAggregator(layout, resources, workerCount, rowCount);
+  }
+
+  DenseAggregator createDenseAggregator(long firstKey, long keyCount, int denseWorkerCount) {
+    return new DenseAggregator(layout, resources.arrays, firstKey, (int) keyCount, denseWorkerCount, !scans.isMostlyRollups());
   }
 
   /**
@@ -147,19 +158,23 @@ final class QueryContext {
     if (cells != null && cells.getMemberCount() == 0) {
       return CompletableFuture.completedFuture(cells);
     }
-    ScanPass pass =
-        new ScanPass(this, rowPredicates)
-            .aggregateCells(cells, createAggregator(SELECTIVITY_MARGIN * selectivity));
+    ScanPass pass = createPass(rowPredicates, cells, selectivity);
     return runWithinMemory(pass)
         .thenCompose(
-            fitted ->
-                fitted
-                    ? CompletableFuture.completedFuture(true)
-                    : collectInParts(
-                            rowPredicates,
-                            cells == null ? new Cells(cellCount, _ -> true) : cells,
-                            pass.getProgress())
-                        .thenApply(_ -> true));
+            fitted -> {
+              if (fitted) {
+                return CompletableFuture.completedFuture(true);
+              }
+              Cells all = cells == null ? new Cells(cellCount, _ -> true) : cells;
+              int partSize = shrinkPart(all.getMemberCount(), pass.getProgress());
+              return job.getControl()
+                  .admitWork(Math.ceilDiv(all.getMemberCount(), partSize) * scans.estimateScanNanos())
+                  .thenCompose(_ -> collectInParts(rowPredicates, all, 0, partSize));
+            });
+  }
+
+  private ScanPass createPass(List<RowPredicate> rowPredicates, @Nullable Cells cells, double selectivity) {
+    return new ScanPass(this, rowPredicates).aggregateCells(cells, createAggregator(SELECTIVITY_MARGIN * selectivity));
   }
 
   /** Runs {@code pass}. Completes with false, having collected nothing, if it ran out of memory. */
@@ -176,9 +191,22 @@ final class QueryContext {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  private CompletableFuture<?> collectInParts(
-      List<RowPredicate> rowPredicates, Cells cells, double fittingShare) {
-    if (cells.getMemberCount() == 1) {
+  /** Collects the members of {@code cells} from {@code start}, at most {@code partSize} in a pass. */
+  private CompletableFuture<Boolean> collectInParts(List<RowPredicate> rowPredicates, Cells cells, int start, int partSize) {
+    int remainingCount = cells.getMemberCount() - start;
+    if (remainingCount == 0) {
+      return CompletableFuture.completedFuture(true);
+    }
+    int count = Math.ceilDiv(remainingCount, Math.ceilDiv(remainingCount, partSize));
+    ScanPass pass = createPass(rowPredicates, cells.selectMembers(start, start + count), 1);
+    return runWithinMemory(pass).thenCompose(fitted -> fitted
+        ? collectInParts(rowPredicates, cells, start + count, partSize)
+        : collectInParts(rowPredicates, cells, start, shrinkPart(count, pass.getProgress())));
+  }
+
+  /** Returns the cells of the next pass, after one of {@code partSize} overflowed at {@code progress}. */
+  private int shrinkPart(int partSize, double progress) {
+    if (partSize == 1) {
       throw new ServiceException(
           ErrorCategory.TOO_LARGE,
           "query_memory_exceeded",
@@ -186,14 +214,5 @@ final class QueryContext {
               + resources.maxPassBytes
               + " bytes for one part of its groups. Remove group_by keys, add filters or shorten the range.");
     }
-    int partCount = Math.clamp((long) Math.ceil(1.2 / fittingShare), 2, cells.getMemberCount());
-    CompletableFuture<?> parts = job.getControl().admitWork(partCount * scans.estimateScanNanos());
-    for (int index = 0; index < partCount; index++) {
-      int partIndex = index;
-      parts =
-          parts.thenCompose(
-              _ -> collectGroups(rowPredicates, cells.selectPart(partIndex, partCount), 1));
-    }
-    return parts;
-  }
+    return (int) Math.max(1, PART_FILL_FACTOR * partSize * StrictMath.pow(progress, GROUP_GROWTH_EXPONENT)); }
 }

@@ -1,5 +1,7 @@
 package com.caravel.adrollup.engine.aggregate;
 
+import java.util.concurrent.atomic.AtomicInteger;
+
 import com.caravel.adrollup.engine.scan.Kernels;
 import com.caravel.adrollup.engine.scan.RowBatch;
 import com.caravel.adrollup.engine.scan.RowPredicate;
@@ -29,6 +31,9 @@ final class ScanPass {
 
   /** Clustered rows resemble their neighbors, so a sample needs many short intervals. */
   private static final int INTERVALS_PER_MORSEL = 256;
+
+  /** Limits the tasks that are skipped while a compaction is due. */
+  private static final int MAX_MORSELS_PER_STAGE = 2048;
 
   private final QueryContext context;
   private final ScanSet scans;
@@ -156,7 +161,9 @@ final class ScanPass {
   private CompletableFuture<?> runStages() {
     int parallelism =
         aggregator instanceof DenseAggregator dense ? dense.getWorkerCount() : workers.length;
-    CompletableFuture<?> stages = context.job.runStage(taskCount, parallelism, this::scanMorsel);
+    CompletableFuture<?> stages = aggregator instanceof HashAggregator table && table.mayNeedCompaction()
+        ? scanWithCompactions(table, new AtomicInteger())
+        : context.job.runStage(taskCount, parallelism, this::scanMorsel);
     CellBounds usedBounds = bounds;
     if (usedBounds != null) {
       stages =
@@ -171,6 +178,22 @@ final class ScanPass {
     return stages
         .thenCompose(_ -> usedAggregator.emitGroups(context.job, context.collector))
         .whenComplete((_, _) -> usedAggregator.releaseMemory());
+  }
+
+  /** Reads the morsels from {@code nextMorsel} in several stages, between which runs are compacted. */
+  private CompletableFuture<Boolean> scanWithCompactions(HashAggregator table, AtomicInteger nextMorsel) {
+    if (nextMorsel.get() == taskCount) {
+      return CompletableFuture.completedFuture(true);
+    }
+    CompletableFuture<?> stage = table.needsCompaction(getProgress())
+        ? table.compactRuns(context.job)
+        : context.job.runStage(Math.min(MAX_MORSELS_PER_STAGE, taskCount - nextMorsel.get()), workers.length,
+            (workerIndex, _) -> {
+              if (!table.needsCompaction(getProgress())) {
+                scanMorsel(workerIndex, nextMorsel.getAndIncrement());
+              }
+            });
+    return stage.thenCompose(_ -> scanWithCompactions(table, nextMorsel));
   }
 
   private void scanMorsel(int workerIndex, int morselIndex) {

@@ -92,11 +92,7 @@ final class TimePartitioning {
     long usefulCount = (long) (MAX_KEYS_PER_ROW * selectivity * scans.getRowCount() / keyCount);
     int workerCount = Math.clamp(Math.min(fairCount, usefulCount), 1, getMaxWorkerCount());
     DenseAggregator aggregator =
-        new DenseAggregator(
-            context.layout,
-            context.resources.arrays,
-            entry.getKey() * context.encoder.getKeysPerTimeCode(),
-            (int) keyCount,
+        context.createDenseAggregator(entry.getKey() * context.encoder.getKeysPerTimeCode(), keyCount,
             workerCount);
     return ScanPass.ofTimeWindow(context, scans, workerCount, aggregator)
         .run()
@@ -105,7 +101,7 @@ final class TimePartitioning {
 
   private int getMaxWorkerCount() {
     long bytesPerWorker =
-        new DenseAggregator(context.layout, context.resources.arrays, 0, (int) keyCount, 1)
+        context.createDenseAggregator(0, keyCount, 1)
             .getRequiredBytes();
     return Math.clamp(context.resources.maxPassBytes / bytesPerWorker, 0, context.workerCount);
   }

@@ -23,5 +23,5 @@ public record Tuning(
     int minSamplingRowsPerGroup,
     long maxKeySpace) {
   public static final Tuning DEFAULT =
-      new Tuning(1 << 17, 1 << 20, 31 << 10, 1 << 16, 1 << 17, 1 << 15, Long.MAX_VALUE);
+      new Tuning(1 << 17, 1 << 22, 31 << 10, 1 << 16, 1 << 17, 1 << 15, Long.MAX_VALUE);
 }

@@ -28,8 +28,10 @@ public final class HashFilter {
     words[getWordIndex(hash)] |= getBits(hash);
   }
 
-  boolean mayContainHash(int hash) {
-    return (~words[getWordIndex(hash)] & getBits(hash)) == 0;
+  /** Returns 1 if the filter may contain {@code hash}, or else 0. */
+  int matchHash(int hash) {
+    long missingBits = ~words[getWordIndex(hash)] & getBits(hash);
+    return (int) (~(missingBits | -missingBits) >>> (Long.SIZE - 1));
   }
 
   /** Returns the words, big-endian, in Base64. */
@@ -40,7 +42,7 @@ public final class HashFilter {
   }
 
   private int getWordIndex(int hash) {
-    return (int) ((long) hash * words.length / GroupHash.LIMIT);
+    return (int) (((long) hash * words.length) >>> Integer.numberOfTrailingZeros(GroupHash.LIMIT));
   }
 
   private static long getBits(int hash) {

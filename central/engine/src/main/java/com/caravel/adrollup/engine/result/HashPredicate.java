@@ -12,7 +12,7 @@ public final class HashPredicate {
   private final LongIndex hashes = new LongIndex();
 
   /** Rejects most other hashes without a cache miss. */
-  private final BitSet filter = new BitSet();
+  private final long[] filter;
 
   private final int filterMask;
   private final @Nullable HashFilter scopeFilter;
@@ -23,17 +23,50 @@ public final class HashPredicate {
     hashStart = selection.hashStart();
     hashCount = selection.hashEnd() - hashStart;
     filterMask = Integer.highestOneBit(selection.hashes().size() + 1) * FILTER_BITS_PER_HASH - 1;
-    for (int hash : selection.hashes()) {
+    filter = new long[filterMask / Long.SIZE + 1];
+ for (int hash : selection.hashes()) {
       var _ = hashes.internKey(hash);
-      filter.set(hash & filterMask);
+      filter[(hash & filterMask) >>> 6] |= 1L << hash;
     }
   }
 
   public boolean acceptsHash(int hash) {
-    if (hashes.size() > 0 && (!filter.get(hash & filterMask) || !hashes.containsKey(hash))) {
+    if (hashes.size() > 0 && (readFilterBit(hash) == 0 || !hashes.containsKey(hash))) {
       return false;
     }
     return Integer.compareUnsigned(hash - hashStart, hashCount) < 0
-        && (scopeFilter == null || scopeFilter.mayContainHash(hash));
+        && (scopeFilter == null || scopeFilter.matchHash(hash) == 1); }
+
+  /** Sets {@code matches[i]} to 1 if {@code values[i]} is accepted, or else to 0. */
+  public void matchHashes(int[] values, int count, int[] matches) {
+    int hashEnd = hashStart + hashCount;
+    for (int row = 0; row < count; row++) {
+      matches[row] = (~(values[row] - hashStart) & (values[row] - hashEnd)) >>> (Integer.SIZE - 1);
+    }
+    if (scopeFilter != null) {
+      for (int row = 0; row < count; row++) {
+        matches[row] &= scopeFilter.matchHash(values[row]);
+      }
+    }
+    for (int start = 0; start < count && hashes.size() > 0; start += Long.SIZE) {
+      retainListedHashes(values, start, Math.min(count, start + Long.SIZE), matches);
+    }
+  }
+
+  /** Tests the filter without branches, since its result is unpredictable where rows often pass. */
+  private void retainListedHashes(int[] values, int start, int end, int[] matches) {
+    long candidates = 0;
+    for (int row = start; row < end; row++) {
+      candidates |= (readFilterBit(values[row]) & matches[row]) << row;
+      matches[row] = 0;
+    }
+    for (; candidates != 0; candidates &= candidates - 1) {
+      int row = start + Long.numberOfTrailingZeros(candidates);
+      matches[row] = hashes.containsKey(values[row]) ? 1 : 0;
+    }
+  }
+
+  private long readFilterBit(int hash) {
+    return (filter[(hash & filterMask) >>> 6] >>> hash) & 1;
   }
 }

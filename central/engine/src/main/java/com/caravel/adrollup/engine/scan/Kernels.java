@@ -16,6 +16,13 @@ public final class Kernels {
     }
   }
 
+  /** Sets {@code target[i] = source[indexes[positions[i]]]}. */
+  static void gatherSelectedInts(int[] source, int[] indexes, int[] positions, int count, int[] target) {
+    for (int row = 0; row < count; row++) {
+      target[row] = source[indexes[positions[row]]];
+    }
+  }
+
   /** Like {@link #gatherInts}. */
   public static void gatherLongs(long[] source, int[] indexes, int count, long[] target) {
     for (int row = 0; row < count; row++) {

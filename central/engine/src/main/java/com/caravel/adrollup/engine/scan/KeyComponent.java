@@ -1,5 +1,7 @@
 package com.caravel.adrollup.engine.scan;
 
+import com.caravel.adrollup.engine.schedule.MemoryQuota;
+
 import com.caravel.adrollup.engine.result.LongIndex;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
@@ -42,10 +44,10 @@ sealed interface KeyComponent {
   }
 
   /** The value codes of one dimension. */
-  record Value(Dimension dimension, int codeCount) implements KeyComponent {
+  record Value(Dimension dimension, int codeCount, TupleMapping mapping) implements KeyComponent {
     @Override
     public int[] readCodes(RowBatch batch, int[] scratch) {
-      return batch.readValueCodes(dimension);
+      return dimension == Dimension.ADVERTISER ? batch.readValueCodes(dimension) : mapping.readValues(batch, scratch);
     }
   }
 
@@ -80,8 +82,9 @@ sealed interface KeyComponent {
     private final DimensionGroup group;
     private final int[] codesByTuple;
     private final int[] tuplesByCode;
+ private final TupleMapping mapping;
 
-    Compact(StoreDictionary dictionary, List<Dimension> dimensions, @Nullable Long advertiser) {
+    Compact(StoreDictionary dictionary, List<Dimension> dimensions, @Nullable Long advertiser, MemoryQuota.Account memory) {
       this.dictionary = dictionary;
       group = dimensions.getFirst().getGroup();
       codesByTuple = new int[dictionary.getTupleCount(group)];
@@ -99,8 +102,8 @@ sealed interface KeyComponent {
       }
       tuplesByCode = new int[codeCount];
       for (int tuple : tuples) {
-        tuplesByCode[codesByTuple[tuple]] = tuple;
-      }
+        tuplesByCode[codesByTuple[tuple]] = tuple; }
+ mapping = new TupleMapping(group, (codes, count, target) -> Kernels.gatherInts(codesByTuple, codes, count, target), memory);
     }
 
     private int[] listTuples(@Nullable Long advertiser) {
@@ -126,9 +129,7 @@ sealed interface KeyComponent {
 
     @Override
     public int[] readCodes(RowBatch batch, int[] scratch) {
-      Kernels.gatherInts(
-          codesByTuple, batch.readTupleCodes(group), batch.getSelectedCount(), scratch);
-      return scratch;
+      return mapping.readValues(batch, scratch);
     }
 
     @Override

@@ -1,5 +1,15 @@
 package com.caravel.adrollup.engine.scan;
 
+import java.util.LinkedHashMap;
+import com.caravel.adrollup.model.query.GroupKey;
+import com.caravel.adrollup.store.StoreDictionary;
+import java.util.Map;
+import com.caravel.adrollup.model.query.DimensionKey;
+import com.caravel.adrollup.model.event.Dimension;
+import java.util.EnumMap;
+import java.util.ArrayList;
+import com.caravel.adrollup.model.event.DimensionGroup;
+
 import com.caravel.adrollup.engine.result.GroupHash;
 import java.util.Arrays;
 import java.util.List;
@@ -7,31 +17,74 @@ import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 
 /** Computes {@link GroupHash}es from codes, and hashes each value about once. Thread-safe. */
-public final class KeyHasher {
-  private final List<IntUnaryOperator> valueHashers;
-
-  public KeyHasher(List<KeyField> fields, ScanSet scans) {
-    valueHashers = fields.stream().map(field -> field.createHasher(scans)).toList();
+final class KeyHasher {
+  /** Writes each selected row's sum of the terms of some keys. */
+  @FunctionalInterface
+  private interface TermReader {
+    void readTerms(RowBatch batch, int[] target);
   }
 
-  /**
-   * Writes the hashes of {@code count} groups, whose codes {@code codeReader} gives by key index.
-   */
-  public void hashGroups(IntFunction<int[]> codeReader, int count, int[] hashes) {
+  /** The term of one key's values. */
+  private record Term(IntUnaryOperator hasher, int multiplier) {
+    int computeTerm(int code) {
+      return hasher.applyAsInt(code) * multiplier;
+    }
+  }
+
+  private final List<TermReader> readers = new ArrayList<>();
+
+  KeyHasher(List<GroupKey> keys, List<KeyField> fields, ScanSet scans) {
+    Map<DimensionGroup, Map<Dimension, Term>> termsByGroup = new EnumMap<>(DimensionGroup.class);
+    for (int keyIndex = 0; keyIndex < keys.size(); keyIndex++) {
+      KeyField field = fields.get(keyIndex);
+      Term term = new Term(field.createHasher(scans), GroupHash.getMultiplier(keyIndex));
+      if (keys.get(keyIndex) instanceof DimensionKey(Dimension dimension) && dimension != Dimension.ADVERTISER) {
+        termsByGroup.computeIfAbsent(dimension.getGroup(), _ -> new LinkedHashMap<>()).put(dimension, term);
+      } else {
+        readers.add(createFieldReader(field, term, scans));
+      }
+    }
+    termsByGroup.forEach((group, terms) -> readers.add(createGroupReader(group, terms, scans)));
+  }
+
+  /** Writes the hash of each selected row of {@code batch}. */
+  void hashRows(RowBatch batch, int[] hashes) {
+    int count = batch.getSelectedCount();
+    int[] terms = batch.acquireScratch();
     Arrays.fill(hashes, 0, count, 0);
-    for (int keyIndex = 0; keyIndex < valueHashers.size(); keyIndex++) {
-      addTerms(keyIndex, codeReader.apply(keyIndex), count, hashes);
+    for (TermReader reader : readers) {
+      reader.readTerms(batch, terms);
+      for (int row = 0; row < count; row++) {
+        hashes[row] += terms[row];
+      }
     }
     for (int row = 0; row < count; row++) {
       hashes[row] = GroupHash.finishHash(hashes[row]);
     }
+    batch.releaseScratch(terms);
   }
 
-  private void addTerms(int keyIndex, int[] codes, int count, int[] sums) {
-    IntUnaryOperator hasher = valueHashers.get(keyIndex);
-    int multiplier = GroupHash.getMultiplier(keyIndex);
-    for (int row = 0; row < count; row++) {
-      sums[row] += hasher.applyAsInt(codes[row]) * multiplier;
-    }
+  private static TermReader createFieldReader(KeyField field, Term term, ScanSet scans) {
+    TupleMapping.Mapper mapper = TupleMapping.tabulateMapper(
+        (codes, count, target) -> {
+          for (int row = 0; row < count; row++) {
+            target[row] = term.computeTerm(codes[row]);
+          }
+        }, field.getCodeCount(), scans.getMemory());
+    return (batch, target) -> mapper.mapTuples(field.readCodes(batch), batch.getSelectedCount(), target);
+  }
+
+  private static TermReader createGroupReader(DimensionGroup group, Map<Dimension, Term> terms, ScanSet scans) {
+    StoreDictionary dictionary = scans.getDictionary();
+    TupleMapping.Mapper mapper = TupleMapping.tabulateMapper(
+        (tuples, count, target) -> {
+          Arrays.fill(target, 0, count, 0);
+          terms.forEach((dimension, term) -> {
+            for (int row = 0; row < count; row++) {
+              target[row] += term.computeTerm(dictionary.getValueCode(dimension, tuples[row]));
+            }
+          });
+        }, dictionary.getTupleCount(group), scans.getMemory());
+    return new TupleMapping(group, mapper, scans.getMemory())::readValues;
   }
 }

@@ -1,5 +1,7 @@
 package com.caravel.adrollup.engine.scan;
 
+import com.caravel.adrollup.model.query.GroupKey;
+
 import com.caravel.adrollup.engine.result.GroupHash;
 import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.HashPredicate;
@@ -11,15 +13,14 @@ public final class KeyPredicates {
 
   /** Matches the rows whose {@link GroupHash} over {@code fields} is in {@code selection}. */
   public static RowPredicate matchHashes(
-      List<KeyField> fields, GroupSelection selection, ScanSet scans) {
+      List<GroupKey> keys, List<KeyField> fields, GroupSelection selection, ScanSet scans) {
     HashPredicate predicate = new HashPredicate(selection);
-    KeyHasher hasher = new KeyHasher(fields, scans);
+    KeyHasher hasher = new KeyHasher(keys, fields, scans);
     return (batch, matches) -> {
-      int count = batch.getSelectedCount();
-      hasher.hashGroups(keyIndex -> fields.get(keyIndex).readCodes(batch), count, matches);
-      for (int row = 0; row < count; row++) {
-        matches[row] = predicate.acceptsHash(matches[row]) ? 1 : 0;
-      }
+      int[] hashes = batch.acquireScratch();
+      hasher.hashRows(batch, hashes);
+      predicate.matchHashes(hashes, batch.getSelectedCount(), matches);
+      batch.releaseScratch(hashes);
     };
   }
 }

@@ -1,5 +1,8 @@
 package com.caravel.adrollup.store.cube;
 
+import com.caravel.adrollup.store.column.ByteSource;
+import com.caravel.adrollup.store.column.PageAdvice;
+
 import com.caravel.adrollup.store.column.PackedColumn;
 import com.caravel.adrollup.store.column.RowMasks;
 import java.util.ArrayList;
@@ -21,7 +24,8 @@ public final class LeafReader {
   /** The scan's row at which each leaf of the page starts, and then the end of the last. */
   private int[] leafBounds = new int[1];
 
-  private Region[] leafRegions = new Region[0];
+  private Region stripeRegion = Region.Constant.ALL;
+ private @Nullable Region[] leafRegions = new Region[0];
   private int leafCount;
   private int leaf;
   private int loadedColumnMask;
@@ -54,8 +58,12 @@ public final class LeafReader {
 
   /** Returns the part of the scan's region that this leaf's bounds do not decide. */
   Region getRegion() {
-    return leafRegions[leaf];
-  }
+    Region region = leafRegions[leaf];
+    if (region == null) {
+      region = stripeRegion.restrictTo(page);
+      leafRegions[leaf] = region;
+    }
+    return region; }
 
   /** Returns the page in which this leaf's entry is selected. */
   IndexPage getEntry() {
@@ -121,24 +129,34 @@ public final class LeafReader {
       leafBounds = new int[2 * leafCount + 1];
     }
     leafBounds[0] = newScan.getStartRow(stripeIndex);
-    long runOffset = -1;
     for (int index = 0; index < leafCount; index++) {
       page.selectEntry(index);
       leafBounds[index + 1] = leafBounds[index] + (int) page.getRowCount();
-      leafRegions[index] = stripe.region().restrictTo(page);
-      if (leafRegions[index] != Region.Constant.NONE) {
+      leafRegions[index] = null;
+    }
+    stripeRegion = stripe.region();
+    prefetchLeaves(newScan.getSource(), stripe.pageOffset());
+    leaf = 0;
+    page.selectEntry(0);
+    loadedColumnMask = 0;
+    scan = newScan; }
+
+  private void prefetchLeaves(ByteSource source, long endOffset) {
+    if (!PageAdvice.shouldPrefetch()) {
+      return;
+    }
+    long runOffset = -1;
+    for (leaf = 0; leaf < leafCount; leaf++) {
+      page.selectEntry(leaf);
+      if (getRegion() != Region.Constant.NONE) {
         runOffset = runOffset < 0 ? page.getChildOffset() : runOffset;
       } else if (runOffset >= 0) {
-        newScan.getSource().prefetchBytes(runOffset, page.getChildOffset());
+        source.prefetchBytes(runOffset, page.getChildOffset());
         runOffset = -1;
       }
     }
     if (runOffset >= 0) {
-      newScan.getSource().prefetchBytes(runOffset, stripe.pageOffset());
+      source.prefetchBytes(runOffset, endOffset);
     }
-    leaf = 0;
-    page.selectEntry(0);
-    loadedColumnMask = 0;
-    scan = newScan;
   }
 }
