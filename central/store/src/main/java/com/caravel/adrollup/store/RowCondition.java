@@ -1,5 +1,8 @@
 package com.caravel.adrollup.store;
 
+import java.util.function.LongFunction;
+import java.util.BitSet;
+
 import com.caravel.adrollup.model.event.Dimension;
 import java.util.EnumSet;
 import java.util.List;
@@ -49,7 +52,8 @@ public sealed interface RowCondition {
       case Junction junction ->
           junction.operands().forEach(operand -> dimensions.addAll(operand.getDimensions()));
       case Values values -> dimensions.add(values.dimension());
-      case Times _, Types _ -> {}
+      case Points points -> points.coordinates().forEach(coordinate -> dimensions.add(coordinate.dimension()));
+ case Times _, Types _ -> {}
     }
     return dimensions;
   }
@@ -63,6 +67,7 @@ public sealed interface RowCondition {
       case Values values -> new Values(values.dimension(), values.tupleSets(), !values.negated());
       case Times times -> new Times(times.predicate().negate());
       case Types types -> new Types(~types.typeMask());
+ case Points _ -> matchAll().negate();
     };
   }
 
@@ -78,6 +83,24 @@ public sealed interface RowCondition {
 
   /** Tests the event time. The result must be the same throughout each of the request's buckets. */
   record Times(LongPredicate predicate) implements RowCondition {}
+
+  /**
+   * Always holds, but allows a cube to leave out any row that does not have all values of some point.
+   * The sums of other groups than the points' are then meaningless.
+   *
+   * @param pointsByTimeMs returns the points that have a time's bucket; the caller must not modify them
+   * @param minTableRowCount the size of a table from which locating the points pays
+   */
+  record Points(int pointCount, List<Coordinate> coordinates, LongFunction<BitSet> pointsByTimeMs, long minTableRowCount) implements RowCondition {}
+
+  /**
+   * The values of one dimension in {@link Points}.
+   *
+   * @param valuesByPoint each point's index into the result of tuplesByValue
+   * @param tuplesByValue returns each value's tuples in a dictionary, or no values if they have too many
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Coordinate(Dimension dimension, int[] valuesByPoint, Function<StoreDictionary, List<int[]>> tuplesByValue) {}
 
   /** Holds if typeMask has the bit of the event type's code. */
   record Types(int typeMask) implements RowCondition {

@@ -1,5 +1,9 @@
 package com.caravel.adrollup.engine.result;
 
+import java.util.Optional;
+import com.caravel.adrollup.engine.scan.PointConditions;
+import com.caravel.adrollup.model.event.Dimension;
+
 import com.caravel.adrollup.engine.scan.ConditionFactory;
 import com.caravel.adrollup.engine.scan.KeyConditions;
 import com.caravel.adrollup.model.query.GroupKey;
@@ -33,8 +37,9 @@ public record KeyRestriction(Relation relation, List<QueryShape.Order> keys, Str
     /** The only key has one of the values. */
     IN,
     /** The keys do not follow the only row, in their order. */
-    UP_TO
-  }
+    UP_TO,
+    /** The keys equal those of some row. A shard may also return other groups, with wrong sums. */
+    POINTS }
 
   public KeyRestriction {
     keys = List.copyOf(keys);
@@ -56,6 +61,16 @@ public record KeyRestriction(Relation relation, List<QueryShape.Order> keys, Str
     return restrictions;
   }
 
+  /** Returns a restriction to {@code groups}, if they are few and have keys on several axes of a cube. */
+  static Optional<KeyRestriction> matchPoints(ReportQuery query, PartialResult groups) {
+    long axisCount = query.getGroupDimensions().stream().map(Dimension::getGroup).distinct().count() + Math.min(1, query.getTimeGrains().size());
+    List<SortKey> order = query.groupBy().stream().filter(KeyConditions::supportsKey).map(key -> new SortKey(key, false)).toList();
+    PartialResult points = selectKeys(query, order, groups);
+    return axisCount > 1 && points.getRowCount() <= MAX_VALUE_COUNT && points.estimateByteSize() <= MAX_VALUE_BYTES
+        ? Optional.of(encodeKeys(Relation.POINTS, order, ResultMerger.mergeResults(List.of(points))))
+        : Optional.empty();
+  }
+
   /** Keeps the groups that do not follow {@code row} in {@code order}, which has only keys. */
   static KeyRestriction matchKeysUpTo(
       ReportQuery query, List<SortKey> order, PartialResult groups, int row) {
@@ -63,8 +78,10 @@ public record KeyRestriction(Relation relation, List<QueryShape.Order> keys, Str
         Relation.UP_TO, order, selectKeys(query, order, groups.selectRows(new int[] {row})));
   }
 
-  /** Returns this restriction for the stored rows of {@code query}. */
-  public RowCondition createCondition(ReportQuery query, ConditionFactory factory) {
+  /** Returns this restriction for the stored rows of {@code query}.
+   *
+   * @param minRowsPerPoint the size of a table, per group, from which {@link Relation#POINTS} applies
+   */ public RowCondition createCondition(ReportQuery query, ConditionFactory factory, long minRowsPerPoint) {
     List<SortKey> order = resolveKeys(query);
     // The encoded columns come first. The other keys remain, since they determine the time buckets.
     List<GroupKey> columns =
@@ -72,19 +89,19 @@ public record KeyRestriction(Relation relation, List<QueryShape.Order> keys, Str
                 order.stream().map(sortKey -> (GroupKey) sortKey.field()), query.groupBy().stream())
             .distinct()
             .toList();
-    KeyConditions conditions =
-        new KeyConditions(factory, query.toBuilder().groupBy(columns).build());
-    return relation == Relation.IN
-        ? conditions.matchValues(decodeKeys(), 0)
-        : conditions.matchKeysUpTo(order, decodeKeys(), 0);
-  }
+    ReportQuery reordered = query.toBuilder().groupBy(columns).build();
+    return switch (relation) {
+      case IN -> new KeyConditions(factory, reordered).matchValues(decodeKeys(), 0);
+      case UP_TO -> new KeyConditions(factory, reordered).matchKeysUpTo(order, decodeKeys(), 0);
+      case POINTS -> new PointConditions(reordered, decodeKeys(), order.size()).createCondition(minRowsPerPoint);
+    }; }
 
   /** Returns this restriction for the rows of {@code groups}. */
   IntPredicate createPredicate(ReportQuery query, PartialResult groups) {
     List<SortKey> order = resolveKeys(query);
     PartialResult values = decodeKeys();
     PartialResult groupKeys = selectKeys(query, order, groups);
-    if (relation == Relation.IN) {
+    if (relation != Relation.UP_TO) {
       return ResultMerger.matchGroups(groupKeys, values);
     }
     RowOrder rowOrder =

@@ -1,5 +1,7 @@
 package com.caravel.adrollup.engine.scan;
 
+import java.util.function.LongUnaryOperator;
+
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.TextColumn;
 import com.caravel.adrollup.model.event.Dimension;
@@ -99,16 +101,17 @@ public record KeyConditions(ConditionFactory factory, ReportQuery query) {
   }
 
   private RowCondition matchTimeKey(TimeGrain grain, LongPredicate valueTest) {
+    LongUnaryOperator keyReader = createKeyReader(query, grain);
+    return new RowCondition.Times(timeMs -> valueTest.test(keyReader.applyAsLong(timeMs)));
+  }
+
+  /** Returns a thread-safe function from a row's time to its value of {@code grain}. */
+  static LongUnaryOperator createKeyReader(ReportQuery query, TimeGrain grain) {
     BucketCache buckets = new BucketCache(query);
-    return new RowCondition.Times(
-        timeMs -> {
-          synchronized (buckets) {
-            return valueTest.test(
-                buckets
-                    .getBuckets()
-                    .getKeyValue(
-                        grain, buckets.findBucket(Math.max(timeMs, query.fromMs())).key()));
-          }
-        });
+    return timeMs -> {
+      synchronized (buckets) {
+        return buckets.getBuckets().getKeyValue(grain, buckets.findBucket(Math.max(timeMs, query.fromMs())).key());
+      }
+    };
   }
 }

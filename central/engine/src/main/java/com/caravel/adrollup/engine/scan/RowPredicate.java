@@ -1,5 +1,7 @@
 package com.caravel.adrollup.engine.scan;
 
+import java.util.Arrays;
+
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.store.RowCondition;
 import java.util.List;
@@ -23,7 +25,8 @@ public interface RowPredicate {
       case RowCondition.Values values -> (batch, matches) -> batch.matchValues(values, matches);
       case RowCondition.Times times ->
           (batch, matches) -> batch.matchTimes(times.predicate(), matches);
-      case RowCondition.Types types ->
+      case RowCondition.Points _ -> (batch, matches) -> Arrays.fill(matches, 0, batch.getSelectedCount(), 1);
+ case RowCondition.Types types ->
           (batch, matches) -> {
             int[] typeCodes = batch.readTypeCodes();
             for (int row = 0; row < batch.getSelectedCount(); row++) {

@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A condition on the codes of one table. Immutable. */
-sealed interface Region {
+interface Region {
   /** The regions that need no test. */
   enum Constant implements Region {
     NONE,
@@ -128,11 +128,13 @@ sealed interface Region {
 
     @Override
     public Region restrictTo(IndexPage entry) {
-      int newStart = countBoundsUpTo(entry.getLow(axis), start);
-      int high = entry.getHigh(axis);
-      return newStart == end || bounds[newStart] > high
+      return selectBounds(countBoundsUpTo(entry.getLow(axis), start, end), end, entry.getHigh(axis)); }
+
+    /** Keeps the bounds with indexes in [newStart, maxEnd) that are at most high. */
+    private Region selectBounds(int newStart, int maxEnd, int high) {
+      return newStart == maxEnd || bounds[newStart] > high
           ? of(newStart % 2 == 1)
-          : new Ranges(axis, bounds, newStart, countBoundsUpTo(high, newStart));
+          : new Ranges(axis, bounds, newStart, countBoundsUpTo(high, newStart, maxEnd));
     }
 
     @Override
@@ -162,9 +164,13 @@ sealed interface Region {
       return index < start ? 0 : index < end ? Math.max(0, bounds[index]) : Integer.MAX_VALUE;
     }
 
-    private int countBoundsUpTo(int code, int fromIndex) {
-      int position = Arrays.binarySearch(bounds, fromIndex, end, code);
-      return position >= 0 ? position + 1 : -position - 1;
+    /** Searches [fromIndex, toIndex) without branches, which could not be predicted. */
+    private int countBoundsUpTo(int code, int fromIndex, int toIndex) {
+      int position = fromIndex;
+      for (int count = toIndex - fromIndex; count > 0; count /= 2) {
+        position += (count - count / 2) & ~((code - bounds[position + count / 2]) >> (Integer.SIZE - 1));
+      }
+      return position;
     }
   }
 
@@ -193,11 +199,10 @@ sealed interface Region {
     @Override
     public Region restrictTo(IndexPage entry) {
       if (ranges != null) {
-        Region restricted = ranges.restrictTo(entry);
-        return restricted instanceof Ranges remaining
-                && remaining.end - remaining.start > Ranges.MAX_COMPARED_BOUND_COUNT
-            ? this
-            : restricted;
+        int start = ranges.countBoundsUpTo(entry.getLow(ranges.axis), ranges.start, ranges.end);
+        int maxEnd = Math.min(ranges.end, start + Ranges.MAX_COMPARED_BOUND_COUNT);
+        int high = entry.getHigh(ranges.axis);
+        return maxEnd < ranges.end && ranges.bounds[maxEnd] <= high ? this : ranges.selectBounds(start, maxEnd, high);
       }
       int low = entry.getLow(level.getAxis());
       return low == entry.getHigh(level.getAxis())
