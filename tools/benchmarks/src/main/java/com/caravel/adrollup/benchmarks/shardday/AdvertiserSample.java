@@ -1,5 +1,7 @@
 package com.caravel.adrollup.benchmarks.shardday;
 
+import java.util.function.LongFunction;
+
 import com.caravel.adrollup.benchmarks.store.StandaloneStore;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.workload.Catalog;
@@ -32,8 +34,15 @@ record AdvertiserSample(String name, List<Integer> ranks) {
     return Integer.highestOneBit(rank);
   }
 
-  /** Folds this sample's share of a shard's events, and returns their number. */
-  long loadEvents(StandaloneStore store, Catalog catalog, ShardDayOptions options, int shardIndex) {
+  /** Events that are each a pure function of their index, which is below {@code count}. */
+  record Events(long count, LongFunction<Event> factory) {}
+
+  double getTrafficShare() {
+    return ranks.stream().mapToDouble(Catalog::getTrafficShare).sum();
+  }
+
+  /** Returns this sample's share of a shard's events. */
+  Events createEvents(Catalog catalog, ShardDayOptions options, int shardIndex) {
     double[] shareSums = ranks.stream().mapToDouble(Catalog::getTrafficShare).toArray();
     Arrays.parallelPrefix(shareSums, Double::sum);
     double share = shareSums[shareSums.length - 1];
@@ -42,9 +51,7 @@ record AdvertiserSample(String name, List<Integer> ranks) {
     // Generators with different counts are independent samples of the same traffic.
     long eventCount = (long) (share * options.dayEventCount * options.storedDayCount) + shardIndex;
     EventGenerator generator = new EventGenerator(catalog, eventCount, startMs, startMs + spanMs);
-    store.foldEvents(
-        0,
-        eventCount,
+    return new Events(eventCount,
         index -> {
           int position =
               Arrays.binarySearch(shareSums, new SplittableRandom(index).nextDouble(share));
@@ -57,6 +64,6 @@ record AdvertiserSample(String name, List<Integer> ranks) {
               .setEventTimeMs(startMs + Math.floorMod(event.eventTimeMs() - startMs, spanMs))
               .build();
         });
-    return eventCount;
+    
   }
 }

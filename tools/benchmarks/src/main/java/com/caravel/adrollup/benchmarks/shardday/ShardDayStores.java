@@ -1,5 +1,11 @@
 package com.caravel.adrollup.benchmarks.shardday;
 
+import com.caravel.adrollup.store.StoreSettings;
+import com.caravel.adrollup.model.event.Event;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+
 import com.caravel.adrollup.benchmarks.scale.InMemoryNetwork;
 import com.caravel.adrollup.benchmarks.store.CpuMeter;
 import com.caravel.adrollup.benchmarks.store.StandaloneStore;
@@ -93,7 +99,7 @@ final class ShardDayStores implements AutoCloseable {
                     .formatted(
                         options.seed, options.dayEventCount, options.storedDayCount, shardIndex));
     Path loadedMarker = directory.resolve("loaded");
-    StandaloneStore shard = StandaloneStore.open(loop, directory, Settings.DEFAULTS);
+    StandaloneStore shard = StandaloneStore.open(loop, directory, createSettings(sample));
     Map<Long, ZoneId> zones =
         sample.ranks().stream()
             .collect(Collectors.toMap(catalog::getAdvertiserId, catalog::getTimeZone));
@@ -108,11 +114,15 @@ final class ShardDayStores implements AutoCloseable {
                         .getOffset(Instant.ofEpochMilli(timeMs))
                         .getTotalSeconds());
     CpuMeter meter = new CpuMeter();
+ AdvertiserSample.Events events = sample.createEvents(catalog, options, shardIndex);
     if (!Files.exists(loadedMarker)) {
-      long eventCount = sample.loadEvents(shard, catalog, options, shardIndex);
+      shard.foldEvents(0, events.count(), events.factory());
       shard.runOperation(ShardStore::flush);
       Files.createFile(loadedMarker);
-      meter.printCpuTime(sample.name() + " load", eventCount);
+      meter.printCpuTime(sample.name() + " load", events.count()); }
+    if (options.keepsDayOpen) {
+      waitUntil(shard, status -> status.runningJobCount() == 0);
+      return shard.store();
     }
     if (options.rebuildsCubes) {
       shard.runOperation(store -> store.rebuildRollups(Long.MIN_VALUE, Long.MAX_VALUE));
@@ -134,6 +144,10 @@ final class ShardDayStores implements AutoCloseable {
       status = shard.runOperation(ShardStore::compact);
       meter.printCpuTime(sample.name() + " sealing", status.eventCount());
     }
+    if (sample.ranks().contains(0)) {
+      foldChanges(shard, events, options.voidPercent, event -> event.toBuilder().setRevision(1).setVoid(true).build());
+      foldChanges(shard, events, options.backfillPercent, event -> event.toBuilder().setEventId(event.eventId() + "b").build());
+    }
     double eventCount = (double) status.eventCount();
     System.out.printf(
         "%s: %d events; bytes per event: raw %.2f, filters %.2f, rollups %.2f%n",
@@ -147,6 +161,27 @@ final class ShardDayStores implements AutoCloseable {
     }
     openStores.add(shard.store());
     return shard.store();
+  }
+
+  /** An open day's partitions must span as much time as those of a shard with all advertisers. */
+  private Settings createSettings(AdvertiserSample sample) {
+    long segmentRowCount = (long) (Settings.DEFAULTS.get(StoreSettings.SEGMENT_ROWS) * sample.getTrafficShare());
+    return options.keepsDayOpen ? Settings.DEFAULTS.with("store_segment_rows", Long.toString(segmentRowCount)) : Settings.DEFAULTS;
+  }
+
+  /** Folds changed copies of {@code percent} of the events, and waits for the compactions that are due. */
+  private static void foldChanges(StandaloneStore shard, AdvertiserSample.Events events, double percent, UnaryOperator<Event> change) {
+    if (percent > 0) {
+      shard.foldEvents(0, (long) (events.count() * percent / 100), index -> change.apply(events.factory().apply((long) (index * 100 / percent))));
+      shard.runOperation(ShardStore::flush);
+      waitUntil(shard, status -> status.pendingDayCount() == 0);
+    }
+  }
+
+  private static void waitUntil(StandaloneStore shard, Predicate<StoreStatus> condition) {
+    do {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(500));
+    } while (!condition.test(shard.store().getStatus()));
   }
 
   private static void printTables(ShardStore store) {
