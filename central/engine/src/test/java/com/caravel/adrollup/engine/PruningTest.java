@@ -1,22 +1,19 @@
 package com.caravel.adrollup.engine;
 
-import com.caravel.adrollup.engine.result.ResultMerger;
-import com.caravel.adrollup.engine.result.GroupSelection;
-import com.caravel.adrollup.engine.result.ResultFinisher;
-import com.caravel.adrollup.engine.schedule.JobControl;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.CompletableFuture;
-import com.caravel.adrollup.engine.schedule.Priority;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.engine.aggregate.Resources;
 import com.caravel.adrollup.engine.aggregate.Tuning;
 import com.caravel.adrollup.engine.gather.ReportGatherer;
+import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.PartialResult;
+import com.caravel.adrollup.engine.result.ResultFinisher;
+import com.caravel.adrollup.engine.result.ResultMerger;
 import com.caravel.adrollup.engine.result.Subquery;
 import com.caravel.adrollup.engine.result.TextColumn;
 import com.caravel.adrollup.engine.schedule.Cancellation;
+import com.caravel.adrollup.engine.schedule.JobControl;
+import com.caravel.adrollup.engine.schedule.Priority;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.event.Dimension;
@@ -43,6 +40,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,9 +97,11 @@ class PruningTest {
           SortKey first = query.getTotalOrder().getFirst();
           shortcutCounts[first.field() instanceof Metric && first.descending() ? 1 : 0] +=
               savedRowCount != 0 ? 1 : 0;
-          failedProofCount += savedRowCount < 0 ? 1 : 0; } }
- checkLookups(snapshot, random);
- checkCompactedRuns(snapshot);
+          failedProofCount += savedRowCount < 0 ? 1 : 0;
+        }
+      }
+      checkLookups(snapshot, random);
+      checkCompactedRuns(snapshot);
     }
     assertThat(shortcutCounts)
         .as("queries that tried a key cutoff, and sum bounds")
@@ -114,45 +115,77 @@ class PruningTest {
     long savedRowCount = 0;
     for (int index = 0; index < 12; index++) {
       ReportQuery query = createQuery(random).toBuilder().having(List.of()).limit(40).build();
-      PartialResult expected = executeQuery(plainEngine, query.toBuilder().rawOnly(true).build(), new Subquery(query).selectReport(40), snapshot, Priority.NORMAL).withOmittedGroupCount(0);
+      PartialResult expected =
+          executeQuery(
+                  plainEngine,
+                  query.toBuilder().rawOnly(true).build(),
+                  new Subquery(query).selectReport(40),
+                  snapshot,
+                  Priority.NORMAL)
+              .withOmittedGroupCount(0);
       GroupSelection lookup = new Subquery(query).selectLookup(expected);
       PartialResult found = executeQuery(pruningEngine, query, lookup, snapshot, Priority.NORMAL);
-      assertThat(listCells(query, ResultFinisher.finishReport(query, found.filterRows(ResultMerger.matchGroups(found, expected)))))
-          .as("%s", query).isEqualTo(listCells(query, expected));
-      savedRowCount += executeQuery(plainEngine, query, lookup, snapshot, Priority.NORMAL).getStats().getTotalRowCount() - found.getStats().getTotalRowCount();
+      assertThat(
+              listCells(
+                  query,
+                  ResultFinisher.finishReport(
+                      query, found.filterRows(ResultMerger.matchGroups(found, expected)))))
+          .as("%s", query)
+          .isEqualTo(listCells(query, expected));
+      savedRowCount +=
+          executeQuery(plainEngine, query, lookup, snapshot, Priority.NORMAL)
+                  .getStats()
+                  .getTotalRowCount()
+              - found.getStats().getTotalRowCount();
     }
     assertThat(savedRowCount).isPositive();
   }
 
   /** The spilled rows exceed the memory of a pass, but their groups do not. */
   private void checkCompactedRuns(StoreSnapshot snapshot) {
-    ShardEngine engine = new ShardEngine(loop, new Resources(300_000, new Tuning(64, 1, 32, 64, 64, 512, Long.MAX_VALUE)), new ReportGatherer(loop));
-    ReportQuery query = ReportQuery.builder(START_MS, START_MS + 2 * DAY_MS).advertiser(1L)
-        .groupBy(List.of(KEYS.get(1), KEYS.getLast())).metrics(METRICS).rawOnly(true).build();
+    ShardEngine engine =
+        new ShardEngine(
+            loop,
+            new Resources(300_000, new Tuning(64, 1, 32, 64, 64, 512, Long.MAX_VALUE)),
+            new ReportGatherer(loop));
+    ReportQuery query =
+        ReportQuery.builder(START_MS, START_MS + 2 * DAY_MS)
+            .advertiser(1L)
+            .groupBy(List.of(KEYS.get(1), KEYS.getLast()))
+            .metrics(METRICS)
+            .rawOnly(true)
+            .build();
     GroupSelection report = new Subquery(query).selectReport(1_000);
     AtomicInteger passCount = new AtomicInteger();
-    JobControl control = new JobControl() {
-      @Override
-      public Priority getPriority() {
-        return Priority.NORMAL;
-      }
+    JobControl control =
+        new JobControl() {
+          @Override
+          public Priority getPriority() {
+            return Priority.NORMAL;
+          }
 
-      @Override
-      public CompletableFuture<?> admitWork(long costNanos) {
-        return CompletableFuture.completedFuture(passCount.incrementAndGet());
-      }
+          @Override
+          public CompletableFuture<?> admitWork(long costNanos) {
+            return CompletableFuture.completedFuture(passCount.incrementAndGet());
+          }
 
-      @Override
-      public CompletableFuture<?> admitResult(long costNanos) {
-        return CompletableFuture.completedFuture(true);
-      }
-    };
+          @Override
+          public CompletableFuture<?> admitResult(long costNanos) {
+            return CompletableFuture.completedFuture(true);
+          }
+        };
     assertThat(listCells(query, executeQuery(engine, query, report, snapshot, control)))
-        .isEqualTo(listCells(query, executeQuery(plainEngine, query, report, snapshot, Priority.NORMAL)));
+        .isEqualTo(
+            listCells(query, executeQuery(plainEngine, query, report, snapshot, Priority.NORMAL)));
     assertThat(passCount).hasValue(1);
   }
 
-  private PartialResult executeQuery(ShardEngine engine, ReportQuery query, GroupSelection selection, StoreSnapshot snapshot, JobControl control) {
+  private PartialResult executeQuery(
+      ShardEngine engine,
+      ReportQuery query,
+      GroupSelection selection,
+      StoreSnapshot snapshot,
+      JobControl control) {
     try (ShardPlan plan = simulation.await(engine.planQuery(query, snapshot))) {
       return simulation.await(engine.execute(plan, selection, new Cancellation(), control));
     }

@@ -1,13 +1,12 @@
 package com.caravel.adrollup.store;
 
-import java.util.function.LongFunction;
-import java.util.BitSet;
-
 import com.caravel.adrollup.model.event.Dimension;
+import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
@@ -52,8 +51,9 @@ public sealed interface RowCondition {
       case Junction junction ->
           junction.operands().forEach(operand -> dimensions.addAll(operand.getDimensions()));
       case Values values -> dimensions.add(values.dimension());
-      case Points points -> points.coordinates().forEach(coordinate -> dimensions.add(coordinate.dimension()));
- case Times _, Types _ -> {}
+      case Points points ->
+          points.coordinates().forEach(coordinate -> dimensions.add(coordinate.dimension()));
+      case Times _, Types _ -> {}
     }
     return dimensions;
   }
@@ -67,7 +67,7 @@ public sealed interface RowCondition {
       case Values values -> new Values(values.dimension(), values.tupleSets(), !values.negated());
       case Times times -> new Times(times.predicate().negate());
       case Types types -> new Types(~types.typeMask());
- case Points _ -> matchAll().negate();
+      case Points _ -> matchAll().negate();
     };
   }
 
@@ -85,22 +85,32 @@ public sealed interface RowCondition {
   record Times(LongPredicate predicate) implements RowCondition {}
 
   /**
-   * Always holds, but allows a cube to leave out any row that does not have all values of some point.
-   * The sums of other groups than the points' are then meaningless.
+   * Always holds, but allows a cube to leave out any row that does not have all values of some
+   * point. The sums of other groups than the points' are then meaningless.
    *
-   * @param pointsByTimeMs returns the points that have a time's bucket; the caller must not modify them
+   * @param pointsByTimeMs returns the points that have a time's bucket; the caller must not modify
+   *     them
    * @param minTableRowCount the size of a table from which locating the points pays
    */
-  record Points(int pointCount, List<Coordinate> coordinates, LongFunction<BitSet> pointsByTimeMs, long minTableRowCount) implements RowCondition {}
+  record Points(
+      int pointCount,
+      List<Coordinate> coordinates,
+      LongFunction<BitSet> pointsByTimeMs,
+      long minTableRowCount)
+      implements RowCondition {}
 
   /**
    * The values of one dimension in {@link Points}.
    *
    * @param valuesByPoint each point's index into the result of tuplesByValue
-   * @param tuplesByValue returns each value's tuples in a dictionary, or no values if they have too many
+   * @param tuplesByValue returns each value's tuples in a dictionary, or no values if they have too
+   *     many
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record Coordinate(Dimension dimension, int[] valuesByPoint, Function<StoreDictionary, List<int[]>> tuplesByValue) {}
+  record Coordinate(
+      Dimension dimension,
+      int[] valuesByPoint,
+      Function<StoreDictionary, List<int[]>> tuplesByValue) {}
 
   /** Holds if typeMask has the bit of the event type's code. */
   record Types(int typeMask) implements RowCondition {

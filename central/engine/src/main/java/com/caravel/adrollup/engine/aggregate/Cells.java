@@ -1,11 +1,9 @@
 package com.caravel.adrollup.engine.aggregate;
 
-import java.util.stream.IntStream;
-import java.util.BitSet;
-
 import com.caravel.adrollup.engine.scan.Kernels;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.BitSet;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * A set of cells. A cell is a class of keys with the same hash, so a pass that is restricted to
@@ -57,7 +55,11 @@ final class Cells {
   /** Returns the members whose indexes among all members are in [start, end). */
   Cells selectMembers(int start, int end) {
     BitSet selected = new BitSet();
-    IntStream.range(0, flags.length).filter(this::contains).limit(end).skip(start).forEach(selected::set);
+    IntStream.range(0, flags.length)
+        .filter(this::contains)
+        .limit(end)
+        .skip(start)
+        .forEach(selected::set);
     return new Cells(flags.length, selected::get);
   }
 }

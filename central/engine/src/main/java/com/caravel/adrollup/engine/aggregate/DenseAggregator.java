@@ -29,7 +29,7 @@ final class DenseAggregator implements Aggregator {
   private final int copyCount;
   private final int keySpace;
   private final long firstKey;
- private final boolean packsEvents;
+  private final boolean packsEvents;
 
   /** The copies of all keys, then {@link #COPY_COUNT} slots for rejected rows. */
   private final int slotCount;
@@ -43,8 +43,14 @@ final class DenseAggregator implements Aggregator {
    *
    * @param packsEvents whether enough rows are raw events to pay for {@link PackedSums}
    */
-  DenseAggregator(SumLayout layout, ArrayPool pool, long firstKey, int keySpace, int workerCount, boolean packsEvents) {
- this.packsEvents = packsEvents;
+  DenseAggregator(
+      SumLayout layout,
+      ArrayPool pool,
+      long firstKey,
+      int keySpace,
+      int workerCount,
+      boolean packsEvents) {
+    this.packsEvents = packsEvents;
     this.firstKey = firstKey;
     this.layout = layout;
     this.keySpace = keySpace;

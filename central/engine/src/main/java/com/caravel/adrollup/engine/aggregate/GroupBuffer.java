@@ -40,6 +40,16 @@ final class GroupBuffer {
     rows.forEach(row -> addGroup(source.keys[row], source.sums, row * layout.stride));
   }
 
+  /** Appends the rows [startRow, endRow) of {@code source}. */
+  void addRange(GroupBuffer source, int startRow, int endRow) {
+    int count = endRow - startRow;
+    ensureCapacity(size + count);
+    System.arraycopy(source.keys, startRow, keys, size, count);
+    System.arraycopy(
+        source.sums, startRow * layout.stride, sums, size * layout.stride, count * layout.stride);
+    size += count;
+  }
+
   GroupBuffer selectRows(IntStream rows) {
     GroupBuffer selected = new GroupBuffer(layout, encoder);
     int[] selectedRows = rows.toArray();

@@ -266,13 +266,14 @@ final class GroupCollector {
     /** Moves the pending groups to the kept ones, and drops those that the result cannot need. */
     void compactGroups() {
       reserveGroups(chunkedGroupCount + kept.size + pending.size);
-      kept.ensureCapacity(kept.size + pending.size);
-      IntStream rows = IntStream.range(0, pending.size);
-      kept.addGroups(
-          pending,
-          layout.wide
-              ? rows.filter(ResultFinisher.createHavingPredicate(query, pending.materializeSums()))
-              : rows);
+      if (layout.wide) {
+        kept.addGroups(
+            pending,
+            IntStream.range(0, pending.size)
+                .filter(ResultFinisher.createHavingPredicate(query, pending.materializeSums())));
+      } else {
+        kept.addRange(pending, 0, pending.size);
+      }
       pending.size = 0;
       if (!isTopN()) {
         finishChunk();

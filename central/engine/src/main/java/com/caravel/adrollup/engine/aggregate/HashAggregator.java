@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Aggregates any number of groups. Each worker first sums rows in a cache-sized hash table. When
  * that fills up, its groups are spilled to in-memory runs that are partitioned by key, and while
- * the table reduces too little, rows bypass it. Each partition is then aggregated on its own. Runs that would outgrow their memory are <i>compacted</i>: replaced by runs of their groups.
+ * the table reduces too little, rows bypass it. Each partition is then aggregated on its own. Runs
+ * that would outgrow their memory are <i>compacted</i>: replaced by runs of their groups.
  */
 final class HashAggregator implements Aggregator {
   private static final int MAX_PARTITION_COUNT = 1 << SpillRun.MAX_PARTITION_BITS;
@@ -33,8 +34,8 @@ final class HashAggregator implements Aggregator {
   private long spilledRecordCount;
   private volatile int runCount;
 
- /** The runs that a compaction is reading. */
- private final List<SpillRun> compactedRuns = new ArrayList<>();
+  /** The runs that a compaction is reading. */
+  private final List<SpillRun> compactedRuns = new ArrayList<>();
 
   /** Creates an aggregator for about {@code recordCount} spilled records at most. */
   HashAggregator(SumLayout layout, Resources resources, int workerCount, long recordCount) {
@@ -87,23 +88,33 @@ final class HashAggregator implements Aggregator {
     return 3L * runCount >= 2 * maxRunCount && runCount > progress * maxRunCount;
   }
 
-  /** Fails with {@link MemoryLimitException} unless the runs shrink by about half. No task may be running. */
+  /**
+   * Fails with {@link MemoryLimitException} unless the runs shrink by about half. No task may be
+   * running.
+   */
   CompletableFuture<?> compactRuns(Job job) {
     compactedRuns.addAll(runs);
     runs.clear();
-    return job.runStage(partitionCount, workers.length,
+    return job.runStage(
+            partitionCount,
+            workers.length,
             (workerIndex, partition) -> {
               Worker worker = getWorker(workerIndex);
-              worker.getPartitionAggregator().aggregatePartition(compactedRuns, partition,
-                  table -> {
-                    worker.getWriter().writeTable(table);
-                    checkRunCount();
-                  });
+              worker
+                  .getPartitionAggregator()
+                  .aggregatePartition(
+                      compactedRuns,
+                      partition,
+                      table -> {
+                        worker.getWriter().writeTable(table);
+                        checkRunCount();
+                      });
             })
         .thenRun(() -> releaseRuns(compactedRuns));
   }
 
-  @Override public CompletableFuture<?> emitGroups(Job job, GroupCollector collector) {
+  @Override
+  public CompletableFuture<?> emitGroups(Job job, GroupCollector collector) {
     List<Worker> usedWorkers = Arrays.stream(workers).filter(Objects::nonNull).toList();
     if (usedWorkers.stream().allMatch(worker -> worker.writer == null)
         && usedWorkers.stream().mapToInt(worker -> worker.table.size()).sum()
@@ -137,7 +148,8 @@ final class HashAggregator implements Aggregator {
 
   @Override
   public synchronized void releaseMemory() {
-    releaseRuns(runs); releaseRuns(compactedRuns);
+    releaseRuns(runs);
+    releaseRuns(compactedRuns);
     Arrays.stream(workers).filter(Objects::nonNull).forEach(Worker::releaseMemory);
     Arrays.fill(workers, null);
   }

@@ -74,7 +74,8 @@ final class QueryContext {
     }
     if (aggregation.selection().restrictsHashes()) {
       predicates.add(
-          KeyPredicates.matchHashes(query.groupBy(), encoder.getFields(), aggregation.selection(), scans));
+          KeyPredicates.matchHashes(
+              query.groupBy(), encoder.getFields(), aggregation.selection(), scans));
     }
     morselCount =
         Math.toIntExact(Math.ceilDiv(scans.getWorkUnits(), resources.tuning.morselUnits()));
@@ -112,7 +113,8 @@ final class QueryContext {
     long rowCount = (long) Math.ceil(scans.getRowCount() * Math.min(1, share));
     int denseWorkerCount = countDenseWorkers(keySpace, rowCount);
     if (keySpace <= resources.tuning.maxDenseKeySpace() && denseWorkerCount > 0) {
-      long fittingCount = resources.maxPassBytes / createDenseAggregator(0, keySpace, 1).getRequiredBytes();
+      long fittingCount =
+          resources.maxPassBytes / createDenseAggregator(0, keySpace, 1).getRequiredBytes();
       if (fittingCount * MAX_DENSE_WORKER_DIVISOR >= denseWorkerCount) {
         return createDenseAggregator(0, keySpace, (int) Math.min(fittingCount, denseWorkerCount));
       }
@@ -121,7 +123,13 @@ final class QueryContext {
   }
 
   DenseAggregator createDenseAggregator(long firstKey, long keyCount, int denseWorkerCount) {
-    return new DenseAggregator(layout, resources.arrays, firstKey, (int) keyCount, denseWorkerCount, !scans.isMostlyRollups());
+    return new DenseAggregator(
+        layout,
+        resources.arrays,
+        firstKey,
+        (int) keyCount,
+        denseWorkerCount,
+        !scans.isMostlyRollups());
   }
 
   /**
@@ -168,13 +176,16 @@ final class QueryContext {
               Cells all = cells == null ? new Cells(cellCount, _ -> true) : cells;
               int partSize = shrinkPart(all.getMemberCount(), pass.getProgress());
               return job.getControl()
-                  .admitWork(Math.ceilDiv(all.getMemberCount(), partSize) * scans.estimateScanNanos())
+                  .admitWork(
+                      Math.ceilDiv(all.getMemberCount(), partSize) * scans.estimateScanNanos())
                   .thenCompose(_ -> collectInParts(rowPredicates, all, 0, partSize));
             });
   }
 
-  private ScanPass createPass(List<RowPredicate> rowPredicates, @Nullable Cells cells, double selectivity) {
-    return new ScanPass(this, rowPredicates).aggregateCells(cells, createAggregator(SELECTIVITY_MARGIN * selectivity));
+  private ScanPass createPass(
+      List<RowPredicate> rowPredicates, @Nullable Cells cells, double selectivity) {
+    return new ScanPass(this, rowPredicates)
+        .aggregateCells(cells, createAggregator(SELECTIVITY_MARGIN * selectivity));
   }
 
   /** Runs {@code pass}. Completes with false, having collected nothing, if it ran out of memory. */
@@ -191,20 +202,30 @@ final class QueryContext {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  /** Collects the members of {@code cells} from {@code start}, at most {@code partSize} in a pass. */
-  private CompletableFuture<Boolean> collectInParts(List<RowPredicate> rowPredicates, Cells cells, int start, int partSize) {
+  /**
+   * Collects the members of {@code cells} from {@code start}, at most {@code partSize} in a pass.
+   */
+  private CompletableFuture<Boolean> collectInParts(
+      List<RowPredicate> rowPredicates, Cells cells, int start, int partSize) {
     int remainingCount = cells.getMemberCount() - start;
     if (remainingCount == 0) {
       return CompletableFuture.completedFuture(true);
     }
     int count = Math.ceilDiv(remainingCount, Math.ceilDiv(remainingCount, partSize));
     ScanPass pass = createPass(rowPredicates, cells.selectMembers(start, start + count), 1);
-    return runWithinMemory(pass).thenCompose(fitted -> fitted
-        ? collectInParts(rowPredicates, cells, start + count, partSize)
-        : collectInParts(rowPredicates, cells, start, shrinkPart(count, pass.getProgress())));
+    return runWithinMemory(pass)
+        .thenCompose(
+            fitted ->
+                fitted
+                    ? collectInParts(rowPredicates, cells, start + count, partSize)
+                    : collectInParts(
+                        rowPredicates, cells, start, shrinkPart(count, pass.getProgress())));
   }
 
-  /** Returns the cells of the next pass, after one of {@code partSize} overflowed at {@code progress}. */
+  /**
+   * Returns the cells of the next pass, after one of {@code partSize} overflowed at {@code
+   * progress}.
+   */
   private int shrinkPart(int partSize, double progress) {
     if (partSize == 1) {
       throw new ServiceException(
@@ -214,5 +235,7 @@ final class QueryContext {
               + resources.maxPassBytes
               + " bytes for one part of its groups. Remove group_by keys, add filters or shorten the range.");
     }
-    return (int) Math.max(1, PART_FILL_FACTOR * partSize * StrictMath.pow(progress, GROUP_GROWTH_EXPONENT)); }
+    return (int)
+        Math.max(1, PART_FILL_FACTOR * partSize * StrictMath.pow(progress, GROUP_GROWTH_EXPONENT));
+  }
 }

@@ -1,7 +1,5 @@
 package com.caravel.adrollup.engine.aggregate;
 
-import java.util.concurrent.atomic.AtomicInteger;
-
 import com.caravel.adrollup.engine.scan.Kernels;
 import com.caravel.adrollup.engine.scan.RowBatch;
 import com.caravel.adrollup.engine.scan.RowPredicate;
@@ -9,6 +7,7 @@ import com.caravel.adrollup.engine.scan.ScanSet;
 import com.caravel.adrollup.engine.schedule.CostModel;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -161,9 +160,10 @@ final class ScanPass {
   private CompletableFuture<?> runStages() {
     int parallelism =
         aggregator instanceof DenseAggregator dense ? dense.getWorkerCount() : workers.length;
-    CompletableFuture<?> stages = aggregator instanceof HashAggregator table && table.mayNeedCompaction()
-        ? scanWithCompactions(table, new AtomicInteger())
-        : context.job.runStage(taskCount, parallelism, this::scanMorsel);
+    CompletableFuture<?> stages =
+        aggregator instanceof HashAggregator table && table.mayNeedCompaction()
+            ? scanWithCompactions(table, new AtomicInteger())
+            : context.job.runStage(taskCount, parallelism, this::scanMorsel);
     CellBounds usedBounds = bounds;
     if (usedBounds != null) {
       stages =
@@ -180,19 +180,25 @@ final class ScanPass {
         .whenComplete((_, _) -> usedAggregator.releaseMemory());
   }
 
-  /** Reads the morsels from {@code nextMorsel} in several stages, between which runs are compacted. */
-  private CompletableFuture<Boolean> scanWithCompactions(HashAggregator table, AtomicInteger nextMorsel) {
+  /**
+   * Reads the morsels from {@code nextMorsel} in several stages, between which runs are compacted.
+   */
+  private CompletableFuture<Boolean> scanWithCompactions(
+      HashAggregator table, AtomicInteger nextMorsel) {
     if (nextMorsel.get() == taskCount) {
       return CompletableFuture.completedFuture(true);
     }
-    CompletableFuture<?> stage = table.needsCompaction(getProgress())
-        ? table.compactRuns(context.job)
-        : context.job.runStage(Math.min(MAX_MORSELS_PER_STAGE, taskCount - nextMorsel.get()), workers.length,
-            (workerIndex, _) -> {
-              if (!table.needsCompaction(getProgress())) {
-                scanMorsel(workerIndex, nextMorsel.getAndIncrement());
-              }
-            });
+    CompletableFuture<?> stage =
+        table.needsCompaction(getProgress())
+            ? table.compactRuns(context.job)
+            : context.job.runStage(
+                Math.min(MAX_MORSELS_PER_STAGE, taskCount - nextMorsel.get()),
+                workers.length,
+                (workerIndex, _) -> {
+                  if (!table.needsCompaction(getProgress())) {
+                    scanMorsel(workerIndex, nextMorsel.getAndIncrement());
+                  }
+                });
     return stage.thenCompose(_ -> scanWithCompactions(table, nextMorsel));
   }
 

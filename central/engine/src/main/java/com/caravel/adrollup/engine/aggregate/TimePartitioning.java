@@ -92,17 +92,15 @@ final class TimePartitioning {
     long usefulCount = (long) (MAX_KEYS_PER_ROW * selectivity * scans.getRowCount() / keyCount);
     int workerCount = Math.clamp(Math.min(fairCount, usefulCount), 1, getMaxWorkerCount());
     DenseAggregator aggregator =
-        context.createDenseAggregator(entry.getKey() * context.encoder.getKeysPerTimeCode(), keyCount,
-            workerCount);
+        context.createDenseAggregator(
+            entry.getKey() * context.encoder.getKeysPerTimeCode(), keyCount, workerCount);
     return ScanPass.ofTimeWindow(context, scans, workerCount, aggregator)
         .run()
         .thenCompose(_ -> runPendingPasses());
   }
 
   private int getMaxWorkerCount() {
-    long bytesPerWorker =
-        context.createDenseAggregator(0, keyCount, 1)
-            .getRequiredBytes();
+    long bytesPerWorker = context.createDenseAggregator(0, keyCount, 1).getRequiredBytes();
     return Math.clamp(context.resources.maxPassBytes / bytesPerWorker, 0, context.workerCount);
   }
 }

@@ -30,7 +30,10 @@ import java.util.stream.Stream;
  * condition that lets the store skip rows. Each such shortcut proves its result or falls back.
  */
 public final class Execution {
-  /** A table must have this share of {@link Tuning#minPruningRowCount} for each group that is located in it. */
+  /**
+   * A table must have this share of {@link Tuning#minPruningRowCount} for each group that is
+   * located in it.
+   */
   private static final int POINT_COST_DIVISOR = 32;
 
   final ConditionFactory conditions;
@@ -86,7 +89,12 @@ public final class Execution {
                     .and(
                         RowCondition.allOf(
                             scope.restrictions().stream()
-                                .map(restriction -> restriction.createCondition(query, conditions, tuning.minPruningRowCount() / POINT_COST_DIVISOR))
+                                .map(
+                                    restriction ->
+                                        restriction.createCondition(
+                                            query,
+                                            conditions,
+                                            tuning.minPruningRowCount() / POINT_COST_DIVISOR))
                                 .toList()))));
   }
 

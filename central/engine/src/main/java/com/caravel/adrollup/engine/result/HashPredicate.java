@@ -1,6 +1,5 @@
 package com.caravel.adrollup.engine.result;
 
-import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Tests a {@link GroupHash} against a {@link GroupSelection}. Immutable. */
@@ -24,7 +23,7 @@ public final class HashPredicate {
     hashCount = selection.hashEnd() - hashStart;
     filterMask = Integer.highestOneBit(selection.hashes().size() + 1) * FILTER_BITS_PER_HASH - 1;
     filter = new long[filterMask / Long.SIZE + 1];
- for (int hash : selection.hashes()) {
+    for (int hash : selection.hashes()) {
       var _ = hashes.internKey(hash);
       filter[(hash & filterMask) >>> 6] |= 1L << hash;
     }
@@ -35,7 +34,8 @@ public final class HashPredicate {
       return false;
     }
     return Integer.compareUnsigned(hash - hashStart, hashCount) < 0
-        && (scopeFilter == null || scopeFilter.matchHash(hash) == 1); }
+        && (scopeFilter == null || scopeFilter.matchHash(hash) == 1);
+  }
 
   /** Sets {@code matches[i]} to 1 if {@code values[i]} is accepted, or else to 0. */
   public void matchHashes(int[] values, int count, int[] matches) {

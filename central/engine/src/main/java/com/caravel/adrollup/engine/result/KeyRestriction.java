@@ -1,11 +1,9 @@
 package com.caravel.adrollup.engine.result;
 
-import java.util.Optional;
-import com.caravel.adrollup.engine.scan.PointConditions;
-import com.caravel.adrollup.model.event.Dimension;
-
 import com.caravel.adrollup.engine.scan.ConditionFactory;
 import com.caravel.adrollup.engine.scan.KeyConditions;
+import com.caravel.adrollup.engine.scan.PointConditions;
+import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.query.GroupKey;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.SortKey;
@@ -16,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
@@ -39,7 +38,8 @@ public record KeyRestriction(Relation relation, List<QueryShape.Order> keys, Str
     /** The keys do not follow the only row, in their order. */
     UP_TO,
     /** The keys equal those of some row. A shard may also return other groups, with wrong sums. */
-    POINTS }
+    POINTS
+  }
 
   public KeyRestriction {
     keys = List.copyOf(keys);
@@ -61,13 +61,25 @@ public record KeyRestriction(Relation relation, List<QueryShape.Order> keys, Str
     return restrictions;
   }
 
-  /** Returns a restriction to {@code groups}, if they are few and have keys on several axes of a cube. */
+  /**
+   * Returns a restriction to {@code groups}, if they are few and have keys on several axes of a
+   * cube.
+   */
   static Optional<KeyRestriction> matchPoints(ReportQuery query, PartialResult groups) {
-    long axisCount = query.getGroupDimensions().stream().map(Dimension::getGroup).distinct().count() + Math.min(1, query.getTimeGrains().size());
-    List<SortKey> order = query.groupBy().stream().filter(KeyConditions::supportsKey).map(key -> new SortKey(key, false)).toList();
+    long axisCount =
+        query.getGroupDimensions().stream().map(Dimension::getGroup).distinct().count()
+            + Math.min(1, query.getTimeGrains().size());
+    List<SortKey> order =
+        query.groupBy().stream()
+            .filter(KeyConditions::supportsKey)
+            .map(key -> new SortKey(key, false))
+            .toList();
     PartialResult points = selectKeys(query, order, groups);
-    return axisCount > 1 && points.getRowCount() <= MAX_VALUE_COUNT && points.estimateByteSize() <= MAX_VALUE_BYTES
-        ? Optional.of(encodeKeys(Relation.POINTS, order, ResultMerger.mergeResults(List.of(points))))
+    return axisCount > 1
+            && points.getRowCount() <= MAX_VALUE_COUNT
+            && points.estimateByteSize() <= MAX_VALUE_BYTES
+        ? Optional.of(
+            encodeKeys(Relation.POINTS, order, ResultMerger.mergeResults(List.of(points))))
         : Optional.empty();
   }
 
@@ -78,10 +90,14 @@ public record KeyRestriction(Relation relation, List<QueryShape.Order> keys, Str
         Relation.UP_TO, order, selectKeys(query, order, groups.selectRows(new int[] {row})));
   }
 
-  /** Returns this restriction for the stored rows of {@code query}.
+  /**
+   * Returns this restriction for the stored rows of {@code query}.
    *
-   * @param minRowsPerPoint the size of a table, per group, from which {@link Relation#POINTS} applies
-   */ public RowCondition createCondition(ReportQuery query, ConditionFactory factory, long minRowsPerPoint) {
+   * @param minRowsPerPoint the size of a table, per group, from which {@link Relation#POINTS}
+   *     applies
+   */
+  public RowCondition createCondition(
+      ReportQuery query, ConditionFactory factory, long minRowsPerPoint) {
     List<SortKey> order = resolveKeys(query);
     // The encoded columns come first. The other keys remain, since they determine the time buckets.
     List<GroupKey> columns =
@@ -93,8 +109,11 @@ public record KeyRestriction(Relation relation, List<QueryShape.Order> keys, Str
     return switch (relation) {
       case IN -> new KeyConditions(factory, reordered).matchValues(decodeKeys(), 0);
       case UP_TO -> new KeyConditions(factory, reordered).matchKeysUpTo(order, decodeKeys(), 0);
-      case POINTS -> new PointConditions(reordered, decodeKeys(), order.size()).createCondition(minRowsPerPoint);
-    }; }
+      case POINTS ->
+          new PointConditions(reordered, decodeKeys(), order.size())
+              .createCondition(minRowsPerPoint);
+    };
+  }
 
   /** Returns this restriction for the rows of {@code groups}. */
   IntPredicate createPredicate(ReportQuery query, PartialResult groups) {

@@ -163,26 +163,37 @@ public final class PartialResultCodec {
   }
 
   private static void writeLongs(long[] values, ByteBuffer target) {
-    boolean fitsInInt = true;
+    long lostBits = 0;
     for (long value : values) {
-      fitsInInt &= value == (int) value;
+      lostBits |= (value - Integer.MIN_VALUE) >>> Integer.SIZE;
     }
-    target.put((byte) (fitsInInt ? Integer.BYTES : Long.BYTES));
-    for (long value : values) {
-      if (fitsInInt) {
-        target.putInt((int) value);
-      } else {
-        target.putLong(value);
+    int width = lostBits == 0 ? Integer.BYTES : Long.BYTES;
+    target.put((byte) width);
+    if (lostBits == 0) {
+      int[] narrowed = new int[values.length];
+      for (int row = 0; row < values.length; row++) {
+        narrowed[row] = (int) values[row];
       }
+      target.asIntBuffer().put(narrowed);
+    } else {
+      target.asLongBuffer().put(values);
     }
+    target.position(target.position() + width * values.length);
   }
 
   private static long[] readLongs(ByteBuffer source, int rowCount) {
-    boolean fitsInInt = source.get() == Integer.BYTES;
+    int width = source.get() == Integer.BYTES ? Integer.BYTES : Long.BYTES;
     long[] values = new long[checkCount(rowCount, source)];
-    for (int row = 0; row < rowCount; row++) {
-      values[row] = fitsInInt ? source.getInt() : source.getLong();
+    if (width == Integer.BYTES) {
+      int[] narrowed = new int[rowCount];
+      source.asIntBuffer().get(narrowed);
+      for (int row = 0; row < rowCount; row++) {
+        values[row] = narrowed[row];
+      }
+    } else {
+      source.asLongBuffer().get(values);
     }
+    source.position(source.position() + width * rowCount);
     return values;
   }
 

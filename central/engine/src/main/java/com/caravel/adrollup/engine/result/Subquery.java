@@ -93,7 +93,10 @@ public record Subquery(ReportQuery query, RowScope scope) {
         QueryShape.of(boundedByZero));
   }
 
-  /** Selects the groups with the keys of {@code groups}, which is not empty, and perhaps others, whose sums may be wrong. */
+  /**
+   * Selects the groups with the keys of {@code groups}, which is not empty, and perhaps others,
+   * whose sums may be wrong.
+   */
   public GroupSelection selectLookup(PartialResult groups) {
     List<KeyRestriction> restrictions = new ArrayList<>();
     // Groups that keys have ranked lie in a range that is narrower than the product of their
@@ -127,7 +130,9 @@ public record Subquery(ReportQuery query, RowScope scope) {
         IntStream.range(0, groups.getRowCount())
             .mapToObj(row -> GroupHash.hashRow(groups, row))
             .toList();
-    return restricted.addRestrictions(KeyRestriction.matchPoints(query, groups).stream().toList()).selectHashes(hashes);
+    return restricted
+        .addRestrictions(KeyRestriction.matchPoints(query, groups).stream().toList())
+        .selectHashes(hashes);
   }
 
   /** Selects the groups that have one of {@code hashes}, which is not empty. */

@@ -17,7 +17,8 @@ public final class Kernels {
   }
 
   /** Sets {@code target[i] = source[indexes[positions[i]]]}. */
-  static void gatherSelectedInts(int[] source, int[] indexes, int[] positions, int count, int[] target) {
+  static void gatherSelectedInts(
+      int[] source, int[] indexes, int[] positions, int count, int[] target) {
     for (int row = 0; row < count; row++) {
       target[row] = source[indexes[positions[row]]];
     }

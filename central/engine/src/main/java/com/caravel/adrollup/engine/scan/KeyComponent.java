@@ -1,8 +1,7 @@
 package com.caravel.adrollup.engine.scan;
 
-import com.caravel.adrollup.engine.schedule.MemoryQuota;
-
 import com.caravel.adrollup.engine.result.LongIndex;
+import com.caravel.adrollup.engine.schedule.MemoryQuota;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.StoreDictionary;
@@ -47,7 +46,9 @@ sealed interface KeyComponent {
   record Value(Dimension dimension, int codeCount, TupleMapping mapping) implements KeyComponent {
     @Override
     public int[] readCodes(RowBatch batch, int[] scratch) {
-      return dimension == Dimension.ADVERTISER ? batch.readValueCodes(dimension) : mapping.readValues(batch, scratch);
+      return dimension == Dimension.ADVERTISER
+          ? batch.readValueCodes(dimension)
+          : mapping.readValues(batch, scratch);
     }
   }
 
@@ -82,9 +83,13 @@ sealed interface KeyComponent {
     private final DimensionGroup group;
     private final int[] codesByTuple;
     private final int[] tuplesByCode;
- private final TupleMapping mapping;
+    private final TupleMapping mapping;
 
-    Compact(StoreDictionary dictionary, List<Dimension> dimensions, @Nullable Long advertiser, MemoryQuota.Account memory) {
+    Compact(
+        StoreDictionary dictionary,
+        List<Dimension> dimensions,
+        @Nullable Long advertiser,
+        MemoryQuota.Account memory) {
       this.dictionary = dictionary;
       group = dimensions.getFirst().getGroup();
       codesByTuple = new int[dictionary.getTupleCount(group)];
@@ -102,8 +107,13 @@ sealed interface KeyComponent {
       }
       tuplesByCode = new int[codeCount];
       for (int tuple : tuples) {
-        tuplesByCode[codesByTuple[tuple]] = tuple; }
- mapping = new TupleMapping(group, (codes, count, target) -> Kernels.gatherInts(codesByTuple, codes, count, target), memory);
+        tuplesByCode[codesByTuple[tuple]] = tuple;
+      }
+      mapping =
+          new TupleMapping(
+              group,
+              (codes, count, target) -> Kernels.gatherInts(codesByTuple, codes, count, target),
+              memory);
     }
 
     private int[] listTuples(@Nullable Long advertiser) {

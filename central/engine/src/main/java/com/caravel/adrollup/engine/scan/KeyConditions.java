@@ -1,7 +1,5 @@
 package com.caravel.adrollup.engine.scan;
 
-import java.util.function.LongUnaryOperator;
-
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.TextColumn;
 import com.caravel.adrollup.model.event.Dimension;
@@ -19,6 +17,7 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -110,7 +109,9 @@ public record KeyConditions(ConditionFactory factory, ReportQuery query) {
     BucketCache buckets = new BucketCache(query);
     return timeMs -> {
       synchronized (buckets) {
-        return buckets.getBuckets().getKeyValue(grain, buckets.findBucket(Math.max(timeMs, query.fromMs())).key());
+        return buckets
+            .getBuckets()
+            .getKeyValue(grain, buckets.findBucket(Math.max(timeMs, query.fromMs())).key());
       }
     };
   }

@@ -106,14 +106,22 @@ public final class KeyEncoder {
         && scans.getRowCount() >= (long) MIN_ROWS_PER_COMPACTED_TUPLE * tupleCount
         && scans.getMemory().tryReserve(KeyComponent.Compact.MAX_BYTES_PER_TUPLE * tupleCount)) {
       addComponent(
-          new KeyComponent.Compact(dictionary, dimensions, query.advertiser(), scans.getMemory()), dimensions);
+          new KeyComponent.Compact(dictionary, dimensions, query.advertiser(), scans.getMemory()),
+          dimensions);
     } else if (determinesTuple) {
       addComponent(new KeyComponent.Tuple(dictionary, group, tupleCount), dimensions);
     } else {
       dimensions.forEach(
           dimension ->
               addComponent(
-                  new KeyComponent.Value(dimension, dictionary.getValueCount(dimension), new TupleMapping(group, (tuples, count, target) -> dictionary.projectCodes(dimension, tuples, count, target), scans.getMemory())),
+                  new KeyComponent.Value(
+                      dimension,
+                      dictionary.getValueCount(dimension),
+                      new TupleMapping(
+                          group,
+                          (tuples, count, target) ->
+                              dictionary.projectCodes(dimension, tuples, count, target),
+                          scans.getMemory())),
                   List.of(dimension)));
     }
   }

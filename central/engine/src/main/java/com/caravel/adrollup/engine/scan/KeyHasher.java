@@ -1,19 +1,17 @@
 package com.caravel.adrollup.engine.scan;
 
-import java.util.LinkedHashMap;
+import com.caravel.adrollup.engine.result.GroupHash;
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.model.query.DimensionKey;
 import com.caravel.adrollup.model.query.GroupKey;
 import com.caravel.adrollup.store.StoreDictionary;
-import java.util.Map;
-import com.caravel.adrollup.model.query.DimensionKey;
-import com.caravel.adrollup.model.event.Dimension;
-import java.util.EnumMap;
 import java.util.ArrayList;
-import com.caravel.adrollup.model.event.DimensionGroup;
-
-import com.caravel.adrollup.engine.result.GroupHash;
 import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.function.IntFunction;
+import java.util.Map;
 import java.util.function.IntUnaryOperator;
 
 /** Computes {@link GroupHash}es from codes, and hashes each value about once. Thread-safe. */
@@ -38,8 +36,11 @@ final class KeyHasher {
     for (int keyIndex = 0; keyIndex < keys.size(); keyIndex++) {
       KeyField field = fields.get(keyIndex);
       Term term = new Term(field.createHasher(scans), GroupHash.getMultiplier(keyIndex));
-      if (keys.get(keyIndex) instanceof DimensionKey(Dimension dimension) && dimension != Dimension.ADVERTISER) {
-        termsByGroup.computeIfAbsent(dimension.getGroup(), _ -> new LinkedHashMap<>()).put(dimension, term);
+      if (keys.get(keyIndex) instanceof DimensionKey(Dimension dimension)
+          && dimension != Dimension.ADVERTISER) {
+        termsByGroup
+            .computeIfAbsent(dimension.getGroup(), _ -> new LinkedHashMap<>())
+            .put(dimension, term);
       } else {
         readers.add(createFieldReader(field, term, scans));
       }
@@ -65,26 +66,36 @@ final class KeyHasher {
   }
 
   private static TermReader createFieldReader(KeyField field, Term term, ScanSet scans) {
-    TupleMapping.Mapper mapper = TupleMapping.tabulateMapper(
-        (codes, count, target) -> {
-          for (int row = 0; row < count; row++) {
-            target[row] = term.computeTerm(codes[row]);
-          }
-        }, field.getCodeCount(), scans.getMemory());
-    return (batch, target) -> mapper.mapTuples(field.readCodes(batch), batch.getSelectedCount(), target);
+    TupleMapping.Mapper mapper =
+        TupleMapping.tabulateMapper(
+            (codes, count, target) -> {
+              for (int row = 0; row < count; row++) {
+                target[row] = term.computeTerm(codes[row]);
+              }
+            },
+            field.getCodeCount(),
+            scans.getMemory());
+    return (batch, target) ->
+        mapper.mapTuples(field.readCodes(batch), batch.getSelectedCount(), target);
   }
 
-  private static TermReader createGroupReader(DimensionGroup group, Map<Dimension, Term> terms, ScanSet scans) {
+  private static TermReader createGroupReader(
+      DimensionGroup group, Map<Dimension, Term> terms, ScanSet scans) {
     StoreDictionary dictionary = scans.getDictionary();
-    TupleMapping.Mapper mapper = TupleMapping.tabulateMapper(
-        (tuples, count, target) -> {
-          Arrays.fill(target, 0, count, 0);
-          terms.forEach((dimension, term) -> {
-            for (int row = 0; row < count; row++) {
-              target[row] += term.computeTerm(dictionary.getValueCode(dimension, tuples[row]));
-            }
-          });
-        }, dictionary.getTupleCount(group), scans.getMemory());
+    TupleMapping.Mapper mapper =
+        TupleMapping.tabulateMapper(
+            (tuples, count, target) -> {
+              Arrays.fill(target, 0, count, 0);
+              terms.forEach(
+                  (dimension, term) -> {
+                    for (int row = 0; row < count; row++) {
+                      target[row] +=
+                          term.computeTerm(dictionary.getValueCode(dimension, tuples[row]));
+                    }
+                  });
+            },
+            dictionary.getTupleCount(group),
+            scans.getMemory());
     return new TupleMapping(group, mapper, scans.getMemory())::readValues;
   }
 }

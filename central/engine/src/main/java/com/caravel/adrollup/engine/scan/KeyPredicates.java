@@ -1,10 +1,9 @@
 package com.caravel.adrollup.engine.scan;
 
-import com.caravel.adrollup.model.query.GroupKey;
-
 import com.caravel.adrollup.engine.result.GroupHash;
 import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.HashPredicate;
+import com.caravel.adrollup.model.query.GroupKey;
 import java.util.List;
 
 /** Row predicates that keep or drop whole groups. */

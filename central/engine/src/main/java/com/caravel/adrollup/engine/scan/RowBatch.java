@@ -183,24 +183,35 @@ public final class RowBatch {
     return target;
   }
 
-  /** Returns the tuples that a cube's rows have indexes of, if those are {@link #readTupleCodes}. */
+  /**
+   * Returns the tuples that a cube's rows have indexes of, if those are {@link #readTupleCodes}.
+   */
   int @Nullable [] findTuplesByIndex(DimensionGroup group) {
-    return !isClustered || dictionary instanceof CombinedDictionary ? null : decodeTupleIndexes(group);
+    return !isClustered || dictionary instanceof CombinedDictionary
+        ? null
+        : decodeTupleIndexes(group);
   }
 
-  /** Reads the selected rows' elements of {@code table}, which is parallel to {@link #findTuplesByIndex}. */
+  /**
+   * Reads the selected rows' elements of {@code table}, which is parallel to {@link
+   * #findTuplesByIndex}.
+   */
   void lookUpTupleIndexes(DimensionGroup group, int[] table, int[] target) {
     if (selectedCount == rowCount) {
       Kernels.gatherInts(table, decodedCodes[group.getIndex()], rowCount, target);
     } else {
-      Kernels.gatherSelectedInts(table, decodedCodes[group.getIndex()], selection, selectedCount, target);
+      Kernels.gatherSelectedInts(
+          table, decodedCodes[group.getIndex()], selection, selectedCount, target);
     }
   }
 
   private int @Nullable [] decodeTupleIndexes(DimensionGroup group) {
     int column = group.getIndex();
     if (markDecoded(column)) {
-      tuplesByIndex[column] = getScan().readTupleIndexes(buffers, group, startRow, rowCount, getBuffer(decodedCodes, column));
+      tuplesByIndex[column] =
+          getScan()
+              .readTupleIndexes(
+                  buffers, group, startRow, rowCount, getBuffer(decodedCodes, column));
     }
     return tuplesByIndex[column];
   }

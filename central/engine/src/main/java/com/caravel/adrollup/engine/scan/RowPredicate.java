@@ -1,9 +1,8 @@
 package com.caravel.adrollup.engine.scan;
 
-import java.util.Arrays;
-
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.store.RowCondition;
+import java.util.Arrays;
 import java.util.List;
 
 /** A condition on rows, evaluated a batch at a time. Thread-safe. */
@@ -25,8 +24,9 @@ public interface RowPredicate {
       case RowCondition.Values values -> (batch, matches) -> batch.matchValues(values, matches);
       case RowCondition.Times times ->
           (batch, matches) -> batch.matchTimes(times.predicate(), matches);
-      case RowCondition.Points _ -> (batch, matches) -> Arrays.fill(matches, 0, batch.getSelectedCount(), 1);
- case RowCondition.Types types ->
+      case RowCondition.Points _ ->
+          (batch, matches) -> Arrays.fill(matches, 0, batch.getSelectedCount(), 1);
+      case RowCondition.Types types ->
           (batch, matches) -> {
             int[] typeCodes = batch.readTypeCodes();
             for (int row = 0; row < batch.getSelectedCount(); row++) {

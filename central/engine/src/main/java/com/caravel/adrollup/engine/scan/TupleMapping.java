@@ -1,18 +1,18 @@
 package com.caravel.adrollup.engine.scan;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import com.caravel.adrollup.engine.schedule.MemoryQuota;
-import com.caravel.adrollup.store.Scan;
-import org.jspecify.annotations.Nullable;
-import java.util.function.IntUnaryOperator;
-import java.util.concurrent.atomic.AtomicLong;
 import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.store.Scan;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies a function of one dimension group's tuples to rows. A cube's rows have indexes into an
- * array of tuples, so once a scan has mapped enough rows to pay for it, the function is tabulated by
- * index, and a row costs one lookup. Thread-safe.
+ * array of tuples, so once a scan has mapped enough rows to pay for it, the function is tabulated
+ * by index, and a row costs one lookup. Thread-safe.
  */
 final class TupleMapping {
   private static final int MIN_ROWS_PER_TABLE_ENTRY = 4;
@@ -20,7 +20,10 @@ final class TupleMapping {
   /** A function of tuples, in batches. */
   @FunctionalInterface
   interface Mapper {
-    /** Writes the values of the first {@code count} of {@code tuples} to another array, {@code target}. */
+    /**
+     * Writes the values of the first {@code count} of {@code tuples} to another array, {@code
+     * target}.
+     */
     void mapTuples(int[] tuples, int count, int[] target);
   }
 
@@ -35,7 +38,10 @@ final class TupleMapping {
     this.memory = memory;
   }
 
-  /** Returns {@code mapper} with a table of its values for all {@code tupleCount} tuples, once that pays. */
+  /**
+   * Returns {@code mapper} with a table of its values for all {@code tupleCount} tuples, once that
+   * pays.
+   */
   static Mapper tabulateMapper(Mapper mapper, int tupleCount, MemoryQuota.Account memory) {
     LazyTable table = new LazyTable(tupleCount, tuple -> tuple, mapper, memory);
     return (tuples, count, target) -> {
@@ -61,17 +67,23 @@ final class TupleMapping {
 
   private int @Nullable [] findTable(RowBatch batch) {
     int[] tuples = batch.findTuplesByIndex(group);
-    if (tuples == null || batch.getScan().estimateReadRowCount() / MIN_ROWS_PER_TABLE_ENTRY < tuples.length) {
+    if (tuples == null
+        || batch.getScan().estimateReadRowCount() / MIN_ROWS_PER_TABLE_ENTRY < tuples.length) {
       return null;
     }
     LazyTable table = tablesByScan.get(batch.getScan());
     if (table == null) {
-      table = tablesByScan.computeIfAbsent(batch.getScan(), _ -> new LazyTable(tuples.length, index -> tuples[index], mapper, memory));
+      table =
+          tablesByScan.computeIfAbsent(
+              batch.getScan(),
+              _ -> new LazyTable(tuples.length, index -> tuples[index], mapper, memory));
     }
     return table.findValues(batch.getSelectedCount());
   }
 
-  /** A table that one thread fills after as many lookups as it has entries. The others do not wait. */
+  /**
+   * A table that one thread fills after as many lookups as it has entries. The others do not wait.
+   */
   private static final class LazyTable {
     private final int length;
     private final IntUnaryOperator tuplesByIndex;
@@ -80,7 +92,8 @@ final class TupleMapping {
     private final AtomicLong lookupCount = new AtomicLong();
     private volatile int @Nullable [] values;
 
-    LazyTable(int length, IntUnaryOperator tuplesByIndex, Mapper mapper, MemoryQuota.Account memory) {
+    LazyTable(
+        int length, IntUnaryOperator tuplesByIndex, Mapper mapper, MemoryQuota.Account memory) {
       this.length = length;
       this.tuplesByIndex = tuplesByIndex;
       this.mapper = mapper;
@@ -90,7 +103,9 @@ final class TupleMapping {
     int @Nullable [] findValues(int rowCount) {
       if (values == null && lookupCount.get() < length) {
         long previousCount = lookupCount.getAndAdd(rowCount);
-        if (previousCount < length && previousCount + rowCount >= length && memory.tryReserve((long) Integer.BYTES * length)) {
+        if (previousCount < length
+            && previousCount + rowCount >= length
+            && memory.tryReserve((long) Integer.BYTES * length)) {
           values = computeValues();
         }
       }

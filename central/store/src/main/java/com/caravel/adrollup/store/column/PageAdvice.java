@@ -59,9 +59,12 @@ public final class PageAdvice {
     }
   }
 
-  /** Returns whether it pays to find out what to prefetch: pages were uncached, or a sample is due. */
+  /**
+   * Returns whether it pays to find out what to prefetch: pages were uncached, or a sample is due.
+   */
   public static boolean shouldPrefetch() {
-    return cachedSampleCount < MAX_CACHED_SAMPLE_COUNT || ThreadLocalRandom.current().nextInt(SAMPLE_INTERVAL) == 0;
+    return cachedSampleCount < MAX_CACHED_SAMPLE_COUNT
+        || ThreadLocalRandom.current().nextInt(SAMPLE_INTERVAL) == 0;
   }
 
   /** Starts to read the bytes [start, end) of a mapped file, without waiting. */

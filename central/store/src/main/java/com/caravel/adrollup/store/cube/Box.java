@@ -50,7 +50,9 @@ final class Box {
     return lows[axis] > 0 || highs[axis] < Integer.MAX_VALUE;
   }
 
-  /** Returns the axis that has been split least for its weight, except those in excludedMask, or -1. */
+  /**
+   * Returns the axis that has been split least for its weight, except those in excludedMask, or -1.
+   */
   int findWidestAxis(int excludedMask) {
     int widest = -1;
     double minDepth = Double.POSITIVE_INFINITY;

@@ -1,9 +1,8 @@
 package com.caravel.adrollup.store.cube;
 
 import com.caravel.adrollup.store.column.ByteSource;
-import com.caravel.adrollup.store.column.PageAdvice;
-
 import com.caravel.adrollup.store.column.PackedColumn;
+import com.caravel.adrollup.store.column.PageAdvice;
 import com.caravel.adrollup.store.column.RowMasks;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,7 +24,7 @@ public final class LeafReader {
   private int[] leafBounds = new int[1];
 
   private Region stripeRegion = Region.Constant.ALL;
- private @Nullable Region[] leafRegions = new Region[0];
+  private @Nullable Region[] leafRegions = new Region[0];
   private int leafCount;
   private int leaf;
   private int loadedColumnMask;
@@ -63,7 +62,8 @@ public final class LeafReader {
       region = stripeRegion.restrictTo(page);
       leafRegions[leaf] = region;
     }
-    return region; }
+    return region;
+  }
 
   /** Returns the page in which this leaf's entry is selected. */
   IndexPage getEntry() {
@@ -139,7 +139,8 @@ public final class LeafReader {
     leaf = 0;
     page.selectEntry(0);
     loadedColumnMask = 0;
-    scan = newScan; }
+    scan = newScan;
+  }
 
   private void prefetchLeaves(ByteSource source, long endOffset) {
     if (!PageAdvice.shouldPrefetch()) {

@@ -1,9 +1,9 @@
 package com.caravel.adrollup.store.cube;
 
-import java.util.List;
 import com.caravel.adrollup.store.RowCondition;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 
 /**
  * The leaves that can have a row of some {@link RowCondition.Points}. A few hundred points have
@@ -24,7 +24,8 @@ final class PointRegion implements Region {
   }
 
   /** Returns a region of table that has the rows of points within cells. */
-  static Region locatePoints(RowCondition.Points points, CubeTable table, BitSet cells, Adjustment adjustment) {
+  static Region locatePoints(
+      RowCondition.Points points, CubeTable table, BitSet cells, Adjustment adjustment) {
     if (table.rowCount() < points.minTableRowCount()) {
       return Constant.ALL;
     }
@@ -33,7 +34,9 @@ final class PointRegion implements Region {
     BitSet present = new BitSet();
     for (int cell = cells.nextSetBit(0); cell >= 0; cell = cells.nextSetBit(cell + 1)) {
       BitSet cellPoints = points.pointsByTimeMs().apply(adjustment.getTimeMs(table, cell));
-      for (int point = cellPoints.nextSetBit(0); point >= 0; point = cellPoints.nextSetBit(point + 1)) {
+      for (int point = cellPoints.nextSetBit(0);
+          point >= 0;
+          point = cellPoints.nextSetBit(point + 1)) {
         int offset = STRIDE * point + 2 * Cuboid.TIME_AXIS;
         bounds[offset] = present.get(point) ? bounds[offset] : cell;
         bounds[offset + 1] = cell;
@@ -44,12 +47,17 @@ final class PointRegion implements Region {
     return new PointRegion(bounds, present.stream().map(point -> STRIDE * point).toArray());
   }
 
-  /** Narrows bounds to the codes of coordinate, and clears from present the points that have none. */
-  private static void narrowBounds(RowCondition.Coordinate coordinate, CubeTable table, int[] bounds, BitSet present) {
+  /**
+   * Narrows bounds to the codes of coordinate, and clears from present the points that have none.
+   */
+  private static void narrowBounds(
+      RowCondition.Coordinate coordinate, CubeTable table, int[] bounds, BitSet present) {
     int axis = coordinate.dimension().getGroup().getIndex();
     List<int[]> tuples = coordinate.tuplesByValue().apply(table.section().file().getDictionary());
     int[][] codesByValue = new int[tuples.size()][];
-    for (int point = present.nextSetBit(0); point >= 0 && !tuples.isEmpty(); point = present.nextSetBit(point + 1)) {
+    for (int point = present.nextSetBit(0);
+        point >= 0 && !tuples.isEmpty();
+        point = present.nextSetBit(point + 1)) {
       int value = coordinate.valuesByPoint()[point];
       if (codesByValue[value] == null) {
         codesByValue[value] = table.getLevel(axis).findCodes(tuples.get(value));
@@ -88,7 +96,9 @@ final class PointRegion implements Region {
   private boolean intersectsEntry(int offset, IndexPage entry) {
     int signs = 0;
     for (int axis = 0; axis < Cuboid.AXIS_COUNT; axis++) {
-      signs |= (entry.getHigh(axis) - bounds[offset + 2 * axis]) | (bounds[offset + 2 * axis + 1] - entry.getLow(axis));
+      signs |=
+          (entry.getHigh(axis) - bounds[offset + 2 * axis])
+              | (bounds[offset + 2 * axis + 1] - entry.getLow(axis));
     }
     return signs >= 0;
   }

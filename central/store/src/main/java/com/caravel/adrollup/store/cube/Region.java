@@ -128,7 +128,9 @@ interface Region {
 
     @Override
     public Region restrictTo(IndexPage entry) {
-      return selectBounds(countBoundsUpTo(entry.getLow(axis), start, end), end, entry.getHigh(axis)); }
+      return selectBounds(
+          countBoundsUpTo(entry.getLow(axis), start, end), end, entry.getHigh(axis));
+    }
 
     /** Keeps the bounds with indexes in [newStart, maxEnd) that are at most high. */
     private Region selectBounds(int newStart, int maxEnd, int high) {
@@ -168,7 +170,8 @@ interface Region {
     private int countBoundsUpTo(int code, int fromIndex, int toIndex) {
       int position = fromIndex;
       for (int count = toIndex - fromIndex; count > 0; count /= 2) {
-        position += (count - count / 2) & ~((code - bounds[position + count / 2]) >> (Integer.SIZE - 1));
+        position +=
+            (count - count / 2) & ~((code - bounds[position + count / 2]) >> (Integer.SIZE - 1));
       }
       return position;
     }
@@ -202,7 +205,9 @@ interface Region {
         int start = ranges.countBoundsUpTo(entry.getLow(ranges.axis), ranges.start, ranges.end);
         int maxEnd = Math.min(ranges.end, start + Ranges.MAX_COMPARED_BOUND_COUNT);
         int high = entry.getHigh(ranges.axis);
-        return maxEnd < ranges.end && ranges.bounds[maxEnd] <= high ? this : ranges.selectBounds(start, maxEnd, high);
+        return maxEnd < ranges.end && ranges.bounds[maxEnd] <= high
+            ? this
+            : ranges.selectBounds(start, maxEnd, high);
       }
       int low = entry.getLow(level.getAxis());
       return low == entry.getHigh(level.getAxis())

@@ -59,8 +59,9 @@ final class RegionCompiler {
                         compileCondition(operand, table, root, selectedCells, adjustment)));
         yield Region.join(junction.requiresAll(), operands);
       }
-      case RowCondition.Points points -> PointRegion.locatePoints(points, table, selectedCells, adjustment);
- case RowCondition.Types types -> Region.of(types.acceptsType(table.typeCode()));
+      case RowCondition.Points points ->
+          PointRegion.locatePoints(points, table, selectedCells, adjustment);
+      case RowCondition.Types types -> Region.of(types.acceptsType(table.typeCode()));
       case RowCondition.Times times -> {
         BitSet cells = new BitSet();
         selectedCells.stream()

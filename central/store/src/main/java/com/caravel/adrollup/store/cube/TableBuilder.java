@@ -40,7 +40,10 @@ final class TableBuilder {
   /** Raw rows are ordered only by time, so all boxes of one time range read the same rows. */
   private static final int MAX_READS_PER_RAW_ROW = 8;
 
-  /** Up to this many reads are worth keeping a range of time from falling below {@link #MIN_TIME_SHARE}. */
+  /**
+   * Up to this many reads are worth keeping a range of time from falling below {@link
+   * #MIN_TIME_SHARE}.
+   */
   private static final int MAX_READS_PER_DENSE_RAW_ROW = 80;
 
   /** Shorter ranges of time would leave too few splits for the other axes. */
@@ -181,8 +184,12 @@ final class TableBuilder {
     new RowSource.HeapRows(Cuboid.BASE, sample)
         .readRows(plan.cuboid(), Box.UNBOUNDED, translations, distinctSample::sumRows);
     double partShare = getMaxPartRows() / section.rowCount;
-    double maxTimeShare = source instanceof RowSource.Events
-            ? Math.clamp(MIN_TIME_SHARE, MAX_READS_PER_RAW_ROW * partShare, MAX_READS_PER_DENSE_RAW_ROW * partShare)
+    double maxTimeShare =
+        source instanceof RowSource.Events
+            ? Math.clamp(
+                MIN_TIME_SHARE,
+                MAX_READS_PER_RAW_ROW * partShare,
+                MAX_READS_PER_DENSE_RAW_ROW * partShare)
             : 1;
     divideBox(
         distinctSample,

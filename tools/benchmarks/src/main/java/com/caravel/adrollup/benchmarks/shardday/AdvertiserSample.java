@@ -1,14 +1,12 @@
 package com.caravel.adrollup.benchmarks.shardday;
 
-import java.util.function.LongFunction;
-
-import com.caravel.adrollup.benchmarks.store.StandaloneStore;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.workload.Catalog;
 import com.caravel.adrollup.workload.EventGenerator;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -51,7 +49,8 @@ record AdvertiserSample(String name, List<Integer> ranks) {
     // Generators with different counts are independent samples of the same traffic.
     long eventCount = (long) (share * options.dayEventCount * options.storedDayCount) + shardIndex;
     EventGenerator generator = new EventGenerator(catalog, eventCount, startMs, startMs + spanMs);
-    return new Events(eventCount,
+    return new Events(
+        eventCount,
         index -> {
           int position =
               Arrays.binarySearch(shareSums, new SplittableRandom(index).nextDouble(share));
@@ -64,6 +63,5 @@ record AdvertiserSample(String name, List<Integer> ranks) {
               .setEventTimeMs(startMs + Math.floorMod(event.eventTimeMs() - startMs, spanMs))
               .build();
         });
-    
   }
 }

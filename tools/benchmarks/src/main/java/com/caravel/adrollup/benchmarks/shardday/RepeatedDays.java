@@ -55,8 +55,13 @@ record RepeatedDays(List<StoreSnapshot> snapshots, int storedDayCount, int dayCo
                   .toList());
       case RowCondition.Times times ->
           new RowCondition.Times(timeMs -> times.predicate().test(timeMs + shiftMs));
-      case RowCondition.Points points -> new RowCondition.Points(points.pointCount(), points.coordinates(), timeMs -> points.pointsByTimeMs().apply(timeMs + shiftMs), points.minTableRowCount());
- case RowCondition.Values _, RowCondition.Types _ -> condition;
+      case RowCondition.Points points ->
+          new RowCondition.Points(
+              points.pointCount(),
+              points.coordinates(),
+              timeMs -> points.pointsByTimeMs().apply(timeMs + shiftMs),
+              points.minTableRowCount());
+      case RowCondition.Values _, RowCondition.Types _ -> condition;
     };
   }
 }

@@ -59,13 +59,20 @@ final class ShardDayOptions {
       description = "Builds the cubes of stored days again, and times that.")
   boolean rebuildsCubes;
 
-  @Option(names = "--void-percent", description = "Voids this share of the large advertiser's stored events, permanently.")
+  @Option(
+      names = "--void-percent",
+      description = "Voids this share of the large advertiser's stored events, permanently.")
   double voidPercent;
 
-  @Option(names = "--backfill-percent", description = "Adds this share of further events of the large advertiser, permanently.")
+  @Option(
+      names = "--backfill-percent",
+      description = "Adds this share of further events of the large advertiser, permanently.")
   double backfillPercent;
 
-  @Option(names = "--open-day", description = "Queries the partitions that loading leaves, as those of a day that still receives events.")
+  @Option(
+      names = "--open-day",
+      description =
+          "Queries the partitions that loading leaves, as those of a day that still receives events.")
   boolean keepsDayOpen;
 
   @Option(

@@ -1,18 +1,14 @@
 package com.caravel.adrollup.benchmarks.shardday;
 
-import com.caravel.adrollup.store.StoreSettings;
-import com.caravel.adrollup.model.event.Event;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
-
 import com.caravel.adrollup.benchmarks.scale.InMemoryNetwork;
 import com.caravel.adrollup.benchmarks.store.CpuMeter;
 import com.caravel.adrollup.benchmarks.store.StandaloneStore;
+import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.store.RollupSet;
 import com.caravel.adrollup.store.ScanSource;
 import com.caravel.adrollup.store.ShardStore;
+import com.caravel.adrollup.store.StoreSettings;
 import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.store.StoreStatus;
 import com.caravel.adrollup.transport.Futures;
@@ -33,6 +29,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /** The stores of all {@link AdvertiserSample}s and stored shards, loaded on first use. */
@@ -114,12 +113,13 @@ final class ShardDayStores implements AutoCloseable {
                         .getOffset(Instant.ofEpochMilli(timeMs))
                         .getTotalSeconds());
     CpuMeter meter = new CpuMeter();
- AdvertiserSample.Events events = sample.createEvents(catalog, options, shardIndex);
+    AdvertiserSample.Events events = sample.createEvents(catalog, options, shardIndex);
     if (!Files.exists(loadedMarker)) {
       shard.foldEvents(0, events.count(), events.factory());
       shard.runOperation(ShardStore::flush);
       Files.createFile(loadedMarker);
-      meter.printCpuTime(sample.name() + " load", events.count()); }
+      meter.printCpuTime(sample.name() + " load", events.count());
+    }
     if (options.keepsDayOpen) {
       waitUntil(shard, status -> status.runningJobCount() == 0);
       return shard.store();
@@ -145,8 +145,16 @@ final class ShardDayStores implements AutoCloseable {
       meter.printCpuTime(sample.name() + " sealing", status.eventCount());
     }
     if (sample.ranks().contains(0)) {
-      foldChanges(shard, events, options.voidPercent, event -> event.toBuilder().setRevision(1).setVoid(true).build());
-      foldChanges(shard, events, options.backfillPercent, event -> event.toBuilder().setEventId(event.eventId() + "b").build());
+      foldChanges(
+          shard,
+          events,
+          options.voidPercent,
+          event -> event.toBuilder().setRevision(1).setVoid(true).build());
+      foldChanges(
+          shard,
+          events,
+          options.backfillPercent,
+          event -> event.toBuilder().setEventId(event.eventId() + "b").build());
     }
     double eventCount = (double) status.eventCount();
     System.out.printf(
@@ -165,14 +173,27 @@ final class ShardDayStores implements AutoCloseable {
 
   /** An open day's partitions must span as much time as those of a shard with all advertisers. */
   private Settings createSettings(AdvertiserSample sample) {
-    long segmentRowCount = (long) (Settings.DEFAULTS.get(StoreSettings.SEGMENT_ROWS) * sample.getTrafficShare());
-    return options.keepsDayOpen ? Settings.DEFAULTS.with("store_segment_rows", Long.toString(segmentRowCount)) : Settings.DEFAULTS;
+    long segmentRowCount =
+        (long) (Settings.DEFAULTS.get(StoreSettings.SEGMENT_ROWS) * sample.getTrafficShare());
+    return options.keepsDayOpen
+        ? Settings.DEFAULTS.with("store_segment_rows", Long.toString(segmentRowCount))
+        : Settings.DEFAULTS;
   }
 
-  /** Folds changed copies of {@code percent} of the events, and waits for the compactions that are due. */
-  private static void foldChanges(StandaloneStore shard, AdvertiserSample.Events events, double percent, UnaryOperator<Event> change) {
+  /**
+   * Folds changed copies of {@code percent} of the events, and waits for the compactions that are
+   * due.
+   */
+  private static void foldChanges(
+      StandaloneStore shard,
+      AdvertiserSample.Events events,
+      double percent,
+      UnaryOperator<Event> change) {
     if (percent > 0) {
-      shard.foldEvents(0, (long) (events.count() * percent / 100), index -> change.apply(events.factory().apply((long) (index * 100 / percent))));
+      shard.foldEvents(
+          0,
+          (long) (events.count() * percent / 100),
+          index -> change.apply(events.factory().apply((long) (index * 100 / percent))));
       shard.runOperation(ShardStore::flush);
       waitUntil(shard, status -> status.pendingDayCount() == 0);
     }
