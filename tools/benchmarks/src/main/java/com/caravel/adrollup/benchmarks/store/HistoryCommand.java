@@ -1,6 +1,8 @@
 package com.caravel.adrollup.benchmarks.store;
 
 import com.caravel.adrollup.benchmarks.scale.InMemoryNetwork;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.settings.Settings;
@@ -13,6 +15,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.LongStream;
 import picocli.CommandLine.Command;
@@ -31,6 +35,7 @@ public final class HistoryCommand implements Callable<Integer> {
   private static final int COMMIT_COUNT = 300;
   private static final long DAY_MS = Duration.ofDays(1).toMillis();
   private static final long START_MS = Instant.parse("2020-01-01T00:00:00Z").toEpochMilli();
+  private static final StreamId STREAM = new StreamId("site", "site-1", 1);
   private static final Settings SETTINGS =
       Settings.DEFAULTS.with(
           StoreSettings.SEGMENT_ROWS.key(), Integer.toString(ROWS_PER_SEGMENT / 8));
@@ -69,7 +74,7 @@ public final class HistoryCommand implements Callable<Integer> {
 
   private void printCosts(ThreadEventLoop loop, int sealedDayCount) throws IOException {
     long startNanos = System.nanoTime();
-    StandaloneStore store = StandaloneStore.open(loop, dataDirectory, Settings.DEFAULTS);
+    StandaloneStore store = StandaloneStore.open(loop, dataDirectory, SETTINGS);
     long openNanos = System.nanoTime() - startNanos;
     long[] commitNanos =
         LongStream.generate(() -> timeCommit(store)).limit(COMMIT_COUNT).sorted().toArray();
@@ -87,9 +92,8 @@ public final class HistoryCommand implements Callable<Integer> {
   }
 
   private long timeCommit(StandaloneStore store) {
-    store.foldEvents(
-        commitIndex, commitIndex + 1, index -> createEvent(index, System.currentTimeMillis()));
-    commitIndex++;
+    Coverage coverage = Coverage.of(STREAM, 0, ++commitIndex);
+    store.runOperation(shard -> shard.fold(List.of(), coverage, Map.of()));
     long startNanos = System.nanoTime();
     store.runOperation(ShardStore::flush);
     return System.nanoTime() - startNanos;
