@@ -32,8 +32,20 @@ public final class StoreSettings {
           256,
           "Number of an advertiser's rows in a partition below which no rollup is built.");
 
+  public static final Setting<Integer> MAPPED_FILES =
+      Setting.ofInt(
+          "store_mapped_files",
+          4096,
+          "Number of segments and cubes that a replica keeps mapped; others are mapped when read.");
+
   public static final List<Setting<?>> ALL =
-      List.of(FLUSH_INTERVAL, MEMTABLE_ROWS, SEGMENT_ROWS, DICTIONARY_SIZE, ROLLUP_MIN_ROWS);
+      List.of(
+          FLUSH_INTERVAL,
+          MEMTABLE_ROWS,
+          SEGMENT_ROWS,
+          DICTIONARY_SIZE,
+          ROLLUP_MIN_ROWS,
+          MAPPED_FILES);
 
   private StoreSettings() {}
 }

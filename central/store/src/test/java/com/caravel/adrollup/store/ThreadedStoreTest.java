@@ -159,6 +159,7 @@ class ThreadedStoreTest {
     Settings settings =
         Settings.DEFAULTS
             .with(StoreSettings.MEMTABLE_ROWS.key(), "1500")
+            .with(StoreSettings.MAPPED_FILES.key(), "6")
             .with(StoreSettings.ROLLUP_MIN_ROWS.key(), "1");
     NodeEnvironment simulated =
         new Simulation(1, Simulation.createTopology(List.of("us-east"), 1, settings))

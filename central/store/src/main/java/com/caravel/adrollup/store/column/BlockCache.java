@@ -50,7 +50,7 @@ public class BlockCache {
   }
 
   private void selectSource(ByteSource source) {
-    if (blocksByFile.size() < maxFileCount && source.getBytes().isMapped()) {
+    if (blocksByFile.size() < maxFileCount && source.isMapped()) {
       blocksByFile.computeIfAbsent(source, _ -> new Block[SLOT_COUNT]);
     }
     blocks = blocksByFile.getOrDefault(source, sharedBlocks);

@@ -17,54 +17,79 @@ public final class ByteSource {
 
   private final String name;
   private final @Nullable RangeReader reader;
-  private final MemorySegment bytes;
+  private final Mapping mapping;
   private final Consumer<String> corruptionListener;
 
+  /** The last result of the mapping, which may have been unmapped since. Races are harmless. */
+  private MemorySegment bytes;
+
+  private @Nullable MemorySegment pinnedBytes;
+
   public ByteSource(String name, MemorySegment bytes, Consumer<String> corruptionListener) {
-    this(name, null, bytes, corruptionListener);
+    this(name, () -> bytes, corruptionListener);
+  }
+
+  public ByteSource(String name, Mapping mapping, Consumer<String> corruptionListener) {
+    this(name, null, mapping, corruptionListener);
   }
 
   private ByteSource(
       String name,
       @Nullable RangeReader reader,
-      MemorySegment bytes,
+      Mapping mapping,
       Consumer<String> corruptionListener) {
     this.reader = reader;
     this.name = name;
-    this.bytes = bytes;
+    this.mapping = mapping;
+    bytes = mapping.getBytes();
     this.corruptionListener = corruptionListener;
   }
 
-  /** Returns the bytes in memory, which for an archived file are those of its stub. */
+  /**
+   * Returns the bytes in memory, which for an archived file are those of its stub. They stay mapped
+   * from now on.
+   */
   public MemorySegment getBytes() {
-    return bytes;
+    MemorySegment pinned = pinnedBytes;
+    if (pinned == null) {
+      pinned = mapping.pinBytes();
+      pinnedBytes = pinned;
+    }
+    return pinned;
+  }
+
+  boolean isMapped() {
+    return bytes.isMapped();
   }
 
   /** Returns a source whose reads all go through newReader. */
   public ByteSource withReader(RangeReader newReader) {
-    return new ByteSource(name, newReader, bytes, corruptionListener);
+    return new ByteSource(name, newReader, mapping, corruptionListener);
   }
 
   /** Returns the unverified little-endian int64 at offset. */
   public long readLong(long offset) {
-    if (reader == null) {
-      return bytes.get(LittleEndian.LONG_LAYOUT, offset);
+    while (reader == null) {
+      try {
+        return bytes.get(LittleEndian.LONG_LAYOUT, offset);
+      } catch (IllegalStateException _) {
+        bytes = mapping.getBytes();
+      }
     }
     byte[] word = new byte[Long.BYTES];
     reader.readBytes(offset, word, word.length);
     return LittleEndian.getLong(word, 0);
   }
 
-  /** Leaves it to {@link #prefetchBytes} to read more of a mapped file than the accessed pages. */
-  public void disableReadAhead() {
-    PageAdvice.disableReadAhead(bytes);
-  }
-
   /** Starts to read from the disk those of the bytes [start, end) that are mapped. */
   public void prefetchBytes(long start, long end) {
     long mappedEnd = Math.min(end, bytes.byteSize());
     if (reader == null && bytes.isMapped() && mappedEnd > Math.max(0, start)) {
-      PageAdvice.prefetchPages(bytes, Math.max(0, start), mappedEnd);
+      try {
+        PageAdvice.prefetchPages(bytes, Math.max(0, start), mappedEnd);
+      } catch (IllegalStateException _) {
+        bytes = mapping.getBytes();
+      }
     }
   }
 
@@ -79,11 +104,15 @@ public final class ByteSource {
 
   /** Copies length unverified bytes from offset to the start of target. */
   public void copyBytes(long offset, byte[] target, int length) {
-    if (reader == null) {
-      MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, offset, target, 0, length);
-    } else {
-      reader.readBytes(offset, target, length);
+    while (reader == null) {
+      try {
+        MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, offset, target, 0, length);
+        return;
+      } catch (IllegalStateException _) {
+        bytes = mapping.getBytes();
+      }
     }
+    reader.readBytes(offset, target, length);
   }
 
   /**

@@ -41,7 +41,7 @@ public final class PageAdvice {
   private PageAdvice() {}
 
   /** Makes a page fault read one page. By default it reads megabytes of unneeded columns. */
-  static void disableReadAhead(MemorySegment file) {
+  public static void disableReadAhead(MemorySegment file) {
     if (file.isMapped()) {
       advisePages(file, 0, file.byteSize(), MADV_RANDOM);
     }

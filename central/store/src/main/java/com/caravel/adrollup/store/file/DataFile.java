@@ -11,10 +11,7 @@ import com.caravel.adrollup.store.column.LittleEndian;
 import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.DiskFile;
-import com.caravel.adrollup.transport.MappedFile;
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
@@ -46,7 +43,7 @@ public final class DataFile {
 
   private final StoreDirectory directory;
   private final FileEntry entry;
-  private final MappedFile mapping;
+  private final FileMappings.Entry mapping;
   private final ByteSource source;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
 
@@ -54,17 +51,17 @@ public final class DataFile {
   private ByteSource originalSource;
   private @Nullable ArchivedFile archivedFile;
 
-  private DataFile(StoreDirectory directory, FileEntry entry, MappedFile mapping) {
+  private DataFile(StoreDirectory directory, FileEntry entry, FileMappings.Entry mapping) {
     this.directory = directory;
     this.entry = entry;
     this.mapping = mapping;
     source =
         new ByteSource(
             StoreDirectory.getPath(entry.name()),
-            mapping.segment(),
+            mapping,
             description ->
                 directory.corruptionListener().reportCorruptFile(entry.name(), description));
-    source.disableReadAhead();
+
     originalSource = source;
   }
 
@@ -78,9 +75,7 @@ public final class DataFile {
       Class<M> metadataType,
       BiFunction<DataFile, M, T> factory)
       throws IOException {
-    DataFile file =
-        new DataFile(
-            directory, entry, directory.getDisk().map(StoreDirectory.getPath(entry.name())));
+    DataFile file = new DataFile(directory, entry, directory.mappings().openFile(entry.name()));
     try {
       return factory.apply(file, Json.fromBytes(file.readOriginalMetadata(), metadataType));
     } catch (IOException | RuntimeException e) {
@@ -170,13 +165,9 @@ public final class DataFile {
     CRC32C checksum = new CRC32C();
     for (long offset = 0; offset < end; offset += READ_BUFFER_BYTES) {
       source.prefetchBytes(offset, offset + 2L * READ_BUFFER_BYTES);
-      checksum.update(
-          mapping
-              .segment()
-              .asSlice(offset, Math.min(READ_BUFFER_BYTES, end - offset))
-              .toArray(ValueLayout.JAVA_BYTE));
+      checksum.update(readBytes(offset, (int) Math.min(READ_BUFFER_BYTES, end - offset)));
     }
-    if ((int) checksum.getValue() != mapping.segment().get(LittleEndian.INT_LAYOUT, end)) {
+    if ((int) checksum.getValue() != readInt(end)) {
       throw source.reportCorruption("file checksum", end);
     }
   }
@@ -198,8 +189,12 @@ public final class DataFile {
     directory.deleteLater(List.of(entry.name()));
   }
 
+  private int readInt(long offset) {
+    return LittleEndian.getInt(readBytes(offset, Integer.BYTES), 0);
+  }
+
   private void close() {
-    mapping.close();
+    mapping.closeFile();
     Optional.ofNullable(archivedFile)
         .map(ArchivedFile::id)
         .ifPresent(directory.archive()::removeReference);
@@ -207,8 +202,7 @@ public final class DataFile {
 
   private ByteBuffer readOriginalMetadata() throws IOException {
     ByteBuffer json = readMetadata();
-    if (source.getBytes().get(LittleEndian.INT_LAYOUT, entry.sizeBytes() - 3 * Integer.BYTES)
-        == MAGIC) {
+    if (readInt(entry.sizeBytes() - 3 * Integer.BYTES) == MAGIC) {
       return json;
     }
     Stub.Metadata metadata = Json.fromBytes(json, Stub.Metadata.class);
@@ -234,14 +228,13 @@ public final class DataFile {
 
   ByteBuffer readMetadata() throws IOException {
     String path = StoreDirectory.getPath(entry.name());
-    MemorySegment bytes = mapping.segment();
-    checkSize(entry, bytes.byteSize());
-    long trailerOffset = bytes.byteSize() - TRAILER_BYTES;
-    int length = bytes.get(LittleEndian.INT_LAYOUT, trailerOffset);
+    checkSize(entry, mapping.getBytes().byteSize());
+    long trailerOffset = entry.sizeBytes() - TRAILER_BYTES;
+    int length = readInt(trailerOffset);
     if (length < 0 || length > Math.min(trailerOffset, MAX_METADATA_BYTES)) {
       throw new CorruptFileException(path, "metadataLength=%d is out of range".formatted(length));
     }
-    byte[] footer = bytes.asSlice(trailerOffset - length).toArray(ValueLayout.JAVA_BYTE);
+    byte[] footer = readBytes(trailerOffset - length, length + TRAILER_BYTES);
     int checksumOffset = length + 3 * Integer.BYTES;
     checkChecksum(
         path,

@@ -21,6 +21,7 @@ public record StoreDirectory(
     NodeEnvironment environment,
     Archive archive,
     CorruptionListener corruptionListener,
+    FileMappings mappings,
     boolean hashesFiles) {
   public static final String PATH = "store";
 
@@ -33,12 +34,18 @@ public record StoreDirectory(
 
   public StoreDirectory(
       NodeEnvironment environment, Archive archive, CorruptionListener corruptionListener) {
-    this(environment, archive, corruptionListener, /* hashesFiles= */ false);
+    this(
+        environment,
+        archive,
+        corruptionListener,
+        new FileMappings(environment, corruptionListener),
+        /* hashesFiles= */ false);
   }
 
   /** Returns the directory through which to write the files of a sealed day. */
   public StoreDirectory withContentHashes() {
-    return new StoreDirectory(environment, archive, corruptionListener, /* hashesFiles= */ true);
+    return new StoreDirectory(
+        environment, archive, corruptionListener, mappings, /* hashesFiles= */ true);
   }
 
   public static String getPath(String fileName) {
@@ -74,6 +81,7 @@ public record StoreDirectory(
   }
 
   private void deleteFile(String fileName) {
+    mappings.pinFile(fileName);
     try {
       getDisk().delete(getPath(fileName));
     } catch (IOException e) {

@@ -38,7 +38,7 @@ final class ArchiveLookups {
   /** Returns the archived segments of the days in which batches have rows. */
   static List<Segment> findSegments(StoreView view, List<EventBatch> batches) {
     Version version = view.version();
-    if (version.getArchivedFiles().isEmpty()) {
+    if (version.getArchivedEndMs() == Long.MIN_VALUE) {
       return List.of();
     }
     long startMs = view.progress().retention().rawFloorMs();

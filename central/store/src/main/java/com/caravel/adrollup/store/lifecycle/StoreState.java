@@ -188,7 +188,7 @@ final class StoreState {
                 return new CompletableFuture<Void>();
               }
               Contents oldContents = view.version().getContents();
-              Version version = new Version(change.apply(oldContents));
+              Version version = view.version().createSuccessor(change.apply(oldContents));
               Manifest unopened = unopenedChange.apply(quarantine.getUnopened());
               return writeManifestWithRetries(version.getContents(), unopened)
                   .thenAccept(

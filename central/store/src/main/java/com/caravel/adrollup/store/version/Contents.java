@@ -72,7 +72,7 @@ public record Contents(
 
   /** Returns the partitions that are {@link Partition#isHistory}, with their dictionaries. */
   Contents selectHistory() {
-    List<Partition> selected = partitions.stream().filter(Partition::isHistory).toList();
+    List<Partition> selected = listPartitions(/* isHistory= */ true);
     Set<Dictionary> usedDictionaries = listDictionaries(selected);
     return new Contents(
         Progress.EMPTY,
@@ -84,8 +84,7 @@ public record Contents(
    * Returns the other partitions, without the immutable dictionaries that only the history uses.
    */
   Contents removeHistory() {
-    List<Partition> selected =
-        partitions.stream().filter(partition -> !partition.isHistory()).toList();
+    List<Partition> selected = listPartitions(/* isHistory= */ false);
     Set<Dictionary> removedDictionaries = listDictionaries(partitions);
     removedDictionaries.removeAll(listDictionaries(selected));
     return new Contents(
@@ -94,6 +93,10 @@ public record Contents(
             .filter(file -> file.isLog() || !removedDictionaries.contains(file.dictionary()))
             .toList(),
         selected);
+  }
+
+  List<Partition> listPartitions(boolean isHistory) {
+    return partitions.stream().filter(partition -> partition.isHistory() == isHistory).toList();
   }
 
   private static Set<Dictionary> listDictionaries(List<Partition> partitions) {

@@ -4,7 +4,6 @@ import com.caravel.adrollup.store.CorruptStoreException;
 import com.caravel.adrollup.store.archive.ArchivedFile;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.dictionary.DictionaryFile;
-import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.row.Grain;
 import com.caravel.adrollup.store.segment.Segment;
 import java.util.ArrayList;
@@ -13,12 +12,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Immutable {@link Contents}, indexed by day, whose files stay mapped while it has references. */
 public final class Version {
@@ -33,8 +33,11 @@ public final class Version {
 
   private final Contents contents;
   private final Sizes sizes;
-  private final List<DataFile> files;
-  private final List<ArchivedFile> archivedFiles;
+
+  /** The files of {@link Partition#isHistory}, which consecutive versions mostly share. */
+  private final FileGroup history;
+
+  private final FileGroup recent;
   private final NavigableSet<Long> archivedDayEndsMs;
   private final NavigableMap<Long, List<Partition>> partitionsByDay;
   private final Set<Dictionary> memtableDictionaries;
@@ -45,35 +48,34 @@ public final class Version {
 
   /** Creates a version with one reference, which takes its own reference to each file. */
   public Version(Contents contents) {
-    archivedFiles = new ArrayList<>();
-    archivedDayEndsMs = new TreeSet<>();
+    this(contents, FileGroup::new);
+  }
+
+  private Version(Contents contents, Function<List<Partition>, FileGroup> historyFactory) {
     partitionsByDay = new TreeMap<>();
     memtableDictionaries = new CopyOnWriteArraySet<>();
     referenceCount = new AtomicInteger(1);
     excludedDays = Collections.emptyNavigableMap();
     this.contents = contents;
-    files = Partition.listFiles(contents.partitions());
-    files.forEach(DataFile::retain);
+    history = historyFactory.apply(contents.listPartitions(/* isHistory= */ true));
+    recent = new FileGroup(contents.listPartitions(/* isHistory= */ false));
+    archivedDayEndsMs = new TreeSet<>(history.getArchivedDayEndsMs());
+    archivedDayEndsMs.addAll(recent.getArchivedDayEndsMs());
     contents.dictionaries().forEach(DictionaryFile::retain);
-    sizes = computeSizes(contents, files);
+    sizes = addSizes(history.getSizes(), recent.getSizes(), contents);
     for (Partition partition : contents.partitions()) {
       partitionsByDay
           .computeIfAbsent(partition.getDayStartMs(), _ -> new ArrayList<>())
           .add(partition);
-      if (partition.hasArchivedRows()) {
-        archivedDayEndsMs.add(Grain.DAY.getCellEnd(partition.getDayStartMs()));
-      }
     }
-    files.forEach(
-        file -> Optional.ofNullable(file.getArchivedFile()).ifPresent(archivedFiles::add));
   }
 
   private Version(Version original, NavigableMap<Long, String> excludedDays) {
     this.excludedDays = excludedDays;
     contents = original.contents;
     sizes = original.sizes;
-    files = original.files;
-    archivedFiles = original.archivedFiles;
+    history = original.history;
+    recent = original.recent;
     archivedDayEndsMs = original.archivedDayEndsMs;
     partitionsByDay = original.partitionsByDay;
     memtableDictionaries = original.memtableDictionaries;
@@ -85,6 +87,11 @@ public final class Version {
    */
   public Version excludeDays(NavigableMap<Long, String> problemsByDay) {
     return problemsByDay.isEmpty() ? this : new Version(this, problemsByDay);
+  }
+
+  /** Works like the constructor, at a cost that does not grow with the files of old days. */
+  public Version createSuccessor(Contents newContents) {
+    return new Version(newContents, history::shareOrCreate);
   }
 
   public Sizes getSizes() {
@@ -123,7 +130,8 @@ public final class Version {
   }
 
   public List<ArchivedFile> getArchivedFiles() {
-    return Collections.unmodifiableList(archivedFiles);
+    return Stream.concat(history.getArchivedFiles().stream(), recent.getArchivedFiles().stream())
+        .toList();
   }
 
   /** Returns the end of the last day that has archived rows, or Long.MIN_VALUE. */
@@ -151,28 +159,20 @@ public final class Version {
 
   public void release() {
     if (referenceCount.decrementAndGet() == 0) {
-      files.forEach(DataFile::release);
+      history.release();
+      recent.release();
       contents.dictionaries().forEach(DictionaryFile::release);
       memtableDictionaries.forEach(Dictionary::release);
     }
   }
 
-  private static Sizes computeSizes(Contents contents, List<DataFile> files) {
-    List<Segment> segments = Partition.listSegments(contents.partitions());
-    long segmentBytes =
-        segments.stream().mapToLong(segment -> segment.getFile().getEntry().sizeBytes()).sum();
-    long filterBytes =
-        segments.stream()
-                .filter(Segment::hasLocalFilter)
-                .mapToLong(segment -> segment.getMetadata().filterWordCount())
-                .sum()
-            * Long.BYTES;
+  private static Sizes addSizes(Sizes first, Sizes second, Contents contents) {
     return new Sizes(
-        segments.stream().mapToLong(segment -> segment.getMetadata().eventCount()).sum(),
-        segments.size(),
-        segmentBytes - filterBytes,
-        filterBytes,
-        files.stream().mapToLong(file -> file.getEntry().sizeBytes()).sum() - segmentBytes,
+        first.eventCount + second.eventCount,
+        first.segmentCount + second.segmentCount,
+        first.rawBytes + second.rawBytes,
+        first.filterBytes + second.filterBytes,
+        first.rollupBytes + second.rollupBytes,
         contents.dictionaries().stream().mapToLong(file -> file.entry().sizeBytes()).sum());
   }
 }
