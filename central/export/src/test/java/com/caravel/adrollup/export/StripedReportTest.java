@@ -1,5 +1,8 @@
 package com.caravel.adrollup.export;
 
+import com.caravel.adrollup.store.ShardStore;
+import com.caravel.adrollup.store.StoreSnapshot;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.engine.gather.ReportGatherer;
@@ -51,7 +54,26 @@ class StripedReportTest {
   }
 
   @Test
-  void smallReportStaysOnOneReplica() {
+void smallReportIsStripedIfEveryReplicaHasADamagedDay() {
+ StoreCluster cluster = createMarkedCluster("1h");
+ for (int day = 0; day < REPLICAS.size(); day++) {
+  ShardStore store = cluster.getNode(REPLICAS.get(day)).store();
+  cluster.simulation.await(store.compact());
+  long dayStartMs = StoreCluster.START_MS + day * StoreCluster.DAY_MS;
+  try (StoreSnapshot snapshot = store.pinSnapshot()) {
+   snapshot.listRollupFiles(dayStartMs, dayStartMs + 1).forEach(name -> store.reportCorruptFile(name, "injected"));
+  }
+ }
+ cluster.simulation.runFor(10);
+
+ List<Long> readers = listReaders(cluster.executeQuery(DAILY_COST));
+
+ assertThat(readers).hasSize(DAY_COUNT);
+ assertThat(IntStream.range(0, REPLICAS.size())).noneMatch(day -> readers.get(day) == day + 1);
+}
+
+@Test
+void smallReportStaysOnOneReplica() {
     StoreCluster cluster = createMarkedCluster("100ms");
     assertThat(countDays(listReaders(cluster.executeQuery(DAILY_COST)))).hasSize(1);
   }
@@ -136,7 +158,7 @@ class StripedReportTest {
   private static StoreCluster createMarkedCluster(String stripedQueryCost) {
     StoreCluster cluster =
         new StoreCluster(
-            1, Settings.DEFAULTS.with("striped_query_cost", stripedQueryCost), List.of());
+            1, Settings.DEFAULTS.with("striped_query_cost", stripedQueryCost).with("store_rollup_min_rows", "1"), List.of());
     for (String replica : REPLICAS) {
       List<Event> events =
           IntStream.range(0, DAY_COUNT)
