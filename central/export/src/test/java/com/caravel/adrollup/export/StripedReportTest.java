@@ -1,8 +1,5 @@
 package com.caravel.adrollup.export;
 
-import com.caravel.adrollup.store.ShardStore;
-import com.caravel.adrollup.store.StoreSnapshot;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.engine.gather.ReportGatherer;
@@ -14,6 +11,8 @@ import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.query.result.Report;
+import com.caravel.adrollup.store.ShardStore;
+import com.caravel.adrollup.store.StoreSnapshot;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,26 +53,28 @@ class StripedReportTest {
   }
 
   @Test
-void smallReportIsStripedIfEveryReplicaHasADamagedDay() {
- StoreCluster cluster = createMarkedCluster("1h");
- for (int day = 0; day < REPLICAS.size(); day++) {
-  ShardStore store = cluster.getNode(REPLICAS.get(day)).store();
-  cluster.simulation.await(store.compact());
-  long dayStartMs = StoreCluster.START_MS + day * StoreCluster.DAY_MS;
-  try (StoreSnapshot snapshot = store.pinSnapshot()) {
-   snapshot.listRollupFiles(dayStartMs, dayStartMs + 1).forEach(name -> store.reportCorruptFile(name, "injected"));
+  void smallReportIsStripedIfEveryReplicaHasADamagedDay() {
+    StoreCluster cluster = createMarkedCluster("1h");
+    for (int day = 0; day < REPLICAS.size(); day++) {
+      ShardStore store = cluster.getNode(REPLICAS.get(day)).store();
+      cluster.simulation.await(store.compact());
+      long dayStartMs = StoreCluster.START_MS + day * StoreCluster.DAY_MS;
+      try (StoreSnapshot snapshot = store.pinSnapshot()) {
+        snapshot
+            .listRollupFiles(dayStartMs, dayStartMs + 1)
+            .forEach(name -> store.reportCorruptFile(name, "injected"));
+      }
+    }
+    cluster.simulation.runFor(10);
+
+    List<Long> readers = listReaders(cluster.executeQuery(DAILY_COST));
+
+    assertThat(readers).hasSize(DAY_COUNT);
+    assertThat(IntStream.range(0, REPLICAS.size())).noneMatch(day -> readers.get(day) == day + 1);
   }
- }
- cluster.simulation.runFor(10);
 
- List<Long> readers = listReaders(cluster.executeQuery(DAILY_COST));
-
- assertThat(readers).hasSize(DAY_COUNT);
- assertThat(IntStream.range(0, REPLICAS.size())).noneMatch(day -> readers.get(day) == day + 1);
-}
-
-@Test
-void smallReportStaysOnOneReplica() {
+  @Test
+  void smallReportStaysOnOneReplica() {
     StoreCluster cluster = createMarkedCluster("100ms");
     assertThat(countDays(listReaders(cluster.executeQuery(DAILY_COST)))).hasSize(1);
   }
@@ -158,7 +159,11 @@ void smallReportStaysOnOneReplica() {
   private static StoreCluster createMarkedCluster(String stripedQueryCost) {
     StoreCluster cluster =
         new StoreCluster(
-            1, Settings.DEFAULTS.with("striped_query_cost", stripedQueryCost).with("store_rollup_min_rows", "1"), List.of());
+            1,
+            Settings.DEFAULTS
+                .with("striped_query_cost", stripedQueryCost)
+                .with("store_rollup_min_rows", "1"),
+            List.of());
     for (String replica : REPLICAS) {
       List<Event> events =
           IntStream.range(0, DAY_COUNT)

@@ -19,6 +19,10 @@ public final class AdmissionController {
   /** The number of one flow's tasks, or of waiting flows, that is a backlog. */
   private static final int BACKLOG_SIZE = 8;
 
+  /**
+   * One large task keeps all threads busy, so this many queries beyond a flow's slots are a
+   * backlog.
+   */
   private static final int LARGE_BACKLOG_SIZE = 2;
 
   /** A backlog's size fluctuates, so its tasks keep the low priority for this long. */
@@ -40,6 +44,8 @@ public final class AdmissionController {
   private final int threadCount;
   private final Map<QueryClass, AdmissionQueue> queuesByClass = new EnumMap<>(QueryClass.class);
   private final Map<Flow, Long> backlogEndMsByFlow = new ConcurrentHashMap<>();
+  private final Map<Long, Integer> largeQueryCountByFlow = new ConcurrentHashMap<>();
+  private final int largeSlotsPerFlow;
   private volatile long overloadEndMs = Long.MIN_VALUE;
   private boolean warmingUp;
 
@@ -52,7 +58,8 @@ public final class AdmissionController {
     addQueue(QueryClass.PLANNING, threadCount, 1, maxDelayMs);
     addQueue(QueryClass.SMALL, threadCount, 1, maxDelayMs);
     // A large scan runs on all threads. A few slots let shorter ones overtake it.
-    addQueue(QueryClass.LARGE, Math.ceilDiv(threadCount, 8), 1, maxLargeDelayMs);
+    largeSlotsPerFlow = Math.ceilDiv(threadCount, 8);
+    addQueue(QueryClass.LARGE, largeSlotsPerFlow, 1, maxLargeDelayMs);
     addQueue(QueryClass.SPARE, SPARE_SLOTS_PER_ADVERTISER, threadCount, maxLargeDelayMs);
     addQueue(QueryClass.ARCHIVE, ARCHIVE_SLOTS_PER_ADVERTISER, 1, maxLargeDelayMs);
     addQueue(QueryClass.BACKGROUND, 1, 1, () -> MAX_BACKGROUND_DELAY_MS);
@@ -70,7 +77,9 @@ public final class AdmissionController {
    * dictionaries.
    */
   public Priority selectPlanningPriority(long flowKey) {
-    return FlowKeys.isSimpleFlow(flowKey) ? Priority.NORMAL : selectPriority(flowKey);
+    return !FlowKeys.isSimpleFlow(flowKey) && hasBacklog(QueryClass.SMALL, flowKey)
+        ? Priority.LOW
+        : Priority.NORMAL;
   }
 
   /** Lowers the priority of all tasks for a second, so that refusals find an idle core. */
@@ -105,6 +114,12 @@ public final class AdmissionController {
     return ticket;
   }
 
+  /** Adds {@code change} to the flow's open queries that have had a large task. */
+  void countLargeQueries(long flowKey, int change) {
+    largeQueryCountByFlow.merge(
+        flowKey, change, (count, added) -> count + added == 0 ? null : count + added);
+  }
+
   /** Starts or extends the flow's backlog if it has too many tasks now. */
   void updateBacklog(QueryClass queryClass, long flowKey) {
     long nowMs = environment.clock().getMonotonicMs();
@@ -117,10 +132,7 @@ public final class AdmissionController {
                 ? 0
                 : getQueue(QueryClass.PLANNING).getTaskCount(flowKey))
             + (queryClass.isLarge() ? getQueue(queryClass).getTaskCount(flowKey) : 0);
-    // One large task keeps all threads busy, so a few that wait for it are a backlog too.
-    if (taskCount >= BACKLOG_SIZE
-        || (queryClass == QueryClass.LARGE
-            && getQueue(queryClass).getQueuedCount(flowKey) >= LARGE_BACKLOG_SIZE)) {
+    if (taskCount >= BACKLOG_SIZE) {
       backlogEndMsByFlow.put(new Flow(queryClass, flowKey), nowMs + LOW_PRIORITY_DURATION_MS);
     }
     if (smallQueue.getWaitingAdvertiserCount() >= BACKLOG_SIZE) {
@@ -135,6 +147,9 @@ public final class AdmissionController {
   boolean hasBacklog(QueryClass queryClass, long flowKey) {
     long nowMs = environment.clock().getMonotonicMs();
     return nowMs < overloadEndMs
+        || (queryClass == QueryClass.LARGE
+            && largeQueryCountByFlow.getOrDefault(flowKey, 0)
+                >= largeSlotsPerFlow + LARGE_BACKLOG_SIZE)
         || nowMs < backlogEndMsByFlow.getOrDefault(new Flow(queryClass, flowKey), Long.MIN_VALUE);
   }
 

@@ -11,7 +11,7 @@ import java.util.function.Supplier;
 
 /**
  * Runs tasks in a fixed number of slots, and refuses at once a task whose predicted wait is too
- * long. Confined to the event loop.
+ * long. Simple and complex flows each have that number of slots. Confined to the event loop.
  *
  * <p>The prediction multiplies estimated costs by the recently measured time per unit of cost, so
  * it follows the machine's speed and the load that ingest puts on it.
@@ -41,6 +41,7 @@ public final class AdmissionQueue {
   private final FairQueue<Ticket> queue = new FairQueue<>();
   private final Map<Long, Integer> runningCountByAdvertiser = new HashMap<>();
   private int runningCount;
+  private int runningSimpleCount;
   private long runningCostMicros;
   private long lastShortTimeMs;
   private boolean dispatching;
@@ -147,11 +148,6 @@ public final class AdmissionQueue {
     return runningCount;
   }
 
-  /** Returns whether a new task of {@code advertiser} would start at once. */
-  boolean canStartTask(long advertiser) {
-    return runningCount < slotCount && hasFreeSlot(advertiser);
-  }
-
   /**
    * Returns the wait of a task that cannot start at once. The running tasks are half done on
    * average.
@@ -197,8 +193,9 @@ public final class AdmissionQueue {
     }
     dispatching = true;
     Ticket ticket;
-    while (runningCount < slotCount && (ticket = queue.pollElement(this::hasFreeSlot)) != null) {
+    while ((ticket = queue.pollElement(this::hasFreeSlot)) != null) {
       runningCount++;
+      runningSimpleCount += FlowKeys.isSimpleFlow(ticket.advertiser) ? 1 : 0;
       runningCostMicros += ticket.costMicros;
       runningCountByAdvertiser.merge(ticket.advertiser, 1, Integer::sum);
       ticket.startTimeMs = clock.getMonotonicMs();
@@ -211,11 +208,14 @@ public final class AdmissionQueue {
    * The slots beyond {@code slotsPerAdvertiser} are only for advertisers that have none, and for
    * overdue tasks. Under a lasting overload, one slot would never drain an advertiser's queue.
    */
-  private boolean hasFreeSlot(Long advertiser) {
+  boolean hasFreeSlot(Long advertiser) {
     int ownCount = runningCountByAdvertiser.getOrDefault(advertiser, 0);
-    return runningCount < slotsPerAdvertiser
-        || ownCount == 0
-        || (ownCount < slotsPerAdvertiser && hasOverdueTask(advertiser));
+    int usedCount =
+        FlowKeys.isSimpleFlow(advertiser) ? runningSimpleCount : runningCount - runningSimpleCount;
+    return usedCount < slotCount
+        && (usedCount < slotsPerAdvertiser
+            || ownCount == 0
+            || (ownCount < slotsPerAdvertiser && hasOverdueTask(advertiser)));
   }
 
   private boolean hasOverdueTask(long advertiser) {
@@ -225,6 +225,7 @@ public final class AdmissionQueue {
 
   private void releaseSlot(Ticket ticket, boolean succeeded) {
     runningCount--;
+    runningSimpleCount -= FlowKeys.isSimpleFlow(ticket.advertiser) ? 1 : 0;
     runningCostMicros -= ticket.costMicros;
     runningCountByAdvertiser.computeIfPresent(
         ticket.advertiser, (_, count) -> count == 1 ? null : count - 1);

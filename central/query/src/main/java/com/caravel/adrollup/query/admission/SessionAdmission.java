@@ -55,6 +55,9 @@ public final class SessionAdmission {
   private boolean hasStarted;
   private boolean closed;
 
+  /** Whether any task has been large. The later rounds of such a query can be many small tasks. */
+  private volatile boolean isLarge;
+
   /** Creates the policy. {@code abortAction} fails a running query that cannot meet its timeout. */
   public SessionAdmission(
       NodeEnvironment environment,
@@ -113,6 +116,9 @@ public final class SessionAdmission {
 
   /** Cancels the tasks that wait for a slot, now or later. */
   public void close() {
+    if (isLarge && !closed) {
+      controller.countLargeQueries(getFlowKey(), -1);
+    }
     closed = true;
     List.copyOf(tasks).forEach(AdmittedTask::cancelIfQueued);
   }
@@ -132,7 +138,9 @@ public final class SessionAdmission {
         && attainedNanos.get() + remainingNanos <= largeCostNanos / TINY_COST_DIVISOR) {
       return Priority.NORMAL;
     }
-    return needsSpareCapacity(remainingNanos) || controller.hasBacklog(queryClass, getFlowKey())
+    return needsSpareCapacity(remainingNanos)
+            || controller.hasBacklog(queryClass, getFlowKey())
+            || (isLarge && controller.hasBacklog(QueryClass.LARGE, getFlowKey()))
         ? Priority.LOW
         : Priority.NORMAL;
   }
@@ -168,7 +176,7 @@ public final class SessionAdmission {
         new TaskRequest(getFlowKey(), FIXED_COST_MICROS + costNanos / 1_000, arrivalTimeMs);
     AdmissionQueue queue = controller.getQueue(queryClass);
     // A task that starts at once is judged by its measured speed instead.
-    boolean needsPrediction = queryClass == QueryClass.SPARE && !queue.canStartTask(getFlowKey());
+    boolean needsPrediction = queryClass == QueryClass.SPARE && !queue.hasFreeSlot(getFlowKey());
     long runTimeMs = queue.predictRunTimeMs(request.costMicros());
     if (needsPrediction) {
       checkRemainingTime(runTimeMs);
@@ -178,6 +186,10 @@ public final class SessionAdmission {
     }
     if (needsPrediction) {
       checkRemainingTime(queue.predictWaitMs(request) + runTimeMs);
+    }
+    if (queryClass == QueryClass.LARGE && !isLarge) {
+      isLarge = true;
+      controller.countLargeQueries(getFlowKey(), 1);
     }
     return request;
   }

@@ -25,17 +25,18 @@ public record Codec<T>(Function<T, ByteBuffer> encoder, Function<ByteBuffer, T> 
         });
   }
 
-  /** Decodes a small buffer at once, and a large one on a worker. */
-  CompletableFuture<T> decodeValue(EventLoop loop, ByteBuffer bytes) {
+  /** Decodes a small buffer at once, and a large one on {@code pool}. */
+  CompletableFuture<T> decodeValue(EventLoop loop, WorkerPool pool, ByteBuffer bytes) {
     return bytes.remaining() <= ShardProtocol.MAX_INLINE_BYTES
         ? Futures.invokeSafely(() -> CompletableFuture.completedFuture(decoder.apply(bytes)))
-        : loop.offload(WorkerPool.QUERY, () -> decoder.apply(bytes));
+        : loop.offload(pool, () -> decoder.apply(bytes));
   }
 
-  /** Encodes a value of small {@code estimatedBytes} at once, and a large one on a worker. */
-  CompletableFuture<ByteBuffer> encodeValue(EventLoop loop, T value, long estimatedBytes) {
+  /** Encodes a value of small {@code estimatedBytes} at once, and a large one on {@code pool}. */
+  CompletableFuture<ByteBuffer> encodeValue(
+      EventLoop loop, WorkerPool pool, T value, long estimatedBytes) {
     return estimatedBytes <= ShardProtocol.MAX_INLINE_BYTES
         ? Futures.invokeSafely(() -> CompletableFuture.completedFuture(encoder.apply(value)))
-        : loop.offload(WorkerPool.QUERY, () -> encoder.apply(value));
+        : loop.offload(pool, () -> encoder.apply(value));
   }
 }

@@ -213,7 +213,13 @@ final class ReplicaSession {
             response ->
                 readResult(response)
                     .thenCompose(
-                        bytes -> operation.getResultCodec().decodeValue(environment.loop(), bytes))
+                        bytes ->
+                            operation
+                                .getResultCodec()
+                                .decodeValue(
+                                    environment.loop(),
+                                    localServer.selectCodecPool(options, bytes.remaining()),
+                                    bytes))
                     .thenApply(
                         value ->
                             new CallResult<>(

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.query.session;
 
+import com.caravel.adrollup.engine.schedule.Priority;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.query.admission.AdmissionController;
@@ -18,6 +19,7 @@ import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.Rpc;
+import com.caravel.adrollup.transport.WorkerPool;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -109,6 +111,14 @@ final class ShardServer {
     }
   }
 
+  /** Returns the pool that encodes or decodes a session's result of {@code resultBytes}. */
+  WorkerPool selectCodecPool(SessionOptions options, long resultBytes) {
+    return resultBytes > ShardProtocol.CHUNK_BYTES
+            && admission.selectPriority(options.flowKey()) == Priority.LOW
+        ? WorkerPool.LOW_PRIORITY_QUERY
+        : WorkerPool.QUERY;
+  }
+
   int getSessionCount() {
     return sessionsById.size();
   }
@@ -121,7 +131,7 @@ final class ShardServer {
         () ->
             operation
                 .getRequestCodec()
-                .decodeValue(environment.loop(), message.payload())
+                .decodeValue(environment.loop(), WorkerPool.QUERY, message.payload())
                 .thenCompose(request -> runCall(session, message.body(), operation, request)));
   }
 
@@ -137,9 +147,14 @@ final class ShardServer {
             result -> {
               boolean keepOpen =
                   header.keepsSessionOpen() || operation.needsFurtherCalls(request, result);
+              long resultBytes = operation.estimateResultBytes(result);
               return operation
                   .getResultCodec()
-                  .encodeValue(environment.loop(), result, operation.estimateResultBytes(result))
+                  .encodeValue(
+                      environment.loop(),
+                      selectCodecPool(header.options(), resultBytes),
+                      result,
+                      resultBytes)
                   .thenApply(encodedResult -> createResponse(session, encodedResult, keepOpen));
             });
   }

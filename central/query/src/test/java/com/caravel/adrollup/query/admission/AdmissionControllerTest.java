@@ -6,6 +6,7 @@ import com.caravel.adrollup.engine.schedule.Cancellation;
 import com.caravel.adrollup.engine.schedule.JobControl;
 import com.caravel.adrollup.engine.schedule.Priority;
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.query.session.SessionOptions;
 import com.caravel.adrollup.query.session.ShardTask;
 import com.caravel.adrollup.query.session.Striping;
@@ -21,6 +22,7 @@ class AdmissionControllerTest {
   private final Simulation simulation = new Simulation(1);
   private final NodeEnvironment environment = simulation.getMachine("central-1").start();
   private final AdmissionController admission = new AdmissionController(environment);
+  private final List<SessionAdmission> sessions = new ArrayList<>();
   private final CompletableFuture<Boolean> taskResult = new CompletableFuture<>();
 
   @Test
@@ -101,6 +103,30 @@ class AdmissionControllerTest {
   }
 
   @Test
+  void largeQueriesAreABacklogBetweenTheirRounds() {
+    while (sessions.size() < 3) {
+      assertThat(admission.selectPriority(1)).isEqualTo(Priority.NORMAL);
+      var _ = startTask().admitWork(500_000_000);
+      simulation.runFor(10);
+    }
+    taskResult.complete(true);
+    simulation.runFor(5_000);
+    assertThat(admission.selectPriority(1)).isEqualTo(Priority.LOW);
+
+    sessions.getFirst().close();
+    assertThat(admission.selectPriority(1)).isEqualTo(Priority.NORMAL);
+  }
+
+  @Test
+  void complexFloodTakesNoSlotOfSimpleFlows() {
+    int threadCount = environment.loop().getParallelism(WorkerPool.QUERY);
+    addTasks(FlowKeys.getFlowKey(ReportQuery.builder(0, 1).advertiser(1L).build()), 50);
+    addTasks(1, 50);
+
+    assertThat(admission.getQueue(QueryClass.SMALL).getRunningCount()).isEqualTo(2 * threadCount);
+  }
+
+  @Test
   void attainedServiceMovesATaskToSpareCapacity() {
     JobControl task = startTask();
     List<String> states = new ArrayList<>();
@@ -164,9 +190,8 @@ class AdmissionControllerTest {
               return taskResult;
             },
             () -> {});
-    var _ =
-        new SessionAdmission(environment, admission, options, _ -> {})
-            .runTask(false, task, new Cancellation());
+    sessions.add(new SessionAdmission(environment, admission, options, _ -> {}));
+    var _ = sessions.getLast().runTask(false, task, new Cancellation());
     return controls.getFirst();
   }
 

@@ -3,9 +3,13 @@ package com.caravel.adrollup.benchmarks.scenario;
 import com.caravel.adrollup.benchmarks.load.AnswerChecker;
 import com.caravel.adrollup.benchmarks.load.TimeWindow;
 import com.caravel.adrollup.benchmarks.load.WorkloadOptions;
+import com.caravel.adrollup.benchmarks.scale.CpuAffinity;
+import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.cli.local.LocalCluster;
 import com.caravel.adrollup.cli.local.link.LinkConditions;
 import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.workload.DeliveryPlan;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -76,6 +80,12 @@ public final class ScenarioCommand implements Callable<Integer> {
   @Option(names = "--shards", description = "Number of shards (default: ${DEFAULT-VALUE}).")
   private int shardCount = 2;
 
+  @Option(
+      names = "--node-cores",
+      description =
+          "Pins each central node to this many cores of its own, and all other processes to the rest. By default all processes share all cores.")
+  private int nodeCoreCount;
+
   @Parameters(
       paramLabel = "SCENARIO",
       arity = "1..*",
@@ -97,6 +107,12 @@ public final class ScenarioCommand implements Callable<Integer> {
           "%s must be elements of %s, and only rebuild and query scenarios may repeat"
               .formatted(names, SCENARIOS.keySet()));
     }
+    if (nodeCoreCount * shardCount * Topology.REPLICATION_FACTOR
+        >= Runtime.getRuntime().availableProcessors()) {
+      throw new ParameterException(
+          command.commandLine(),
+          "--node-cores=%d leaves no core for the sites and the driver".formatted(nodeCoreCount));
+    }
     List<String> sites = DeliveryPlan.SITES.stream().limit(siteCount).toList();
     Map<String, String> settings = new TreeMap<>(Map.of("log_retention", "10s"));
     names.forEach(
@@ -115,6 +131,9 @@ public final class ScenarioCommand implements Callable<Integer> {
       }
       cluster.startAll();
       cluster.waitUntilReady(ScenarioLoad.TIMEOUT);
+      if (nodeCoreCount > 0) {
+        pinProcesses(cluster.readClusterFile());
+      }
       try (ScenarioLoad load = new ScenarioLoad(cluster, workload)) {
         boolean completed = runScenarios(load);
         return checkTotals(load) && completed ? 0 : 1;
@@ -122,6 +141,19 @@ public final class ScenarioCommand implements Callable<Integer> {
     } finally {
       cluster.stopAll();
     }
+  }
+
+  private void pinProcesses(ClusterFile cluster) throws IOException, InterruptedException {
+    List<Integer> freeCpus = CpuAffinity.readAllowedCpus();
+    for (ClusterFile.Node node : cluster.getNodes(NodeRole.CENTRAL)) {
+      CpuAffinity.pinProcess(
+          Objects.requireNonNull(node.pid()), freeCpus.subList(0, nodeCoreCount));
+      freeCpus = freeCpus.subList(nodeCoreCount, freeCpus.size());
+    }
+    for (ClusterFile.Node node : cluster.getNodes(NodeRole.SITE)) {
+      CpuAffinity.pinProcess(Objects.requireNonNull(node.pid()), freeCpus);
+    }
+    CpuAffinity.pinProcess(ProcessHandle.current().pid(), freeCpus);
   }
 
   static ObjectNode createAllTimeRequest() {
