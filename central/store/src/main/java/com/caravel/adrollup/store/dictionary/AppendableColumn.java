@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 
 /** An off-heap {@link Column}, to which one thread at a time adds tuples. */
 final class AppendableColumn implements Column {
-  private final ByteDictionary values = new ByteDictionary();
+  final ByteDictionary values = new ByteDictionary();
 
   /** An int32 for each tuple: its value code. */
   private final NativeBuffer projection = new NativeBuffer();
@@ -37,6 +37,18 @@ final class AppendableColumn implements Column {
             newest.getAtIndex(LittleEndian.INT_LAYOUT, valueCode));
     VarHandle.releaseFence();
     newest.setAtIndex(LittleEndian.INT_LAYOUT, valueCode, tupleCode + 1);
+  }
+
+  /** Makes room for factor times the present tupleCount tuples. */
+  void reserveMultiple(int tupleCount, int factor) {
+    long byteCount = (long) tupleCount * factor * Integer.BYTES;
+    projection.reserveBytes(byteCount);
+    previousTuples.reserveBytes(byteCount);
+    // Values that repeat grow more slowly than the tuples.
+    if (getValueCount() > tupleCount - tupleCount / factor) {
+      newestTuples.reserveBytes(byteCount);
+      values.reserveMultiple(factor);
+    }
   }
 
   Stream<NativeBuffer> listBuffers() {

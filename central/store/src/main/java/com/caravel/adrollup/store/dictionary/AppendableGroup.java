@@ -3,7 +3,9 @@ package com.caravel.adrollup.store.dictionary;
 import com.caravel.adrollup.model.batch.TupleTable;
 import com.caravel.adrollup.store.column.LittleEndian;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
@@ -96,6 +98,59 @@ final class AppendableGroup extends GroupDictionary {
         .flatMap(Function.identity());
   }
 
+  /** Returns writers that together add tuples, while the dictionary has no reader. */
+  List<TupleLoader> listLoaders() {
+    List<TupleLoader> loaders = new ArrayList<>(List.of(new EntryLoader()));
+    for (int index = columns.length - 1; index >= 0; index--) {
+      loaders.add(new ValueLoader(index));
+    }
+    return loaders;
+  }
+
+  private final class EntryLoader implements TupleLoader {
+    @Override
+    public void reserveMultiple(int factor) {
+      tuples.reserveMultiple(factor);
+      tupleHashes.reserveBytes((long) getTupleCount() * factor * Long.BYTES);
+    }
+
+    @Override
+    public void prefetchTuple(byte[] bytes, int start, int end) {
+      tuples.prefetchSlot(bytes, start, end);
+    }
+
+    @Override
+    public void addTuple(byte[] bytes, int start, int end) {
+      addEntry(ByteDictionary.computeHash(bytes, start, end), bytes, start, end);
+    }
+  }
+
+  private final class ValueLoader implements TupleLoader {
+    private final int index;
+    private int tupleCount;
+
+    ValueLoader(int index) {
+      this.index = index;
+    }
+
+    @Override
+    public void reserveMultiple(int factor) {
+      columns[index].reserveMultiple(tupleCount, factor);
+    }
+
+    @Override
+    public void prefetchTuple(byte[] bytes, int start, int end) {
+      int valueStart = layout.findValueStart(bytes, start, index);
+      columns[index].values.prefetchSlot(
+          bytes, valueStart, layout.findValueEnd(bytes, valueStart, end));
+    }
+
+    @Override
+    public void addTuple(byte[] bytes, int start, int end) {
+      addValue(index, tupleCount++, bytes, start, end);
+    }
+  }
+
   private int internHashedTuple(long hash, byte[] bytes, int start, int end) {
     int code = tuples.findCode(hash, bytes, start, end);
     return code >= 0 ? code : addTuple(hash, bytes, start, end);
@@ -113,18 +168,15 @@ final class AppendableGroup extends GroupDictionary {
     return addEntry(hash, bytes, start, end);
   }
 
-  /**
-   * Records one value of the tuple bytes[start, end). Calls for different indexes and of {@link
-   * #addEntry} share no memory, so they may run in parallel while the dictionary has no reader.
-   */
-  void addValue(int index, int tupleCode, byte[] bytes, int start, int end) {
+  /** Records one value of the tuple bytes[start, end). */
+  private void addValue(int index, int tupleCode, byte[] bytes, int start, int end) {
     int valueStart = layout.findValueStart(bytes, start, index);
     columns[index].addTuple(
         tupleCode, bytes, valueStart, layout.findValueEnd(bytes, valueStart, end));
   }
 
   /** Assigns the next code to an absent tuple. */
-  int addEntry(long hash, byte[] bytes, int start, int end) {
+  private int addEntry(long hash, byte[] bytes, int start, int end) {
     int code = tuples.getEntryCount();
     tupleHashes
         .ensureCapacity((code + 1L) * Long.BYTES)

@@ -28,6 +28,10 @@ final class ByteDictionary {
   /** Starts above 0 so that no used slot is 0, and so that 32-byte entries are aligned. */
   private long entriesEnd = 32;
 
+  /** Keeps the loads of {@link #prefetchSlot} alive. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchedBits;
+
   static long computeHash(byte[] bytes, int start, int end) {
     return HASHER.hashBytesToLong(bytes, start, end - start);
   }
@@ -38,6 +42,24 @@ final class ByteDictionary {
 
   Stream<NativeBuffer> listBuffers() {
     return Stream.of(entries, entryWordsByCode, slots);
+  }
+
+  /** Makes room for factor times the present entries. For the thread that adds them. */
+  void reserveMultiple(int factor) {
+    entries.reserveBytes(entriesEnd * factor);
+    entryWordsByCode.reserveBytes((long) entryCount * factor * Integer.BYTES);
+    long slotBytes = Long.highestOneBit(4L * entryCount * factor * Long.BYTES);
+    if (slotBytes > slots.getMemory().byteSize()) {
+      growSlots(slotBytes);
+    }
+  }
+
+  /** Loads the slot of bytes[start, end) into the CPU cache. For the thread that adds entries. */
+  void prefetchSlot(byte[] bytes, int start, int end) {
+    MemorySegment table = slots.getMemory();
+    prefetchedBits |=
+        table.get(
+            LittleEndian.LONG_LAYOUT, getSlotOffset(table, (int) computeHash(bytes, start, end)));
   }
 
   /** Returns the code of bytes[start, end), whose {@link #computeHash} is hash, or -1. */
@@ -132,7 +154,7 @@ final class ByteDictionary {
         .setAtIndex(LittleEndian.INT_LAYOUT, code, entryWord);
     entryCount = code + 1;
     if (2L * Long.BYTES * (code + 1) > slots.getMemory().byteSize()) {
-      growSlots();
+      growSlots(2 * slots.getMemory().byteSize());
     }
     insertSlot(slots.getMemory(), (hash << Integer.SIZE) | entryWord);
     return code;
@@ -175,9 +197,9 @@ final class ByteDictionary {
     table.set(LittleEndian.LONG_LAYOUT, getSlotOffset(table, probe), slot);
   }
 
-  private void growSlots() {
+  private void growSlots(long byteCount) {
     MemorySegment table = slots.getMemory();
-    MemorySegment grownTable = NativeBuffer.allocateMemory(2 * table.byteSize());
+    MemorySegment grownTable = NativeBuffer.allocateMemory(byteCount);
     for (int probe = 0; probe < table.byteSize() / Long.BYTES; probe++) {
       long slot = readSlot(table, probe);
       if (slot != 0) {

@@ -2,7 +2,6 @@ package com.caravel.adrollup.store.dictionary;
 
 import com.caravel.adrollup.model.Checksums;
 import com.caravel.adrollup.model.error.UnsupportedFormatException;
-import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.column.ByteOutput;
@@ -18,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 
 /**
@@ -37,46 +37,59 @@ final class DictionaryLog {
   private static final List<Integer> PART_INDEXES =
       IntStream.range(0, Dictionary.PART_COUNT).boxed().toList();
 
+  /** After this share of a file, as a divisor, a loader makes room for the rest. */
+  private static final int SAMPLE_DIVISOR = 16;
+
+  private interface ChunkVisitor {
+    /** Receives a verified chunk, and the offset of its end in the file. */
+    void visitChunk(int partIndex, byte[] chunk, long endOffset);
+  }
+
   private interface TupleVisitor {
-    void visitTuple(int partIndex, int index, byte[] chunk, int start, int end);
+    void visitTuple(byte[] chunk, int start, int end);
   }
 
   /** A pass over the chunks of some parts. */
-  private record Pass(List<Integer> partIndexes, TupleVisitor visitor) {}
+  private record Pass(List<Integer> partIndexes, ChunkVisitor visitor) {}
 
   private DictionaryLog() {}
 
-  /** Loads the prefix. The inventory, which can be huge, takes a thread for each column. */
+  /** Loads the prefix. The inventory, which can be huge, takes a thread for each structure. */
   static Dictionary loadTuples(Disk disk, FileEntry entry, ParallelTasks tasks) throws IOException {
     List<AppendableGroup> parts = PART_INDEXES.stream().map(AppendableGroup::new).toList();
-    List<Integer> inventoryIndexes = List.of(DimensionGroup.INVENTORY.getIndex());
-    AppendableGroup inventory = parts.get(inventoryIndexes.getFirst());
+    int inventoryIndex = DimensionGroup.INVENTORY.getIndex();
     List<Pass> passes = new ArrayList<>();
-    passes.add(
-        new Pass(
-            inventoryIndexes,
-            (_, _, chunk, start, end) ->
-                inventory.addEntry(
-                    ByteDictionary.computeHash(chunk, start, end), chunk, start, end)));
-    for (Dimension dimension : DimensionGroup.INVENTORY.getDimensions().reversed()) {
-      passes.add(
-          new Pass(
-              inventoryIndexes,
-              (_, code, chunk, start, end) ->
-                  inventory.addValue(dimension.getIndexInGroup(), code, chunk, start, end)));
+    for (TupleLoader loader : parts.get(inventoryIndex).listLoaders()) {
+      passes.add(new Pass(List.of(inventoryIndex), createVisitor(loader, entry.sizeBytes())));
     }
     passes.add(
         new Pass(
-            PART_INDEXES.stream().filter(index -> !inventoryIndexes.contains(index)).toList(),
-            (partIndex, _, chunk, start, end) ->
-                parts.get(partIndex).internTuple(Arrays.copyOfRange(chunk, start, end))));
-    tasks.processAll(passes, pass -> readTuples(disk, entry, pass.partIndexes(), pass.visitor()));
+            PART_INDEXES.stream().filter(index -> index != inventoryIndex).toList(),
+            (partIndex, chunk, _) ->
+                visitTuples(
+                    chunk,
+                    (_, start, end) ->
+                        parts.get(partIndex).internTuple(Arrays.copyOfRange(chunk, start, end)))));
+    tasks.processAll(passes, pass -> readChunks(disk, entry, pass.partIndexes(), pass.visitor()));
     return new Dictionary(parts);
+  }
+
+  private static ChunkVisitor createVisitor(TupleLoader loader, long fileBytes) {
+    AtomicBoolean hasReserved = new AtomicBoolean();
+    return (_, chunk, endOffset) -> {
+      visitTuples(chunk, loader::prefetchTuple);
+      visitTuples(chunk, loader::addTuple);
+      if (endOffset >= Math.max(fileBytes / SAMPLE_DIVISOR, SAMPLE_DIVISOR * TARGET_CHUNK_BYTES)
+          && !hasReserved.getAndSet(true)) {
+        loader.reserveMultiple(
+            (int) Math.ceilDiv(fileBytes + fileBytes / SAMPLE_DIVISOR, endOffset));
+      }
+    };
   }
 
   /** Reads the prefix and throws unless every checksum is right. */
   static void verifyChunks(Disk disk, FileEntry entry) throws IOException {
-    readTuples(disk, entry, PART_INDEXES, (_, _, _, _, _) -> {});
+    readChunks(disk, entry, PART_INDEXES, (_, _, _) -> {});
   }
 
   /**
@@ -139,15 +152,14 @@ final class DictionaryLog {
     }
   }
 
-  /** Verifies the chunks of partIndexes, and visits their tuples, which it numbers from 0. */
-  private static void readTuples(
-      Disk disk, FileEntry entry, List<Integer> partIndexes, TupleVisitor visitor)
+  /** Verifies and visits the chunks of partIndexes. */
+  private static void readChunks(
+      Disk disk, FileEntry entry, List<Integer> partIndexes, ChunkVisitor visitor)
       throws IOException {
     String path = StoreDirectory.getPath(entry.name());
     try (DiskFile file = disk.open(path)) {
       checkSize(file, entry);
       byte[] header = new byte[HEADER_BYTES];
-      int tupleCount = 0;
       for (long position = 0; position < entry.sizeBytes(); ) {
         file.read(position, ByteBuffer.wrap(header));
         int length = LittleEndian.getInt(header, 0);
@@ -164,23 +176,19 @@ final class DictionaryLog {
               path, "partIndex=%d at offset=%d is out of range".formatted(partIndex, position));
         }
         if (partIndexes.contains(partIndex)) {
-          tupleCount =
-              visitChunk(readChunk(path, file, position, length), partIndex, tupleCount, visitor);
+          visitor.visitChunk(partIndex, readChunk(path, file, position, length), position + length);
         }
         position += length;
       }
     }
   }
 
-  /** Returns the index that follows those of the chunk's tuples. */
-  private static int visitChunk(byte[] chunk, int partIndex, int firstIndex, TupleVisitor visitor) {
-    int index = firstIndex;
+  private static void visitTuples(byte[] chunk, TupleVisitor visitor) {
     for (int position = HEADER_BYTES; position < chunk.length - Integer.BYTES; ) {
       int start = position + Integer.BYTES;
       position = start + LittleEndian.getInt(chunk, position);
-      visitor.visitTuple(partIndex, index++, chunk, start, position);
+      visitor.visitTuple(chunk, start, position);
     }
-    return index;
   }
 
   private static byte[] readChunk(String path, DiskFile file, long position, int length)

@@ -50,7 +50,8 @@ public final class DictionaryMerger {
     try (DataFileWriter writer =
         new DataFileWriter(directory, DictionaryFile.IMMUTABLE_EXTENSION)) {
       List<int[][]> translations = new ArrayList<>();
-      MappedDictionary.Metadata metadata = writeBody(writer, sources, tasks, translations);
+      MappedDictionary.Metadata metadata =
+          writeBody(writer, sources, /* storesHashes= */ true, tasks, translations);
       return new Result(
           DictionaryFile.ofImmutable(
               new Dictionary(MappedDictionary.finishFile(directory, writer, metadata, tasks))),
@@ -60,7 +61,11 @@ public final class DictionaryMerger {
 
   /** Appends the merged parts to file, and the {@link Result#translations} to translations. */
   static MappedDictionary.Metadata writeBody(
-      ByteSink file, List<Source> sources, ParallelTasks tasks, List<int[][]> translations)
+      ByteSink file,
+      List<Source> sources,
+      boolean storesHashes,
+      ParallelTasks tasks,
+      List<int[][]> translations)
       throws IOException {
     long tupleCount =
         sources.stream()
@@ -81,7 +86,7 @@ public final class DictionaryMerger {
             merger.addTuples(
                 source.dictionary().getPart(partIndex), source.usedCodes().get(partIndex));
       }
-      parts.add(merger.writeGroup(file, TupleLayout.ofPart(partIndex).columnCount()));
+      parts.add(merger.writeGroup(file, TupleLayout.ofPart(partIndex).columnCount(), storesHashes));
     }
     return new MappedDictionary.Metadata(/* ordered= */ true, parts);
   }

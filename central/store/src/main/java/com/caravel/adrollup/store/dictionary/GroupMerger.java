@@ -88,8 +88,9 @@ final class GroupMerger {
     return input.prefixes;
   }
 
-  /** Appends the distinct tuples to file. Call it once. */
-  MappedGroup.Location writeGroup(ByteSink file, int columnCount) throws IOException {
+  /** Appends the distinct tuples to file, with their hashes if storesHashes. Call it once. */
+  MappedGroup.Location writeGroup(ByteSink file, int columnCount, boolean storesHashes)
+      throws IOException {
     List<SortedValues.Location> values = new ArrayList<>();
     for (int columnIndex = 0; columnIndex < columnCount; columnIndex++) {
       values.add(writeValues(file, columnIndex));
@@ -104,7 +105,10 @@ final class GroupMerger {
               IntStream.range(0, columnValues.count()).toArray(),
               projections.removeFirst()));
     }
-    return new MappedGroup.Location(PackedInts.writeArray(file, collectHashes()), columns);
+    int[] hashes = collectHashes();
+    return new MappedGroup.Location(
+        storesHashes ? PackedInts.writeArray(file, hashes) : PackedInts.Location.createIdentity(0),
+        columns);
   }
 
   private SortedValues.Location writeValues(ByteSink file, int columnIndex) throws IOException {
@@ -193,10 +197,13 @@ final class GroupMerger {
     return Arrays.copyOf(values, count);
   }
 
-  /** Copies the inputs' hashes, so that verifying the result also checks it against the inputs. */
+  /** Copies the inputs' hashes, and throws if merged tuples have different ones. */
   private int[] collectHashes() throws IOException {
     int[] halves = new int[2 * prefixCount];
     for (Input input : inputs) {
+      if (input.group instanceof MappedGroup mapped && !mapped.hasHashes()) {
+        continue;
+      }
       IntToLongFunction hashes = input.group.getTupleHashes();
       CodeRange.processAll(
           tasks,

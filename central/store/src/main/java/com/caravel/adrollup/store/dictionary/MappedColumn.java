@@ -57,6 +57,10 @@ final class MappedColumn implements Column {
             sortIndexes(projection.toArray(), getValueCount()), tuplesByValue.toArray());
   }
 
+  int getTupleCount() {
+    return projection.getLength();
+  }
+
   @Override
   public int getValueCount() {
     return values.getCount();

@@ -45,7 +45,7 @@ final class MappedGroup extends GroupDictionary {
 
   @Override
   public int getTupleCount() {
-    return hashes.getLength() / 2;
+    return columns[0].getTupleCount();
   }
 
   @Override
@@ -91,6 +91,11 @@ final class MappedGroup extends GroupDictionary {
   @Override
   MappedColumn getColumn(int columnIndex) {
     return columns[columnIndex];
+  }
+
+  /** Returns false for the groups of a {@link UnionFile}. */
+  boolean hasHashes() {
+    return hashes.getLength() > 0;
   }
 
   /** Returns the tuple that has valueCodes, or -1. The tuples must be in value order. */

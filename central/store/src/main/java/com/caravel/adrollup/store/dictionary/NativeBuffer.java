@@ -37,8 +37,14 @@ final class NativeBuffer {
   /** Returns the memory, grown to at least byteCount bytes. */
   MemorySegment ensureCapacity(long byteCount) {
     MemorySegment current = memory;
+    return current.byteSize() < byteCount ? reserveBytes(byteCount + byteCount / 2) : current;
+  }
+
+  /** Works like {@link #ensureCapacity}, without room for further growth. */
+  MemorySegment reserveBytes(long byteCount) {
+    MemorySegment current = memory;
     if (current.byteSize() < byteCount) {
-      current = allocateMemory(byteCount + byteCount / 2).copyFrom(current);
+      current = allocateMemory(byteCount).copyFrom(current);
       memory = current;
     }
     return current;

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * translation from the tuple codes of each. It is derived and local, so no manifest names it.
  * Thread-safe.
  *
- * <p>Format: a {@link DataFile} with the body of a {@link MappedDictionary} without reasons, and
- * then {@link PackedInts} for each member and dimension group.
+ * <p>Format: a {@link DataFile} with the body of a {@link MappedDictionary} without reasons or
+ * hashes, and then {@link PackedInts} for each member and dimension group.
  */
 public final class UnionFile {
   public static final String FILE_NAME = "union";
@@ -123,7 +123,8 @@ public final class UnionFile {
     try (DataFileWriter writer = new DataFileWriter(directory, ".tmp")) {
       List<int[][]> translations = new ArrayList<>();
       MappedDictionary.Metadata merged =
-          DictionaryMerger.writeBody(writer, sources, tasks, translations);
+          DictionaryMerger.writeBody(
+              writer, sources, /* storesHashes= */ false, tasks, translations);
       List<Member> members = new ArrayList<>();
       for (DictionaryFile file : update.added()) {
         int[][] codes = translations.removeFirst();

@@ -169,6 +169,7 @@ class ImmutableDictionaryTest {
           DictionaryMerger.writeBody(
                   writer,
                   List.of(selectTuples(createDictionary(1, 40), _ -> true)),
+                  /* storesHashes= */ true,
                   tasks,
                   new ArrayList<>())
               .parts();
