@@ -6,6 +6,7 @@ import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.store.BodyProbes;
 import com.caravel.adrollup.transport.Endpoint;
 import com.caravel.adrollup.transport.Message;
 import java.util.ArrayList;
@@ -33,6 +34,7 @@ final class AuditedReplicas {
   private final ReplicaClient client;
   private final TaskState state;
   private final Set<String> failedReplicas = ConcurrentHashMap.newKeySet();
+  private long lookupCount;
 
   AuditedReplicas(ReplicaClient client, TaskState state) {
     this.client = client;
@@ -54,16 +56,10 @@ final class AuditedReplicas {
             sharedHoursByPeer == null
                 ? Set.of()
                 : sharedHoursByPeer.getOrDefault(replica, Set.of());
-        var header = new ReconcileProtocol.CoveredRequest(window.getCoverage());
         window.sendRequests(
             shard,
             skippedHours,
-            probes ->
-                callReplica(
-                        replica,
-                        ReconcileProtocol.FIND_ABSENT,
-                        new Message<>(header, ProbeCodec.encodeProbes(probes)))
-                    .ifPresent(hashes -> Arrays.stream(hashes).forEach(absentHashes)));
+            probes -> sendProbes(replica, window, probes).forEach(absentHashes));
         if (sharedHoursByPeer == null && !failedReplicas.contains(replica)) {
           sharedHoursByPeer = findSharedHours(shard, replica, window);
         }
@@ -71,6 +67,22 @@ final class AuditedReplicas {
       StatementGate.checkQuorum(shard, replica -> !failedReplicas.contains(replica));
     }
     return new SortedHashes(absentHashes.build());
+  }
+
+  /** Returns the number of events that replicas have looked up. */
+  long getLookupCount() {
+    return lookupCount;
+  }
+
+  /** Returns the hashes of the probes that replica lacks, or none if it fails. */
+  private LongStream sendProbes(String replica, AuditWindow window, List<BodyProbes> probes) {
+    lookupCount += probes.stream().mapToLong(group -> group.timesMs().length).sum();
+    var request =
+        new Message<>(
+            new ReconcileProtocol.CoveredRequest(window.getCoverage()),
+            ProbeCodec.encodeProbes(probes));
+    return callReplica(replica, ReconcileProtocol.FIND_ABSENT, request).stream()
+        .flatMapToLong(Arrays::stream);
   }
 
   /**

@@ -8,6 +8,8 @@ import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.ArrayList;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads a part of the site logs again, without the mirrors, and checks that each replica of its
@@ -15,6 +17,7 @@ import java.util.List;
  * changes nothing if a better body has displaced it, and is otherwise a difference and its repair.
  */
 final class LogAudit {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogAudit.class);
   private static final int UNION_EVENT_COUNT = 1_000;
 
   private final NodeEnvironment environment;
@@ -42,6 +45,10 @@ final class LogAudit {
       auditWindows(logs.openReader(remaining));
       remaining = assigned.difference(state.getStatus().batches());
     } while (logs.getFailureCount() > failureCount);
+    LOGGER.info(
+        "Audited {} log events with {} lookups on replicas",
+        state.getStatus().rowCount(),
+        replicas.getLookupCount());
     if (!remaining.isEmpty()) {
       state.setError(
           "node=%s cannot read the log batches %s".formatted(environment.nodeName(), remaining));

@@ -40,7 +40,7 @@ public final class SmallRequestsCommand implements Callable<Integer> {
       names = "--load",
       split = ",",
       paramLabel = RequestLoad.SYNTAX,
-      defaultValue = "h2:1:96:0,h2:10:96:0,h1:1:3000:0,h1:1:3000:5000,h1:1:3000:5000:paused",
+      defaultValue = "h2:10:96:0,h2:1:384:0,h1:1:3000:0,h1:1:3000:5000,h1:1:3000:5000:paused",
       description =
           "HTTP version, events per request, connections, and requests per second (0: as many as"
               + " possible). An HTTP/2 connection has 32 streams. 'paused' and 'stopped' apply to one"
