@@ -25,6 +25,7 @@ final class StoreFixture {
 
   private final Simulation simulation;
   private final SimulatedMachine machine;
+  private NodeEnvironment node;
   private ShardStore store;
   private long copiedBytes;
   private MemoryStorage storage = new MemoryStorage();
@@ -36,7 +37,7 @@ final class StoreFixture {
   StoreFixture(long seed, Settings settings, UnaryOperator<EventLoop> loopDecorator) {
     simulation = new Simulation(seed, Simulation.createTopology(List.of("us-east"), 1, settings));
     machine = simulation.getMachine("central-1");
-    NodeEnvironment node = machine.start();
+    node = machine.start();
     store =
         simulation.await(
             ShardStore.open(
@@ -68,6 +69,10 @@ final class StoreFixture {
     return store;
   }
 
+  NodeEnvironment getEnvironment() {
+    return node;
+  }
+
   Simulation getSimulation() {
     return simulation;
   }
@@ -97,7 +102,8 @@ final class StoreFixture {
 
   void restartAfterPowerCut() {
     machine.cutPower();
-    store = simulation.await(ShardStore.open(machine.start(), _ -> storage));
+    node = machine.start();
+    store = simulation.await(ShardStore.open(node, _ -> storage));
   }
 
   /** Imports the files of source, in as many steps as the store asks for. */
