@@ -1,26 +1,26 @@
 package com.caravel.adrollup.store;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.dictionary.DictionaryFile;
 import com.caravel.adrollup.store.dictionary.UnionDictionary;
 import com.caravel.adrollup.store.dictionary.UnionFile;
 import com.caravel.adrollup.store.file.CorruptionListener;
 import com.caravel.adrollup.store.file.StoreDirectory;
-import java.time.Duration;
-import java.util.Arrays;
-import java.util.Optional;
-import java.util.stream.IntStream;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import com.caravel.adrollup.model.event.Event;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -52,7 +52,8 @@ class DictionaryPurgeTest {
     fixture.foldEvents(0, purgedEvents);
     fixture.foldEvents(1, events);
     fixture.await(fixture.getStore().compact());
-    assertThat(findFilesWithSecret(fixture)).anyMatch(path -> path.matches(".*[.](dictionary|values)"));
+    assertThat(findFilesWithSecret(fixture))
+        .anyMatch(path -> path.matches(".*[.](dictionary|values)"));
     if (seed % 2 == 0) {
       // Midnight ends the generation, and rows in the next one make a union necessary.
       fixture.getMachine().setClockOffsetMs(Duration.ofDays(1).toMillis());
@@ -92,20 +93,24 @@ class DictionaryPurgeTest {
     List<String> paths = new ArrayList<>();
     for (String path : fixture.listPaths("")) {
       if (new String(fixture.getMachine().getDisk().readAll(path), StandardCharsets.ISO_8859_1)
-          .contains(SECRET) || openImmutable(fixture, path).filter(DictionaryPurgeTest::hasSecret).isPresent()) {
+              .contains(SECRET)
+          || openImmutable(fixture, path).filter(DictionaryPurgeTest::hasSecret).isPresent()) {
         paths.add(path);
       }
     }
     return paths;
   }
 
-  private static Optional<StoreDictionary> openImmutable(StoreFixture fixture, String path) throws IOException {
-    StoreDirectory directory = new StoreDirectory(fixture.getEnvironment(), CorruptionListener.NONE);
+  private static Optional<StoreDictionary> openImmutable(StoreFixture fixture, String path)
+      throws IOException {
+    StoreDirectory directory =
+        new StoreDirectory(fixture.getEnvironment(), CorruptionListener.NONE);
     String name = path.substring(path.indexOf('/') + 1);
     if (name.equals(UnionFile.FILE_NAME)) {
       return Optional.of(new UnionDictionary(UnionFile.open(directory), new Dictionary()));
     }
-    SnapshotDescriptor.FileEntry entry = new SnapshotDescriptor.FileEntry(name, directory.getDisk().readAll(path).length);
+    SnapshotDescriptor.FileEntry entry =
+        new SnapshotDescriptor.FileEntry(name, directory.getDisk().readAll(path).length);
     return name.endsWith(DictionaryFile.IMMUTABLE_EXTENSION)
         ? Optional.of(DictionaryFile.open(directory, entry).dictionary())
         : Optional.empty();
@@ -116,7 +121,8 @@ class DictionaryPurgeTest {
     return Arrays.stream(Dimension.values())
         .flatMap(
             dimension ->
-                IntStream.range(0, dictionary.getValueCount(dimension)).mapToObj(code -> dictionary.getUtf8(dimension, code)))
+                IntStream.range(0, dictionary.getValueCount(dimension))
+                    .mapToObj(code -> dictionary.getUtf8(dimension, code)))
         .anyMatch(value -> new String(value, StandardCharsets.ISO_8859_1).contains(SECRET));
   }
 }
