@@ -24,10 +24,10 @@ record Answer(
 
   static Answer parseRead(HistoryEntry.Read read) {
     JsonNode body = read.response().parseBody();
-    String keyField = read.query().grouping().getFieldName();
+
     Map<String, Sums> rows = new LinkedHashMap<>();
     for (JsonNode row : body.required("rows")) {
-      rows.put(row.required(keyField).asText(), Sums.parseRow(row));
+      rows.put(read.query().grouping().parseKey(row), Sums.parseRow(row));
     }
     JsonNode completeness = body.required("completeness");
     Map<String, Long> watermarks = new HashMap<>();
@@ -46,6 +46,12 @@ record Answer(
   /** Returns epoch milliseconds, or 0 for null. */
   static long parseTime(JsonNode time) {
     return time.isNull() ? 0 : Instant.parse(time.asText()).toEpochMilli();
+  }
+
+  /** Returns whether attempt was acknowledged before its site's watermark, by any node's clock. */
+  boolean coversAttempt(SliceHistory.Attempt attempt) {
+    return attempt.acknowledgedTimeMs
+        < watermarks.getOrDefault(attempt.site, 0L) - attempt.maxClockOffsetMs;
   }
 
   /** Returns what identifies the read in the history. */

@@ -3,52 +3,54 @@ package com.caravel.adrollup.testing.history.check;
 import com.caravel.adrollup.testing.history.check.Findings.Violation;
 import com.caravel.adrollup.testing.history.record.Grouping;
 import com.caravel.adrollup.testing.history.record.HistoryEntry;
+import com.caravel.adrollup.testing.history.record.Mechanism;
 import com.caravel.adrollup.testing.history.record.Ranking;
-import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 
-/** Compares each replica's final rollups, raw rows and event count with a recount of the writes. */
+/**
+ * Compares each replica's final rollups, raw rows and event count with a recount of the writes, and
+ * so every earlier answer whose events were already final.
+ */
 final class FinalStateChecker {
   private record ReplicaReport(String node, Grouping grouping, boolean rawSource) {}
 
   private final WriteIndex writes;
   private final Findings findings;
-  private final Map<Grouping, Map<String, Sums>> recounts = new EnumMap<>(Grouping.class);
+  private final Recounts recounts;
   private final Set<ReplicaReport> checkedReports = new HashSet<>();
   private final Set<String> countedReplicas = new HashSet<>();
   private final Set<String> rankedReplicas = new HashSet<>();
 
-  FinalStateChecker(WriteIndex writes, Findings findings) {
+  FinalStateChecker(WriteIndex writes, Recounts recounts, Findings findings) {
+    this.recounts = recounts;
     this.writes = writes;
     this.findings = findings;
   }
 
   void checkAnswer(Answer answer) {
     HistoryEntry.Read read = answer.read();
-    Map<String, Sums> expected = getRecount(read.query().grouping());
-    Set<String> keys = new HashSet<>(answer.rows().keySet());
-    Ranking ranking = read.query().ranking();
-    if (ranking == null) {
-      keys.addAll(expected.keySet());
+    if (read.query().ranking() == null) {
       checkedReports.add(
           new ReplicaReport(read.node(), read.query().grouping(), read.query().rawSource()));
     } else {
-      new RankingChecker(answer, ranking, findings).checkRanking(expected);
       rankedReplicas.add(read.node());
     }
-    for (String key : keys) {
-      if (!Objects.equals(answer.rows().get(key), expected.get(key))) {
-        findings.addViolation(
-            Violation.DIVERGED_REPLICA,
-            "%s, key %s: %s, expected %s"
-                .formatted(answer.describeRead(), key, answer.rows().get(key), expected.get(key)));
-      }
-    }
+    compareWithRecount(answer, Violation.DIVERGED_REPLICA);
     findings.addCount("final reports compared with the recount", 1);
+  }
+
+  /** Checks an answer from the time of the load, unless one of its events could still change. */
+  void checkConstantAnswer(Answer answer) {
+    if (writes.selectSlices(answer.read().query()).stream()
+        .allMatch(slice -> slice.isFinalIn(answer))) {
+      compareWithRecount(answer, Violation.WRONG_SUMS);
+      findings.addCount(Mechanism.CONSTANT_DAY_REPORT, 1);
+    } else {
+      findings.addCount("reports of constant days whose watermarks were too old for a recount", 1);
+    }
   }
 
   void checkCount(HistoryEntry.ReplicaCount count) {
@@ -64,7 +66,7 @@ final class FinalStateChecker {
     findings.addCount("distinct events in the final reports", countEvents());
     for (String node : replicas) {
       long reportCount = checkedReports.stream().filter(report -> report.node.equals(node)).count();
-      if (reportCount < 2L * Grouping.values().length
+      if (reportCount < 2L * Grouping.SINGLE_FIELD.size()
           || !countedReplicas.contains(node)
           || !rankedReplicas.contains(node)) {
         findings.addViolation(Violation.INCOMPLETE_HISTORY, "final reads are missing for " + node);
@@ -73,10 +75,24 @@ final class FinalStateChecker {
   }
 
   private long countEvents() {
-    return getRecount(Grouping.CREATIVE).values().stream().mapToLong(Sums::getEventCount).sum();
+    return recounts.getRows(Grouping.CREATIVE).values().stream()
+        .mapToLong(Sums::getEventCount)
+        .sum();
   }
 
-  private Map<String, Sums> getRecount(Grouping grouping) {
-    return recounts.computeIfAbsent(grouping, writes::recountEvents);
+  private void compareWithRecount(Answer answer, Violation violation) {
+    Map<String, Sums> expected = recounts.getRows(answer.read().query());
+    Ranking ranking = answer.read().query().ranking();
+    if (ranking == null) {
+      findings.compareRows(violation, answer.describeRead(), answer.rows(), expected);
+    } else {
+      new RankingChecker(answer, ranking, findings).checkRanking(expected);
+      findings.compareRows(
+          violation,
+          answer.describeRead(),
+          answer.rows().keySet().stream(),
+          answer.rows(),
+          expected);
+    }
   }
 }

@@ -1,11 +1,14 @@
 package com.caravel.adrollup.testing.history.check;
 
+import com.caravel.adrollup.testing.history.record.Mechanism;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The violations in a history, and counts of what was checked. */
 public final class Findings {
@@ -30,6 +33,14 @@ public final class Findings {
     INVALID_RESPONSE,
     /** A replica's final rollups, raw rows or event count differ from the recount. */
     DIVERGED_REPLICA,
+    /** A copy that follows the change feed differs from the recount. */
+    DIVERGED_WAREHOUSE,
+    /** A statement has changed, or its chain does not bill each amount once. */
+    WRONG_STATEMENT,
+    /** A corrupt file or backup, wrong rows or an invalid sealed day that no fault explains. */
+    UNEXPLAINED_DAMAGE,
+    /** The history does not prove that a required mechanism ran. */
+    UNEXERCISED_MECHANISM,
     /** The history lacks the entries that a pass requires. */
     INCOMPLETE_HISTORY
   }
@@ -59,6 +70,38 @@ public final class Findings {
     if (violationCounts.merge(violation, 1, Integer::sum) <= MAX_EXAMPLES_PER_TYPE) {
       examples.add(violation + ": " + detail);
     }
+  }
+
+  /** Adds a violation for each of keys whose row differs between actual and expected. */
+  void compareRows(
+      Violation violation,
+      String source,
+      Stream<String> keys,
+      Map<String, Sums> actual,
+      Map<String, Sums> expected) {
+    keys.filter(key -> !Objects.equals(actual.get(key), expected.get(key)))
+        .distinct()
+        .forEach(
+            key ->
+                addViolation(
+                    violation,
+                    "%s, key %s: %s, expected %s"
+                        .formatted(source, key, actual.get(key), expected.get(key))));
+  }
+
+  /** Adds a violation for each row that differs between actual and expected, or that one lacks. */
+  void compareRows(
+      Violation violation, String source, Map<String, Sums> actual, Map<String, Sums> expected) {
+    compareRows(
+        violation,
+        source,
+        Stream.concat(actual.keySet().stream(), expected.keySet().stream()),
+        actual,
+        expected);
+  }
+
+  void addCount(Mechanism mechanism, long count) {
+    addCount(mechanism.getDescription(), count);
   }
 
   void addCount(String name, long count) {

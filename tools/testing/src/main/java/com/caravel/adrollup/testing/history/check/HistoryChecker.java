@@ -4,12 +4,17 @@ import com.caravel.adrollup.testing.history.check.Findings.Violation;
 import com.caravel.adrollup.testing.history.record.Grouping;
 import com.caravel.adrollup.testing.history.record.HistoryEntry;
 import com.caravel.adrollup.testing.history.record.HistoryFile;
+import com.caravel.adrollup.testing.history.record.Mechanism;
+import com.caravel.adrollup.testing.history.record.Part;
 import com.caravel.adrollup.testing.history.record.Response;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a recorded history against the public contract. It shares no logic with the product. */
@@ -25,12 +30,18 @@ public final class HistoryChecker {
   private final WriteIndex writes;
   private final FinalStateChecker finalState;
   private final RevisionChecker revisions;
+  private final Recounts recounts;
+  private final StatementChecker statements;
+  private final MechanismChecker mechanisms = new MechanismChecker(findings);
+  private final Set<Long> columnarWriteIds = new HashSet<>();
   private HistoryEntry.@Nullable Header header;
   private List<String> finalReplicas = List.of();
 
   private HistoryChecker(WriteIndex writes) {
     this.writes = writes;
-    this.finalState = new FinalStateChecker(writes, findings);
+    this.recounts = new Recounts(writes);
+    this.finalState = new FinalStateChecker(writes, recounts, findings);
+    this.statements = new StatementChecker(recounts, findings);
     this.revisions = new RevisionChecker(writes, findings);
   }
 
@@ -44,14 +55,9 @@ public final class HistoryChecker {
   private void checkEntry(HistoryEntry entry) {
     switch (entry) {
       case HistoryEntry.Header first -> header = first;
-      case HistoryEntry.Write write ->
-          write
-              .parts()
-              .forEach(
-                  part ->
-                      findings.addCount("events sent as " + part.variant(), part.getEventCount()));
+      case HistoryEntry.Write write -> countWrite(write);
       case HistoryEntry.WriteResult result -> checkWriteResult(result);
-      case HistoryEntry.Read read -> checkRead(read);
+      case HistoryEntry.Read read -> checkRead("reads", read);
       case HistoryEntry.Action action -> {
         findings.addCount("actions: " + action.name(), 1);
         outages.recordAction(action);
@@ -60,8 +66,41 @@ public final class HistoryChecker {
       case HistoryEntry.RevisionPage page when page.response().isSuccessful() ->
           revisions.checkPage(page);
       case HistoryEntry.RevisionPage page -> checkFailure("reads", page.response());
+      case HistoryEntry.Export export -> {
+        checkRead("exports", export.read());
+        findings.addCount(Mechanism.EXPORT, export.read().response().isSuccessful() ? 1 : 0);
+      }
+      case HistoryEntry.Statement statement ->
+          statements.checkStatement(statement.response().parseBody());
+      case HistoryEntry.WarehouseCopy copy -> checkWarehouse(copy);
+      case HistoryEntry.Failure failure -> checkFailure(failure.requestKind(), failure.response());
+      case HistoryEntry.Requirements requirements -> mechanisms.addRequirements(requirements);
+      case HistoryEntry.Corruption corruption -> mechanisms.addCorruption(corruption);
+      case HistoryEntry.LogMessage message -> mechanisms.checkMessage(message);
+      case HistoryEntry.Counters counters -> mechanisms.checkCounters(counters);
+      case HistoryEntry.BackupVerification verification -> mechanisms.checkBackups(verification);
       case HistoryEntry.End end -> finalReplicas = end.replicas();
     }
+  }
+
+  private void countWrite(HistoryEntry.Write write) {
+    for (Part part : write.parts()) {
+      findings.addCount("events sent as " + part.variant(), part.getEventCount());
+    }
+    if (write.columnar()) {
+      columnarWriteIds.add(write.id());
+    }
+  }
+
+  private void checkWarehouse(HistoryEntry.WarehouseCopy copy) {
+    findings.compareRows(
+        Violation.DIVERGED_WAREHOUSE,
+        "the warehouse",
+        copy.rows().stream()
+            .collect(Collectors.toMap(Grouping.ADVERTISER_HOUR::parseKey, Sums::parseRow)),
+        recounts.getRows(Grouping.ADVERTISER_HOUR));
+    findings.addCount(Mechanism.CHANGE_FEED, copy.changeCount());
+    findings.addCount("rows of the warehouse compared with the recount", copy.rows().size());
   }
 
   private void checkWriteResult(HistoryEntry.WriteResult result) {
@@ -70,6 +109,9 @@ public final class HistoryChecker {
       return;
     }
     findings.addCount("writes acknowledged", 1);
+    findings.addCount(
+        Mechanism.COLUMNAR_WRITE, columnarWriteIds.contains(result.writeId()) ? 1 : 0);
+    findings.addCount(Mechanism.HTTP2_WRITE, result.response().http2() ? 1 : 0);
     int eventCount = writes.getAttempt(result.writeId()).eventCount;
     findings.addCount("writes acknowledged with under 8 events", eventCount < 8 ? 1 : 0);
     JsonNode body = result.response().parseBody();
@@ -80,9 +122,9 @@ public final class HistoryChecker {
     }
   }
 
-  private void checkRead(HistoryEntry.Read read) {
+  private void checkRead(String requestKind, HistoryEntry.Read read) {
     if (!read.response().isSuccessful()) {
-      checkFailure("reads", read.response());
+      checkFailure(requestKind, read.response());
       if (read.response().parseBody().path("code").asText().equals("shard_unavailable")) {
         findings.addCount(UNEXPLAINED_REFUSALS, outages.hasOutageSince(read.timeMs()) ? 0 : 1);
       }
@@ -96,10 +138,14 @@ public final class HistoryChecker {
     new CompletenessChecker(answer, findings).checkCompleteness(currentHeader);
     boolean isFinalRanking = read.isolated() && read.query().ranking() != null;
     if (read.query().grouping() == Grouping.CREATIVE && !isFinalRanking) {
-      new RowChecker(answer, currentHeader.maxClockOffsetMs(), findings).checkRows(writes);
+      new RowChecker(answer, findings).checkRows(writes);
+    } else if (!read.isolated()) {
+      finalState.checkConstantAnswer(answer);
     }
 
-    findings.addCount("answers with stores_scanned=" + answer.storeCount(), 1);
+    if (answer.storeCount() > 0) {
+      findings.addCount("answers with stores_scanned=" + answer.storeCount(), 1);
+    }
     if (read.isolated()) {
       finalState.checkAnswer(answer);
     }
@@ -131,7 +177,9 @@ public final class HistoryChecker {
     } else {
       finalState.checkReplicasWereRead(finalReplicas);
       revisions.checkReplicasWereRead(finalReplicas);
+      statements.checkChain();
     }
+    mechanisms.checkMechanisms(writes);
     for (String name : List.of(REQUIRED_ROWS, POSITION_ROWS)) {
       if (findings.getCount(name) == 0) {
         findings.addViolation(Violation.INCOMPLETE_HISTORY, "there are no " + name);

@@ -1,13 +1,11 @@
 package com.caravel.adrollup.testing.history.check;
 
-import com.caravel.adrollup.testing.history.record.Grouping;
 import com.caravel.adrollup.testing.history.record.Ranking;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.stream.Stream;
 
 /** Checks the selection and order of a top-N report's rows. Other checkers verify their sums. */
 final class RankingChecker {
@@ -20,27 +18,30 @@ final class RankingChecker {
     this.answer = answer;
     this.ranking = ranking;
     this.findings = findings;
-    boolean hasIntegerKeys =
-        Set.of(Grouping.CREATIVE, Grouping.ADVERTISER).contains(answer.read().query().grouping());
+    boolean startsWithInteger = answer.read().query().grouping().startsWithInteger();
     // A null ratio is NaN, which sorts last with either sign.
     order =
         Comparator.<Map.Entry<String, Sums>>comparingDouble(
                 row -> (ranking.descending() ? -1 : 1) * computeMetric(row.getValue()))
-            .thenComparingInt(row -> hasIntegerKeys ? row.getKey().length() : 0)
+            .thenComparingInt(row -> startsWithInteger ? (row.getKey() + ' ').indexOf(' ') : 0)
             .thenComparing(Map.Entry::getKey);
   }
 
   /** Checks the answer against knownRows, the groups whose sums the history determines. */
   void checkRanking(Map<String, Sums> knownRows) {
-    Map<String, Sums> candidates = new HashMap<>(knownRows);
-    candidates.putAll(answer.rows());
+    List<Map.Entry<String, Sums>> actual = List.copyOf(answer.rows().entrySet());
+    // Groups after the last row of a full answer cannot matter, and there can be millions.
+    Stream<Map.Entry<String, Sums>> omitted =
+        knownRows.entrySet().parallelStream()
+            .filter(
+                row -> actual.size() < ranking.limit() || order.compare(row, actual.getLast()) < 0)
+            .filter(row -> !answer.rows().containsKey(row.getKey()));
     List<Map.Entry<String, Sums>> expected =
-        candidates.entrySet().stream()
+        Stream.concat(omitted, actual.stream())
             .filter(row -> row.getValue().impressions() >= ranking.minImpressions())
             .sorted(order)
             .limit(ranking.limit())
             .toList();
-    List<Map.Entry<String, Sums>> actual = List.copyOf(answer.rows().entrySet());
     int index = Arrays.mismatch(actual.toArray(), expected.toArray());
     if (index >= 0) {
       findings.addViolation(

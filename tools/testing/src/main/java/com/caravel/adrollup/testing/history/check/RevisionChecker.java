@@ -50,7 +50,7 @@ final class RevisionChecker {
   RevisionChecker(WriteIndex writes, Findings findings) {
     this.findings = findings;
     for (SliceHistory slice : writes.listRevisedSlices()) {
-      slices.put(new SliceKey(slice.block.id(), slice.block.getSliceTimeMs(slice.index)), slice);
+      slices.put(new SliceKey(slice.block.id(), slice.getTimeMs()), slice);
     }
   }
 

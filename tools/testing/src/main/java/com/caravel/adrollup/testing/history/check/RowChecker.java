@@ -44,12 +44,8 @@ final class RowChecker {
 
   private final Answer answer;
   private final Findings findings;
-  private final Map<String, Long> clientWatermarksMs = new HashMap<>();
 
-  RowChecker(Answer answer, long maxClockOffsetMs, Findings findings) {
-    answer
-        .watermarks()
-        .forEach((site, timeMs) -> clientWatermarksMs.put(site, timeMs - maxClockOffsetMs));
+  RowChecker(Answer answer, Findings findings) {
     this.answer = answer;
     this.findings = findings;
   }
@@ -69,7 +65,7 @@ final class RowChecker {
         reportRow(Violation.EXCESS_EVENTS, key, "the row has no events");
       }
       Bounds bounds =
-          computeBounds(slices, attempt -> isBeforeWatermark(attempt) || isInPosition(attempt));
+          computeBounds(slices, attempt -> answer.coversAttempt(attempt) || isInPosition(attempt));
       if (row != null || query.ranking() == null) {
         checkRow(key, Objects.requireNonNullElse(row, Sums.ZERO), bounds);
         countRequiredRow(slices, bounds);
@@ -87,10 +83,6 @@ final class RowChecker {
         (key, row) -> reportRow(Violation.EXCESS_EVENTS, key, "no such event was sent: " + row));
   }
 
-  private boolean isBeforeWatermark(SliceHistory.Attempt attempt) {
-    return attempt.acknowledgedTimeMs < clientWatermarksMs.getOrDefault(attempt.site, 0L);
-  }
-
   private boolean isInPosition(SliceHistory.Attempt attempt) {
     LogPosition position = answer.read().query().position();
     return position != null
@@ -102,7 +94,7 @@ final class RowChecker {
   private void countRequiredRow(List<SliceHistory> slices, Bounds bounds) {
     long minCount = bounds.required.getEventCount();
     if (answer.read().query().position() != null) {
-      if (minCount > computeBounds(slices, this::isBeforeWatermark).required.getEventCount()) {
+      if (minCount > computeBounds(slices, answer::coversAttempt).required.getEventCount()) {
         findings.addCount(HistoryChecker.POSITION_ROWS, 1);
       }
     } else if (minCount > 0 && !answer.read().isolated()) {
@@ -116,8 +108,7 @@ final class RowChecker {
     for (SliceHistory slice : slices) {
       SliceHistory.Outcomes outcomes =
           slice.getOutcomes(isRequired, answer.read().response().timeMs());
-      if (outcomes.variants().isEmpty()
-          || !answer.read().query().selectsTime(slice.block.getSliceTimeMs(slice.index))) {
+      if (outcomes.variants().isEmpty() || !answer.read().query().selectsTime(slice.getTimeMs())) {
         continue;
       }
       bounds.possible = bounds.possible.plus(slice.getOriginalSums());

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +75,28 @@ final class SliceHistory {
     Set<Variant> variants = findPossibleWinners(required, answerTimeMs);
     boolean mayBeVoid = variants.remove(Variant.VOID);
     return new Outcomes(variants, mayBeVoid || required.isEmpty());
+  }
+
+  /** Returns whether answer must show this slice as it is once every copy is saved. */
+  boolean isFinalIn(Answer answer) {
+    Variant winner = getWinner();
+    return getOutcomes(answer::coversAttempt, answer.read().response().timeMs())
+        .equals(
+            winner == Variant.VOID
+                ? new Outcomes(Set.of(), true)
+                : new Outcomes(Set.of(winner), false));
+  }
+
+  long getTimeMs() {
+    return block.getSliceTimeMs(index);
+  }
+
+  /** Returns when a variant that meets condition was first sent. */
+  OptionalLong findFirstSentTimeMs(Predicate<Variant> condition) {
+    return copies.stream()
+        .filter(copy -> condition.test(copy.variant))
+        .mapToLong(copy -> copy.attempt.sentTimeMs)
+        .min();
   }
 
   /** Returns the request that sent this slice, or null unless there is exactly one. */

@@ -109,7 +109,7 @@ public final class Timeline {
     }
     long selectedCount =
         slices.stream()
-            .filter(slice -> read.query().selectsTime(slice.block.getSliceTimeMs(slice.index)))
+            .filter(slice -> read.query().selectsTime(slice.getTimeMs()))
             .mapToLong(slice -> slice.block.sliceSize())
             .sum();
     SliceHistory.Attempt attempt = slices.getFirst().findOnlyAttempt();

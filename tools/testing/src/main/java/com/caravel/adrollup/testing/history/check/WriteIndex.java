@@ -1,24 +1,21 @@
 package com.caravel.adrollup.testing.history.check;
 
 import com.caravel.adrollup.testing.history.record.Block;
-import com.caravel.adrollup.testing.history.record.Grouping;
 import com.caravel.adrollup.testing.history.record.HistoryEntry;
 import com.caravel.adrollup.testing.history.record.HistoryFile;
 import com.caravel.adrollup.testing.history.record.Part;
+import com.caravel.adrollup.testing.history.record.Query;
 import com.caravel.adrollup.testing.history.record.Variant;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** The writes of a history, by block and slice. */
 public final class WriteIndex {
@@ -85,28 +82,13 @@ public final class WriteIndex {
     return Objects.requireNonNull(attempts.get(writeId), "Unknown writeId");
   }
 
-  /** Returns the rows of a report on all events, once everything that was sent is saved. */
-  Map<String, Sums> recountEvents(Grouping grouping) {
-    Map<Long, Sums> sumsByKey =
-        List.copyOf(getBlocks()).parallelStream()
-            .flatMap(List::stream)
-            .flatMap(slice -> listCountedEvents(slice, grouping))
-            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Sums::plus));
-    Map<String, Sums> rows = new HashMap<>();
-    sumsByKey.forEach((key, sums) -> rows.put(grouping.formatKey(key), sums));
-    return rows;
-  }
-
-  private static Stream<Map.Entry<Long, Sums>> listCountedEvents(
-      SliceHistory slice, Grouping grouping) {
-    Block block = slice.block;
-    Variant winner = slice.getWinner();
-    return IntStream.range(0, winner == Variant.VOID ? 0 : block.sliceSize())
-        .map(offset -> slice.index * block.sliceSize() + offset)
-        .mapToObj(
-            index ->
-                Map.entry(
-                    grouping.getKey(block, index, winner), Sums.ofEvent(block, index, winner)));
+  /** Returns the slices that query selects. */
+  List<SliceHistory> selectSlices(Query query) {
+    return getBlocks().stream()
+        .filter(slices -> query.selectsBlock(slices.getFirst().block))
+        .flatMap(List::stream)
+        .filter(slice -> query.selectsTime(slice.getTimeMs()))
+        .toList();
   }
 
   private void addEntry(HistoryEntry entry) {

@@ -1,5 +1,8 @@
 package com.caravel.adrollup.testing.history.record;
 
+import com.caravel.adrollup.model.batch.EventBatchBuilder;
+import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.event.EventType;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -24,6 +27,8 @@ public record Block(int id, long seed, int sliceSize, long timeMs, long timeStep
   public static final long LARGE_ADVERTISER = Long.MAX_VALUE - 24;
 
   private static final List<String> TYPES = List.of("impression", "click", "conversion");
+  private static final List<EventType> EVENT_TYPES =
+      List.of(EventType.IMPRESSION, EventType.CLICK, EventType.CONVERSION);
 
   /** Returns the large advertiser for 30% of blocks, else one of 2,999 by a Zipf distribution. */
   public long getAdvertiser() {
@@ -87,12 +92,12 @@ public record Block(int id, long seed, int sliceSize, long timeMs, long timeStep
       output.append("{\"event_id\":\"").append(getEventId(index)).append(sharedFields);
       output.append(",\"type\":\"").append(TYPES.get(getTypeIndex(index)));
       output.append("\",\"publisher\":\"publisher-").append(publisher);
-      output.append("\",\"placement\":\"placement-").append(publisher * 5L + (hash >> 3) % 5);
+      output.append("\",\"placement\":\"placement-").append(getPlacement(publisher, hash));
       output.append("\",\"country\":\"country-").append(getCountry(index));
-      output.append("\",\"region\":\"region-").append((hash >> 6) % 20);
+      output.append("\",\"region\":\"region-").append(getRegion(hash));
       output.append("\",\"device\":\"device-").append(getDevice(index, variant));
-      output.append("\",\"os\":\"os-").append((hash >> 9) % 3);
-      output.append("\",\"browser\":\"browser-").append((hash >> 12) % 4);
+      output.append("\",\"os\":\"os-").append(getOs(hash));
+      output.append("\",\"browser\":\"browser-").append(getBrowser(hash));
       output.append("\",\"cost_micros\":").append(getCost(index, variant));
       if (variant.getRevision() > 0) {
         output.append(",\"revision\":").append(variant.getRevision());
@@ -100,6 +105,51 @@ public record Block(int id, long seed, int sliceSize, long timeMs, long timeStep
       }
       output.append("}\n");
     }
+  }
+
+  /** Adds the same events as {@link #appendSlice} to a columnar batch. */
+  public void addSlice(int slice, Variant variant, EventBatchBuilder batch) {
+    long advertiser = getAdvertiser();
+    for (int index = slice * sliceSize; index < (slice + 1) * sliceSize; index++) {
+      long hash = hashEvent(index);
+      int publisher = getPublisher(index);
+      batch.addEvent(
+          Event.builder(
+                  getEventId(index),
+                  getSliceTimeMs(slice),
+                  EVENT_TYPES.get(getTypeIndex(index)),
+                  advertiser)
+              .setCampaign(getCampaign())
+              .setCreative(id)
+              .setPublisher("publisher-" + publisher)
+              .setPlacement("placement-" + getPlacement(publisher, hash))
+              .setCountry("country-" + getCountry(index))
+              .setRegion("region-" + getRegion(hash))
+              .setDevice("device-" + getDevice(index, variant))
+              .setOs("os-" + getOs(hash))
+              .setBrowser("browser-" + getBrowser(hash))
+              .setCostMicros(getCost(index, variant))
+              .setRevenueMicros(variant.getRevenue())
+              .setRevision(variant.getRevision())
+              .setVoid(variant == Variant.VOID)
+              .build());
+    }
+  }
+
+  private static long getPlacement(int publisher, long hash) {
+    return publisher * 5L + (hash >> 3) % 5;
+  }
+
+  private static long getRegion(long hash) {
+    return (hash >> 6) % 20;
+  }
+
+  private static long getOs(long hash) {
+    return (hash >> 9) % 3;
+  }
+
+  private static long getBrowser(long hash) {
+    return (hash >> 12) % 4;
   }
 
   /** Every fourth block repeats its ids in each slice, where only the event time differs. */

@@ -2,18 +2,29 @@ package com.caravel.adrollup.testing.history.record;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
+import java.util.Map;
 
 /** One line of a history. Times are from the clients' wall clock. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "entry")
 @JsonSubTypes({
-  @JsonSubTypes.Type(value = HistoryEntry.Header.class, name = "history_v1"),
+  @JsonSubTypes.Type(value = HistoryEntry.Header.class, name = "history_v2"),
   @JsonSubTypes.Type(value = HistoryEntry.Write.class, name = "write"),
   @JsonSubTypes.Type(value = HistoryEntry.WriteResult.class, name = "write_result"),
   @JsonSubTypes.Type(value = HistoryEntry.Read.class, name = "read"),
   @JsonSubTypes.Type(value = HistoryEntry.Action.class, name = "action"),
   @JsonSubTypes.Type(value = HistoryEntry.ReplicaCount.class, name = "replica_count"),
   @JsonSubTypes.Type(value = HistoryEntry.RevisionPage.class, name = "revision_page"),
+  @JsonSubTypes.Type(value = HistoryEntry.Requirements.class, name = "requirements"),
+  @JsonSubTypes.Type(value = HistoryEntry.Export.class, name = "export"),
+  @JsonSubTypes.Type(value = HistoryEntry.Statement.class, name = "statement"),
+  @JsonSubTypes.Type(value = HistoryEntry.WarehouseCopy.class, name = "warehouse_copy"),
+  @JsonSubTypes.Type(value = HistoryEntry.Failure.class, name = "failure"),
+  @JsonSubTypes.Type(value = HistoryEntry.LogMessage.class, name = "log_message"),
+  @JsonSubTypes.Type(value = HistoryEntry.Counters.class, name = "counters"),
+  @JsonSubTypes.Type(value = HistoryEntry.Corruption.class, name = "corruption"),
+  @JsonSubTypes.Type(value = HistoryEntry.BackupVerification.class, name = "backup_verification"),
   @JsonSubTypes.Type(value = HistoryEntry.End.class, name = "end"),
 })
 public sealed interface HistoryEntry {
@@ -25,7 +36,7 @@ public sealed interface HistoryEntry {
   record Header(List<String> sites, long maxLagMs, long maxClockOffsetMs) implements HistoryEntry {}
 
   /** An ingest request, which is on disk before it is sent. */
-  record Write(long id, long timeMs, String site, String node, List<Part> parts)
+  record Write(long id, long timeMs, String site, String node, List<Part> parts, boolean columnar)
       implements HistoryEntry {}
 
   /** The outcome of the write with writeId. */
@@ -47,6 +58,39 @@ public sealed interface HistoryEntry {
 
   /** A final page of {@code /v1/raw/revisions} from nodes, one replica of each shard. */
   record RevisionPage(List<String> nodes, Response response) implements HistoryEntry {}
+
+  /** The mechanisms that the run must exercise. */
+  record Requirements(List<Mechanism> mechanisms) implements HistoryEntry {}
+
+  /** An export of raw events, whose file the client has summed into the report of read. */
+  record Export(Read read) implements HistoryEntry {}
+
+  /** A statement of the run's one chain. A repeated id is the same statement, read again. */
+  record Statement(Response response) implements HistoryEntry {}
+
+  /** The final rows by advertiser and hour of a client that has followed the change feed. */
+  record WarehouseCopy(long changeCount, List<JsonNode> rows) implements HistoryEntry {}
+
+  /** A failed request of the warehouse or of the billing client. */
+  record Failure(String requestKind, Response response) implements HistoryEntry {}
+
+  /** A line of a central node's log. */
+  record LogMessage(long timeMs, String node, String message) implements HistoryEntry {
+    public boolean reportsDamage() {
+      return message.contains("must repair its store");
+    }
+  }
+
+  /** Lower bounds of the increases of metrics, summed over the central nodes. */
+  record Counters(Map<String, Long> increasesByName) implements HistoryEntry {
+    public static final String INVALID_SEALS = "adrollup_seal_invalid_total";
+  }
+
+  /** Store files of one shard that the run damages at the same time. */
+  record Corruption(Map<String, String> fileNamesByNode) implements HistoryEntry {}
+
+  /** The outcome of {@code adrollup backup verify}, which also reads the archived rows. */
+  record BackupVerification(boolean passed, String output) implements HistoryEntry {}
 
   /** The last entry, with the central nodes that the cluster then had. */
   record End(List<String> replicas) implements HistoryEntry {}

@@ -74,6 +74,12 @@ public record Query(
         null);
   }
 
+  /** Returns a query of all events in [fromMs, toMs). */
+  public static Query selectRange(
+      Grouping grouping, long fromMs, long toMs, @Nullable LogPosition position) {
+    return new Query(grouping, fromMs, toMs, null, List.of(), false, false, null, position, null);
+  }
+
   public boolean selectsBlock(Block block) {
     return (campaigns.isEmpty() || campaigns.contains(block.getCampaign()))
         && (advertiser == null || advertiser == block.getAdvertiser());
@@ -85,18 +91,28 @@ public record Query(
 
   /** Returns the body for {@code POST /v1/query}. */
   public String toRequestBody() {
+    ObjectNode body = toSelection();
+    grouping.getFieldNames().forEach(body.putArray("group_by")::add);
+    if (rawSource) {
+      body.put("source", "raw");
+    }
+    if (ranking != null) {
+      ranking.addToRequest(body);
+    }
+    return body.toString();
+  }
+
+  /** Returns the request fields that select events, which are the body of an export. */
+  public ObjectNode toSelection() {
     ObjectNode body = Json.MAPPER.createObjectNode();
     body.put("from", Instant.ofEpochMilli(fromMs).toString());
     body.put("to", Instant.ofEpochMilli(toMs).toString());
     body.put("advertiser", advertiser).put("require_complete", requireComplete);
-    body.putArray("group_by").add(grouping.getFieldName());
+
     if (!campaigns.isEmpty()) {
       ObjectNode filter = body.putArray("filters").addObject();
       ArrayNode values = filter.put("dimension", "campaign").put("op", "in").putArray("values");
       campaigns.forEach(values::add);
-    }
-    if (rawSource) {
-      body.put("source", "raw");
     }
     if (minWatermarkMs != null) {
       body.put("min_watermark", Instant.ofEpochMilli(minWatermarkMs).toString());
@@ -104,9 +120,6 @@ public record Query(
     if (position != null) {
       body.put("min_watermark", position.value());
     }
-    if (ranking != null) {
-      ranking.addToRequest(body);
-    }
-    return body.toString();
+    return body;
   }
 }

@@ -21,13 +21,11 @@ final class FaultSchedule {
 
   /** The faults of one role, repeated in a shuffled order. */
   private static final class Rotation {
-    private final List<FaultKind> kinds = new ArrayList<>(List.of(FaultKind.values()));
+    private final List<FaultKind> kinds;
     private int startedCount;
 
-    Rotation(NodeRole role, Random random) {
-      if (role == NodeRole.CENTRAL) {
-        kinds.remove(FaultKind.CUT_LINK);
-      }
+    Rotation(List<FaultKind> roleKinds, Random random) {
+      kinds = new ArrayList<>(roleKinds);
       Collections.shuffle(kinds, random);
     }
 
@@ -54,8 +52,8 @@ final class FaultSchedule {
   /** Runs while isActive, and until both roles have had every kind of fault. */
   void injectFaults(Duration meanInterval, BooleanSupplier isActive)
       throws IOException, InterruptedException {
-    Rotation site = new Rotation(NodeRole.SITE, random);
-    Rotation central = new Rotation(NodeRole.CENTRAL, random);
+    Rotation site = new Rotation(faults.listKinds(NodeRole.SITE), random);
+    Rotation central = new Rotation(faults.listKinds(NodeRole.CENTRAL), random);
     try (TaskGroup tasks = new TaskGroup(Integer.MAX_VALUE)) {
       while (!tasks.hasFailed()
           && (isActive.getAsBoolean() || site.hasUnusedKind() || central.hasUnusedKind())) {

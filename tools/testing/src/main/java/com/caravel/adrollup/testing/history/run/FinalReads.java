@@ -110,7 +110,7 @@ final class FinalReads {
   private void readReplica(ClusterFile.Node node, long minWatermarkMs)
       throws IOException, InterruptedException {
     history.appendAction("read one replica", node.name());
-    for (Grouping grouping : Grouping.values()) {
+    for (Grouping grouping : Grouping.SINGLE_FIELD) {
       for (boolean rawSource : new boolean[] {false, true}) {
         readReport(node, Query.selectAll(grouping, rawSource, minWatermarkMs));
       }

@@ -10,10 +10,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.stream.Stream;
 
 /**
  * Injects faults into one site group or shard. A fault starts only when all three nodes are ready,
- * so at most one disk of the group is damaged at a time.
+ * so at most one disk of the group, or one copy of a day, is damaged at a time.
  */
 final class GroupFaults {
   enum FaultKind {
@@ -22,7 +23,9 @@ final class GroupFaults {
     PAUSE,
     EMPTY_DISK,
     OLD_DISK,
-    CUT_LINK
+    CUT_LINK,
+    CORRUPT_ONE,
+    CORRUPT_ALL
   }
 
   private final ClusterDriver cluster;
@@ -30,6 +33,7 @@ final class GroupFaults {
   private final HistoryFile history;
   private final Duration maxLag;
   private final boolean wholeShardFaults;
+  private final boolean corruptsFiles;
   private final Random random;
 
   GroupFaults(
@@ -43,7 +47,20 @@ final class GroupFaults {
     this.history = history;
     this.maxLag = options.maxLag;
     this.wholeShardFaults = options.wholeShardFaults;
+    this.corruptsFiles = options.hasClosedDays();
     this.random = new Random(seed);
+  }
+
+  List<FaultKind> listKinds(NodeRole role) {
+    return Stream.of(FaultKind.values())
+        .filter(
+            kind ->
+                switch (kind) {
+                  case CUT_LINK -> role == NodeRole.SITE;
+                  case CORRUPT_ONE, CORRUPT_ALL -> role == NodeRole.CENTRAL && corruptsFiles;
+                  default -> true;
+                })
+        .toList();
   }
 
   /** Returns once the group has recovered from the fault. Thread-safe for different groups. */
@@ -55,7 +72,7 @@ final class GroupFaults {
     boolean wholeShard = wholeShardFaults && group.getFirst().role() == NodeRole.CENTRAL;
     FaultKind kind = wholeShard ? FaultKind.KILL_SEVERAL : scheduledKind;
     List<ClusterFile.Node> targets =
-        wholeShard
+        wholeShard || kind == FaultKind.CORRUPT_ALL
             ? shuffled
             : shuffled.subList(0, kind == FaultKind.KILL_SEVERAL ? random.nextInt(2, 4) : 1);
     ClusterFile.Node node = targets.getFirst();
@@ -75,6 +92,8 @@ final class GroupFaults {
           restartNodes(
               targets,
               () -> TargetCluster.runProgram("find", node.dataDir(), "-mindepth", "1", "-delete"));
+      case CORRUPT_ONE, CORRUPT_ALL ->
+          new FileCorruption(cluster, client, history, random).corruptFiles(targets);
       case OLD_DISK -> restoreOldDisk(node);
       case CUT_LINK -> cutLink(Objects.requireNonNull(node.site()));
     }

@@ -9,6 +9,7 @@ import com.caravel.adrollup.testing.history.record.HistoryFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -16,6 +17,9 @@ import java.util.function.IntSupplier;
 
 /** Records a history under load and faults, on a new local cluster or a deployed one. */
 public final class HistoryRun {
+  private static final Duration REPORT_INTERVAL = Duration.ofMillis(100);
+  private static final Duration CLIENT_INTERVAL = Duration.ofSeconds(1);
+
   private final RunOptions options;
   private final TargetCluster cluster;
   private final HistoryFile history;
@@ -45,6 +49,12 @@ public final class HistoryRun {
       } finally {
         run.cluster.stopCluster();
       }
+      if (run.cluster instanceof ClusterDriver driver) {
+        driver.recordLogs(history);
+        if (options.hasClosedDays()) {
+          history.appendEntry(driver.verifyBackups());
+        }
+      }
     }
   }
 
@@ -57,6 +67,14 @@ public final class HistoryRun {
     }
     if (options.deployed && !options.clusterArguments.isEmpty()) {
       throw new IllegalArgumentException("--deployed takes no options for 'adrollup local up'");
+    }
+    if (options.hasClosedDays()
+        && (options.deployed
+            || options.resume
+            || options.faultsDisabled
+            || options.wholeShardFaults)) {
+      throw new IllegalArgumentException(
+          "--closed-day-events excludes --deployed, --resume, --no-faults and --whole-shard-faults");
     }
     for (Path path :
         options.deployed ? List.of(historyPath) : List.of(options.dataDirectory, historyPath)) {
@@ -72,6 +90,7 @@ public final class HistoryRun {
     long maxLagMs = cluster.directory.readTopology().settings().getMillis(CommonSettings.MAX_LAG);
     history.appendEntry(
         new HistoryEntry.Header(cluster.listSites(), maxLagMs, options.maxClockOffset.toMillis()));
+    history.appendEntry(new HistoryEntry.Requirements(options.listRequiredMechanisms()));
     history.appendAction(options.resume ? "resumed" : "started", "seed " + options.seed);
   }
 
@@ -80,14 +99,35 @@ public final class HistoryRun {
     ClusterFile clusterFile = cluster.readClusterFile();
     try (var client = new RecordingClient(clusterFile, history, previous.getNextWriteId())) {
       cluster.waitUntilReady(clusterFile.nodes(), client);
-      history.appendAction("load started", "every node is ready");
-      var writes = new WriteLoad(client, clusterFile.getNodes(NodeRole.SITE), seeds.nextLong());
+      var writes =
+          new WriteLoad(
+              client,
+              clusterFile.getNodes(NodeRole.SITE),
+              previous.getNextBlockId(),
+              seeds.nextLong());
       var reads = new ReadLoad(cluster, client, writes, seeds.nextLong());
+      var warehouse = new Warehouse(cluster, client, seeds.nextLong());
+      var counters = new CounterSampler(cluster, client);
+      ClosedDays days = ClosedDays.createAt(System.currentTimeMillis());
+      var billing = new BillingClient(cluster, client, history, days, seeds.nextLong());
+      if (options.hasClosedDays()) {
+        writes.loadClosedDays(days, options.closedDayEventCount);
+      }
+      history.appendAction("load started", "every node is ready");
       AtomicBoolean active = new AtomicBoolean(true);
-      try (TaskGroup load = new TaskGroup(2)) {
-        load.startTask(
-            () -> writes.sendBlocks(previous.getNextBlockId(), createEventRate(), active::get));
+      try (TaskGroup load = new TaskGroup(Integer.MAX_VALUE)) {
+        load.startTask(() -> writes.sendBlocks(createEventRate(), active::get));
         load.startTask(() -> reads.sendQueries(options.queriesPerSecond, active::get));
+        load.repeatTask(CLIENT_INTERVAL, active::get, warehouse::applyNextPage);
+        load.repeatTask(CLIENT_INTERVAL, active::get, counters::sampleCounters);
+        if (options.hasClosedDays()) {
+          var constantDays = new ConstantDayReads(cluster, client, days, seeds.nextLong());
+          load.repeatTask(REPORT_INTERVAL, active::get, constantDays::readReport);
+          load.repeatTask(CLIENT_INTERVAL, active::get, constantDays::readFullMerge);
+          load.repeatTask(CLIENT_INTERVAL, active::get, constantDays::exportDay);
+          load.repeatTask(CLIENT_INTERVAL, active::get, reads::exportRecentEvents);
+          load.repeatTask(CLIENT_INTERVAL, active::get, billing::billNextDay);
+        }
         try {
           runFaultsAndCommands(client);
         } finally {
@@ -98,6 +138,12 @@ public final class HistoryRun {
       // Acknowledged events are not sent again, because that would conceal their loss.
       writes.sendUntilAcknowledged(WriteIndex.readHistory(historyPath).findFinalParts());
       cluster.waitUntilReady(cluster.readClusterFile().nodes(), client);
+      history.appendEntry(warehouse.finishCopy());
+      if (options.hasClosedDays()) {
+        billing.finishChain();
+      }
+      counters.sampleCounters();
+      history.appendEntry(counters.getCounters());
       new FinalReads(cluster, client, history, seeds.nextLong())
           .readAllReplicas(WriteIndex.readHistory(historyPath).listRevisedIdentities());
     }

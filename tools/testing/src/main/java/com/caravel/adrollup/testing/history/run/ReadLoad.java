@@ -61,6 +61,11 @@ final class ReadLoad {
     }
   }
 
+  /** Exports the events around a watermark. */
+  void exportRecentEvents() throws IOException, InterruptedException {
+    client.exportEvents(drawNode(), createAdvertiserQuery());
+  }
+
   /** Reads the latest writes at their own positions or, one time in 8, at the whole cluster's. */
   private void readRecentWrites() throws IOException, InterruptedException {
     List<WriteLoad.SavedWrite> recent = writes.sampleRecentWrites();
@@ -91,8 +96,7 @@ final class ReadLoad {
   }
 
   private ClusterFile.Node drawNode() throws IOException {
-    List<ClusterFile.Node> nodes = cluster.listCentralNodes();
-    return nodes.get(random.nextInt(nodes.size()));
+    return cluster.drawCentralNode(random);
   }
 
   private void sendQuery(Query query) throws IOException, InterruptedException {

@@ -2,6 +2,9 @@ package com.caravel.adrollup.testing.history.run;
 
 import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.client.CertificateFiles;
+import com.caravel.adrollup.model.batch.BatchCodec;
+import com.caravel.adrollup.model.batch.BatchCompression;
+import com.caravel.adrollup.model.batch.EventBatchBuilder;
 import com.caravel.adrollup.testing.history.record.HistoryEntry;
 import com.caravel.adrollup.testing.history.record.HistoryFile;
 import com.caravel.adrollup.testing.history.record.Part;
@@ -12,7 +15,9 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,16 +30,25 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
-/** Sends single HTTP requests, without retries, and records writes and reads. Thread-safe. */
+/**
+ * Sends single HTTP requests, without retries, and records writes and reads. Requests alternate
+ * between HTTP/1.1 and HTTP/2. Thread-safe.
+ */
 final class RecordingClient implements AutoCloseable {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(70);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
+  private static final int MAX_COLUMNAR_ROWS = 10_000;
+
+  private static final Pattern UNLABELED_METRIC =
+      Pattern.compile("^(adrollup_\\w+) ([0-9].*)$", Pattern.MULTILINE);
 
   private final HistoryFile history;
   private final ClusterFile.Tokens tokens;
-  private final HttpClient.Builder builder =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+  private final HttpClient.Builder builder = HttpClient.newBuilder();
+  private final AtomicLong requestCount = new AtomicLong();
 
   // One client for each node, because a client does all its I/O on one thread.
   private final Map<String, HttpClient> httpClients = new HashMap<>();
@@ -49,17 +63,26 @@ final class RecordingClient implements AutoCloseable {
     }
   }
 
-  HistoryEntry.WriteResult writeEvents(ClusterFile.Node node, List<Part> parts, Duration timeout)
+  /** Sends parts as NDJSON or, if prefersColumnar and they fit, as a columnar batch. */
+  HistoryEntry.WriteResult writeEvents(
+      ClusterFile.Node node, List<Part> parts, boolean prefersColumnar, Duration timeout)
       throws IOException, InterruptedException {
-    boolean hasCorrection = parts.stream().anyMatch(part -> part.variant().getRevision() > 0);
+    long minLiveTimeMs = System.currentTimeMillis() - 2 * ClosedDays.DAY_MS;
+    boolean needsBackfillScope =
+        parts.stream()
+            .anyMatch(
+                part -> part.variant().getRevision() > 0 || part.block().timeMs() < minLiveTimeMs);
+    boolean columnar =
+        prefersColumnar && parts.stream().mapToInt(Part::getEventCount).sum() <= MAX_COLUMNAR_ROWS;
     HttpRequest.Builder request =
-        createRequest(node, "/v1/events", hasCorrection ? tokens.backfill() : tokens.ingest())
-            .header("Content-Type", "application/x-ndjson")
-            .POST(encodeEvents(parts));
+        createRequest(node, "/v1/events", needsBackfillScope ? tokens.backfill() : tokens.ingest())
+            .header("Content-Type", columnar ? BatchCodec.MEDIA_TYPE : "application/x-ndjson")
+            .POST(columnar ? encodeBatch(parts) : encodeEvents(parts));
     long writeId = nextWriteId.getAndIncrement();
     String site = Objects.requireNonNull(node.site());
     history.appendEntry(
-        new HistoryEntry.Write(writeId, System.currentTimeMillis(), site, node.name(), parts));
+        new HistoryEntry.Write(
+            writeId, System.currentTimeMillis(), site, node.name(), parts, columnar));
     var result = new HistoryEntry.WriteResult(writeId, sendRequest(request, timeout));
     history.appendEntry(result);
     return result;
@@ -71,6 +94,45 @@ final class RecordingClient implements AutoCloseable {
     Response response = postJson(node, "/v1/query", query.toRequestBody());
     history.appendEntry(new HistoryEntry.Read(timeMs, node.name(), isolated, query, response));
     return response;
+  }
+
+  /** Exports the events that query selects, and records their sums by its grouping. */
+  void exportEvents(ClusterFile.Node node, Query query) throws IOException, InterruptedException {
+    long timeMs = System.currentTimeMillis();
+    Path file = Files.createTempFile("history-export", ".parquet");
+    try {
+      Response response =
+          sendRequest(
+              createPost(node, "/v1/raw/export", query.toSelection().toString()),
+              info ->
+                  info.statusCode() == 200
+                      ? HttpResponse.BodySubscribers.mapping(
+                          HttpResponse.BodySubscribers.ofFile(file), Path::toString)
+                      : HttpResponse.BodyHandlers.ofString().apply(info),
+              READ_TIMEOUT);
+      if (response.isSuccessful()) {
+        response =
+            new Response(
+                response.timeMs(),
+                200,
+                null,
+                ExportedFile.formatAsReport(file, query.grouping()),
+                response.http2());
+      }
+      history.appendEntry(
+          new HistoryEntry.Export(
+              new HistoryEntry.Read(timeMs, node.name(), false, query, response)));
+    } finally {
+      Files.delete(file);
+    }
+  }
+
+  /** Records response if it is a failure, and returns whether it is. */
+  boolean recordIfFailed(String requestKind, Response response) throws IOException {
+    if (!response.isSuccessful()) {
+      history.appendEntry(new HistoryEntry.Failure(requestKind, response));
+    }
+    return !response.isSuccessful();
   }
 
   /** Reads a page of revisions while nodes are the only running replicas. */
@@ -86,6 +148,14 @@ final class RecordingClient implements AutoCloseable {
     return sendRequest(createRequest(node, path, tokens.admin()), READ_TIMEOUT);
   }
 
+  /** Returns the values of node's metrics that have no labels; none if it does not respond. */
+  Map<String, Double> fetchMetrics(ClusterFile.Node node) throws InterruptedException {
+    return UNLABELED_METRIC
+        .matcher(sendRequest(createRequest(node, "/metrics", tokens.admin()), PROBE_TIMEOUT).body())
+        .results()
+        .collect(Collectors.toMap(line -> line.group(1), line -> Double.valueOf(line.group(2))));
+  }
+
   boolean isResponding(ClusterFile.Node node) throws InterruptedException {
     return sendRequest(createRequest(node, "/healthz", tokens.admin()), PROBE_TIMEOUT).status()
         != Response.NO_RESPONSE;
@@ -96,13 +166,28 @@ final class RecordingClient implements AutoCloseable {
     httpClients.values().forEach(HttpClient::shutdownNow);
   }
 
-  private Response postJson(ClusterFile.Node node, String path, String body)
-      throws InterruptedException {
-    return sendRequest(
-        createRequest(node, path, tokens.admin())
-            .header("Content-Type", "application/json")
-            .POST(HttpRequest.BodyPublishers.ofString(body)),
-        READ_TIMEOUT);
+  /** Sends a POST request, which is not recorded. */
+  Response postJson(ClusterFile.Node node, String path, String body) throws InterruptedException {
+    return sendRequest(createPost(node, path, body), READ_TIMEOUT);
+  }
+
+  private HttpRequest.Builder createPost(ClusterFile.Node node, String path, String body) {
+    return createRequest(node, path, tokens.admin())
+        .header("Content-Type", "application/json")
+        .POST(HttpRequest.BodyPublishers.ofString(body));
+  }
+
+  private static HttpRequest.BodyPublisher encodeBatch(List<Part> parts) {
+    EventBatchBuilder batch = new EventBatchBuilder();
+    for (Part part : parts) {
+      for (int slice : part.getSlices()) {
+        part.block().addSlice(slice, part.variant(), batch);
+      }
+    }
+    ByteBuffer encoded = BatchCodec.encode(batch, BatchCompression.NONE);
+    byte[] bytes = new byte[encoded.remaining()];
+    encoded.get(bytes);
+    return HttpRequest.BodyPublishers.ofByteArray(bytes);
   }
 
   private synchronized HttpClient getHttpClient(URI url) {
@@ -125,24 +210,36 @@ final class RecordingClient implements AutoCloseable {
         encodedSlices.stream().mapToLong(bytes -> bytes.length).sum());
   }
 
-  private static HttpRequest.Builder createRequest(
-      ClusterFile.Node node, String path, String token) {
+  private HttpRequest.Builder createRequest(ClusterFile.Node node, String path, String token) {
     return HttpRequest.newBuilder(URI.create(node.url() + path))
+        .version(
+            requestCount.getAndIncrement() % 2 == 0
+                ? HttpClient.Version.HTTP_1_1
+                : HttpClient.Version.HTTP_2)
         .header("Authorization", "Bearer " + token);
   }
 
   private Response sendRequest(HttpRequest.Builder requestBuilder, Duration timeout)
       throws InterruptedException {
+    return sendRequest(requestBuilder, HttpResponse.BodyHandlers.ofString(), timeout);
+  }
+
+  private Response sendRequest(
+      HttpRequest.Builder requestBuilder,
+      HttpResponse.BodyHandler<String> bodyHandler,
+      Duration timeout)
+      throws InterruptedException {
     HttpRequest request = requestBuilder.build();
     Future<HttpResponse<String>> pending =
-        getHttpClient(request.uri()).sendAsync(request, HttpResponse.BodyHandlers.ofString());
+        getHttpClient(request.uri()).sendAsync(request, bodyHandler);
     try {
       HttpResponse<String> response = pending.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
       return new Response(
           System.currentTimeMillis(),
           response.statusCode(),
           response.headers().firstValue("Retry-After").orElse(null),
-          response.body());
+          response.body(),
+          response.version() == HttpClient.Version.HTTP_2);
     } catch (ExecutionException | TimeoutException e) {
       return new Response(System.currentTimeMillis(), Response.NO_RESPONSE, null, e.toString());
     } finally {

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.testing.history.run;
 
+import com.caravel.adrollup.testing.history.record.Mechanism;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -62,6 +63,14 @@ public final class RunOptions {
       description = "Mean time between faults in each site group and shard. Default: 5s.")
   Duration faultInterval = Duration.ofSeconds(5);
 
+  @Option(
+      names = "--closed-day-events",
+      description =
+          "Events to load into closed days first. Above 0, the run adds backfills, corrupt files,"
+              + " an archive, backups, exports and statements, and fails unless each mechanism"
+              + " ran. That needs about 4000000, two shards and a --duration of 90s. Default: 0.")
+  int closedDayEventCount;
+
   @Option(names = "--no-faults", description = "Inject no faults, for use with external ones.")
   boolean faultsDisabled;
 
@@ -84,4 +93,21 @@ public final class RunOptions {
       paramLabel = "UP_OPTION",
       description = "After --, options for 'adrollup local up', such as --shards 2 --tls.")
   List<String> clusterArguments = new ArrayList<>();
+
+  boolean hasClosedDays() {
+    return closedDayEventCount > 0;
+  }
+
+  List<Mechanism> listRequiredMechanisms() {
+    if (hasClosedDays()) {
+      return List.of(Mechanism.values());
+    }
+    List<Mechanism> mechanisms =
+        new ArrayList<>(
+            List.of(Mechanism.COLUMNAR_WRITE, Mechanism.HTTP2_WRITE, Mechanism.CHANGE_FEED));
+    if (!deployed) {
+      mechanisms.add(Mechanism.STRIPED_QUERY);
+    }
+    return mechanisms;
+  }
 }

@@ -10,6 +10,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Random;
+import java.util.stream.Stream;
 
 /** The cluster against which a history is recorded. Thread-safe. */
 abstract sealed class TargetCluster permits ClusterDriver, DeployedCluster {
@@ -53,6 +55,11 @@ abstract sealed class TargetCluster permits ClusterDriver, DeployedCluster {
     return readClusterFile().getNodes(NodeRole.CENTRAL);
   }
 
+  final ClusterFile.Node drawCentralNode(Random random) throws IOException {
+    List<ClusterFile.Node> nodes = listCentralNodes();
+    return nodes.get(random.nextInt(nodes.size()));
+  }
+
   /** Waits until each of nodes is ready or has left the cluster. */
   void waitUntilReady(List<ClusterFile.Node> nodes, RecordingClient client)
       throws IOException, InterruptedException {
@@ -65,11 +72,16 @@ abstract sealed class TargetCluster permits ClusterDriver, DeployedCluster {
 
   /** Runs the adrollup command with arguments on this cluster, and returns its output. */
   String runCommand(List<String> arguments) throws IOException, InterruptedException {
+    return runAdrollup(
+        Stream.concat(arguments.stream(), Stream.of("--data-dir", directory.root().toString()))
+            .toList());
+  }
+
+  static String runAdrollup(List<String> arguments) throws IOException, InterruptedException {
     List<String> command =
         JvmCommands.createCommand(
             List.of("-XX:TieredStopAtLevel=1", "--enable-native-access=ALL-UNNAMED"), Main.class);
     command.addAll(arguments);
-    command.addAll(List.of("--data-dir", directory.root().toString()));
     return runProgram(command.toArray(String[]::new));
   }
 

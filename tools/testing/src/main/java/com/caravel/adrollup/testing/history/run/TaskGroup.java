@@ -1,10 +1,12 @@
 package com.caravel.adrollup.testing.history.run;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a bounded number of tasks at once. Closing waits for them and throws the first failure. */
@@ -32,6 +34,17 @@ final class TaskGroup implements AutoCloseable {
             firstFailure.compareAndSet(null, e);
           } finally {
             permits.release();
+          }
+        });
+  }
+
+  /** Starts a task that runs step after each interval, while isActive. */
+  void repeatTask(Duration interval, BooleanSupplier isActive, Task step)
+      throws InterruptedException {
+    startTask(
+        () -> {
+          for (Thread.sleep(interval); isActive.getAsBoolean(); Thread.sleep(interval)) {
+            step.run();
           }
         });
   }

@@ -25,6 +25,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends new blocks at a fixed rate. Retries, repeats, conflicts, revisions and voids travel in the
@@ -42,6 +43,7 @@ final class WriteLoad {
   private static final int MAX_REQUESTS_PER_SECOND = 250;
   private static final int MAX_REQUESTS_PER_NODE = 8;
   private static final int FINAL_PARTS_PER_REQUEST = 32;
+  private static final int CONSTANT_BLOCKS_PER_REQUEST = 4;
   private static final List<Integer> SITE_WEIGHTS = List.of(15, 9, 8, 7, 6, 5);
   private static final long MAX_TIME_STEP_MS = Duration.ofDays(2).toMillis() / Block.SLICE_COUNT;
 
@@ -56,7 +58,11 @@ final class WriteLoad {
   // A part that does not fit stays unacknowledged until the end of the run.
   private final Queue<Part> retryQueue = new ArrayBlockingQueue<>(65_536);
 
-  WriteLoad(RecordingClient client, List<ClusterFile.Node> siteNodes, long seed) {
+  private @Nullable Backfill backfill;
+  private int nextBlockId;
+
+  WriteLoad(RecordingClient client, List<ClusterFile.Node> siteNodes, int firstBlockId, long seed) {
+    this.nextBlockId = firstBlockId;
     this.client = client;
     this.random = new Random(seed);
     var sites = siteNodes.stream().map(ClusterFile.Node::site).distinct().toList();
@@ -84,13 +90,26 @@ final class WriteLoad {
         .toList();
   }
 
+  /** Saves eventCount events of the constant days, and adds backfills to the later load. */
+  void loadClosedDays(ClosedDays days, int eventCount) throws IOException, InterruptedException {
+    backfill = new Backfill(days, random.nextLong());
+    List<Part> originals = backfill.createConstantDays(eventCount, () -> nextBlockId++);
+    sendUntilAcknowledged(originals, CONSTANT_BLOCKS_PER_REQUEST);
+    sendUntilAcknowledged(
+        originals.stream()
+            .filter(_ -> random.nextInt(6) == 0)
+            .map(part -> Part.drawVariant(part.block(), random))
+            .toList(),
+        CONSTANT_BLOCKS_PER_REQUEST);
+  }
+
   /**
    * Sends blocks while isActive. The schedule is open-loop: requests that are overdue start as soon
    * as others end, unless eventRate has changed meanwhile.
    *
    * @param eventRate the current number of new events per second
    */
-  void sendBlocks(int firstBlockId, IntSupplier eventRate, BooleanSupplier isActive)
+  void sendBlocks(IntSupplier eventRate, BooleanSupplier isActive)
       throws IOException, InterruptedException {
     try (TaskGroup requests = new TaskGroup(permitsByNode.size() * MAX_REQUESTS_PER_NODE);
         TaskGroup smallRequests = new TaskGroup(MAX_SMALL_REQUESTS_IN_FLIGHT)) {
@@ -107,7 +126,11 @@ final class WriteLoad {
         TimeUnit.NANOSECONDS.sleep(dueNanos - System.nanoTime());
         List<Part> parts = takeRetries(blockCount * blockSize);
         for (int count = 0; count < blockCount; count++) {
-          addBlockAndVariants(createBlock(firstBlockId + blocks.size(), sliceSize), parts);
+          if (backfill != null && random.nextInt(8) == 0) {
+            parts.addAll(backfill.createParts(nextBlockId++, sliceSize));
+          } else {
+            addBlockAndVariants(createBlock(sliceSize), parts);
+          }
         }
         Collections.shuffle(parts, random);
         requests.startTask(
@@ -117,7 +140,7 @@ final class WriteLoad {
               }
             });
         if (random.nextInt(8) == 0) {
-          sendBurst(createBlock(firstBlockId + blocks.size(), random.nextInt(1, 8)), smallRequests);
+          sendBurst(createBlock(random.nextInt(1, 8)), smallRequests);
         }
         dueNanos =
             eventRate.getAsInt() == eventsPerSecond
@@ -128,9 +151,14 @@ final class WriteLoad {
   }
 
   void sendUntilAcknowledged(List<Part> parts) throws IOException, InterruptedException {
+    sendUntilAcknowledged(parts, FINAL_PARTS_PER_REQUEST);
+  }
+
+  private void sendUntilAcknowledged(List<Part> parts, int partsPerRequest)
+      throws IOException, InterruptedException {
     try (TaskGroup requests = new TaskGroup(permitsByNode.size())) {
       for (List<Part> batch :
-          parts.stream().gather(Gatherers.windowFixed(FINAL_PARTS_PER_REQUEST)).toList()) {
+          parts.stream().gather(Gatherers.windowFixed(partsPerRequest)).toList()) {
         Poller.Condition<IOException> isAcknowledged =
             () -> writeToAnyNode(batch, Duration.ofSeconds(30));
         requests.startTask(() -> Polling.waitUntil("a write succeeds", isAcknowledged));
@@ -139,10 +167,11 @@ final class WriteLoad {
   }
 
   /** Creates a block that is late, by up to 48 hours, with a probability of 4%. */
-  private Block createBlock(int id, int sliceSize) {
+  private Block createBlock(int sliceSize) {
     long nowMs = System.currentTimeMillis();
     long timeStepMs = random.nextLong(1, random.nextInt(25) == 0 ? MAX_TIME_STEP_MS : 100);
-    Block block = new Block(id, random.nextLong(), sliceSize, nowMs - timeStepMs, timeStepMs);
+    Block block =
+        new Block(nextBlockId++, random.nextLong(), sliceSize, nowMs - timeStepMs, timeStepMs);
     blocks.add(block);
     blocksByTime.put(nowMs, block);
     return block;
@@ -153,8 +182,7 @@ final class WriteLoad {
     // A log-uniform age also selects blocks that are in this request or still in flight.
     Block earlier = blocks.get(blocks.size() - (int) Math.pow(blocks.size(), random.nextDouble()));
     while (random.nextInt(6) == 0) {
-      Variant variant = Variant.ALL.get(random.nextInt(Variant.ALL.size()));
-      parts.add(new Part(earlier, variant, 1 + random.nextInt(Part.ALL_SLICES)));
+      parts.add(Part.drawVariant(earlier, random));
     }
   }
 
@@ -218,7 +246,8 @@ final class WriteLoad {
 
   private boolean writeToNode(ClusterFile.Node node, List<Part> parts, Duration timeout)
       throws IOException, InterruptedException {
-    HistoryEntry.WriteResult result = client.writeEvents(node, parts, timeout);
+    HistoryEntry.WriteResult result =
+        client.writeEvents(node, parts, random.nextBoolean(), timeout);
     if (result.response().isSuccessful()) {
       addRecentWrite(
           new SavedWrite(

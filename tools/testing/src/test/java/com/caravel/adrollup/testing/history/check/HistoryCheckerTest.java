@@ -11,7 +11,6 @@ import static com.caravel.adrollup.testing.history.check.Findings.Violation.WRON
 import static com.caravel.adrollup.testing.history.check.Findings.Violation.WRONG_SUMS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.testing.history.record.Block;
 import com.caravel.adrollup.testing.history.record.Grouping;
 import com.caravel.adrollup.testing.history.record.HistoryEntry;
@@ -29,55 +28,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Adds one defect at a time to a correct history, whose answers are summed from its NDJSON. */
-class HistoryCheckerTest {
-  private static final long START_MS = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
-  private static final Block BLOCK = new Block(1, 42, 5, START_MS, 1_000_000);
-  private static final Part ORIGINAL = new Part(BLOCK, Variant.ORIGINAL, Part.ALL_SLICES);
-  private static final Part COSTLIER = new Part(BLOCK, Variant.COSTLIER_CONFLICT, 0b1);
-  private static final Part CHEAPER = new Part(BLOCK, Variant.CHEAPER_CONFLICT, 0b10);
-  private static final Part REVISED = new Part(BLOCK, Variant.REVISION, 0b100);
-  private static final Part VOIDED = new Part(BLOCK, Variant.VOID, 0b1000);
-  private static final Part UNCHANGED = ORIGINAL.selectSlices(~0b1100);
-
-  @TempDir private Path directory;
-  private final List<HistoryEntry> entries = new ArrayList<>();
-
-  /** The original is sent at second 10 and the other variants at 20; each takes one second. */
-  @BeforeEach
-  void recordCorrectHistory() throws IOException {
-    entries.add(new HistoryEntry.Header(List.of("east"), 5000, 0));
-    addWrite(10, 40, ORIGINAL);
-    addWrite(20, 20, COSTLIER, CHEAPER, REVISED, VOIDED);
-    addRead(13, formatAnswer(Grouping.CREATIVE, 12, parseEvents(ORIGINAL)));
-    for (Grouping grouping : Grouping.values()) {
-      addFinalRead(grouping, false, parseEvents(UNCHANGED, REVISED));
-      addFinalRead(grouping, true, parseEvents(UNCHANGED, REVISED));
-    }
-    addPositionRead(new LogPosition("p", List.of(10L), 0), parseEvents(ORIGINAL));
-    addFinalRanking(0, 1);
-    addRevisionPage("central-1", formatRevisions());
-    entries.add(new HistoryEntry.ReplicaCount(List.of("central-1"), 35));
-    entries.add(new HistoryEntry.End(List.of("central-1")));
-  }
-
+/** Adds one defect at a time to the writes and reports of a correct history. */
+class HistoryCheckerTest extends HistoryTestBase {
   @Test
   void acceptsAnySubsetOfWritesAfterTheWatermark() throws IOException {
     addRead(13, formatAnswer(Grouping.CREATIVE, 11, List.of()));
@@ -288,10 +248,12 @@ class HistoryCheckerTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"ADVERTISER_HOUR", "PUBLISHER_COUNTRY"})
   void rejectsEventInWrongGroupOfFinalRollup(Grouping grouping) throws IOException {
     List<JsonNode> events = parseEvents(UNCHANGED, REVISED);
-    ((ObjectNode) events.getFirst()).put(grouping.getFieldName(), "0");
+    ((ObjectNode) events.getFirst()).put(grouping.getFieldNames().getFirst(), "0");
     addFinalRead(grouping, false, events);
     assertThat(findViolations()).contains(DIVERGED_REPLICA);
   }
@@ -322,143 +284,9 @@ class HistoryCheckerTest {
     Part unacknowledged = new Part(BLOCK, Variant.VOID, 0b10000);
     try (HistoryFile history = new HistoryFile(path)) {
       history.appendEntry(
-          new HistoryEntry.Write(99, START_MS, "east", "east-1", List.of(VOIDED, unacknowledged)));
+          new HistoryEntry.Write(
+              99, START_MS, "east", "east-1", List.of(VOIDED, unacknowledged), false));
     }
     assertThat(WriteIndex.readHistory(path).findFinalParts()).containsExactly(unacknowledged);
-  }
-
-  private Set<Findings.Violation> findViolations() throws IOException {
-    return HistoryChecker.checkHistory(writeHistory()).getViolations();
-  }
-
-  private Path writeHistory() throws IOException {
-    Path path = Files.createTempFile(directory, "history", ".ndjson");
-    try (HistoryFile history = new HistoryFile(path)) {
-      for (HistoryEntry entry : entries) {
-        history.appendEntry(entry);
-      }
-    }
-    return path;
-  }
-
-  private void addWrite(int second, int acceptedCount, Part... parts) {
-    long timeMs = START_MS + second * 1000L;
-    String body = "{\"accepted\":" + acceptedCount + ",\"min_watermark\":\"p\"}";
-    entries.add(new HistoryEntry.Write(second, timeMs, "east", "east-1", List.of(parts)));
-    entries.add(new HistoryEntry.WriteResult(second, new Response(timeMs + 1000, 200, null, body)));
-  }
-
-  private void addRead(int second, String body) {
-    addRead(second, false, Query.selectAll(Grouping.CREATIVE, false, START_MS), body);
-  }
-
-  private void addRead(int second, boolean isolated, Query query, String body) {
-    long timeMs = START_MS + second * 1000L;
-    Response response = new Response(timeMs + 10, 200, null, body);
-    entries.add(new HistoryEntry.Read(timeMs, "central-1", isolated, query, response));
-  }
-
-  private void addFinalRead(Grouping grouping, boolean rawSource, List<JsonNode> events) {
-    Query query = Query.selectAll(grouping, rawSource, START_MS);
-    addRead(31, true, query, formatAnswer(grouping, 30, events));
-  }
-
-  private void addPositionRead(LogPosition position, List<JsonNode> events) {
-    addRead(
-        13,
-        false,
-        Query.selectAtPosition(List.of(0), position),
-        formatAnswer(Grouping.CREATIVE, 9, events));
-  }
-
-  /** Adds a read of the two costliest devices, which returns the devices at ranks. */
-  private void addFinalRanking(int... ranks) throws IOException {
-    ObjectNode answer =
-        (ObjectNode)
-            Json.MAPPER.readTree(
-                formatAnswer(Grouping.DEVICE, 30, parseEvents(UNCHANGED, REVISED)));
-    List<JsonNode> rows =
-        answer
-            .required("rows")
-            .valueStream()
-            .sorted(Comparator.comparingLong(row -> -row.required("cost_micros").asLong()))
-            .toList();
-    answer.putArray("rows").addAll(Arrays.stream(ranks).mapToObj(rows::get).toList());
-    Ranking ranking = new Ranking(Ranking.Metric.COST_MICROS, true, 2, 0);
-    addRead(31, true, Query.selectRanked(Grouping.DEVICE, ranking, START_MS), answer.toString());
-  }
-
-  private void addRevisionPage(String node, List<String> items) {
-    entries.add(
-        new HistoryEntry.RevisionPage(
-            List.of(node), new Response(START_MS, 200, null, "{\"revisions\":" + items + "}")));
-  }
-
-  private static List<String> formatRevisions() throws IOException {
-    List<String> items = new ArrayList<>();
-    for (Part part : List.of(COSTLIER, CHEAPER, REVISED, VOIDED)) {
-      JsonNode original = createBody(ORIGINAL.selectSlices(part.sliceMask()), 10_500);
-      JsonNode later = createBody(part, 20_500);
-      items.add(
-          part.variant().getRevision() > 0
-              ? formatRevision(later, original)
-              : formatRevision(original, later));
-    }
-    return items;
-  }
-
-  private static String formatRevision(JsonNode current, JsonNode... superseded) {
-    return "{\"current\":%s,\"superseded\":%s}".formatted(current, List.of(superseded));
-  }
-
-  private static JsonNode createBody(Part part, long savedOffsetMs) throws IOException {
-    return ((ObjectNode) parseEvents(part).getFirst())
-        .put("revision", part.variant().getRevision())
-        .put(
-            "event_time",
-            Instant.ofEpochMilli(BLOCK.getSliceTimeMs(part.getSlices()[0])).toString())
-        .put("saved_at", Instant.ofEpochMilli(START_MS + savedOffsetMs).toString());
-  }
-
-  private static List<JsonNode> parseEvents(Part... parts) throws IOException {
-    StringBuilder text = new StringBuilder();
-    for (Part part : parts) {
-      for (int slice : part.getSlices()) {
-        part.block().appendSlice(slice, part.variant(), text);
-      }
-    }
-    List<JsonNode> events = new ArrayList<>();
-    for (String line : text.toString().lines().toList()) {
-      ObjectNode event = (ObjectNode) Json.MAPPER.readTree(line);
-      Instant time = Instant.ofEpochMilli(event.required("event_time").asLong());
-      events.add(event.put("hour", time.truncatedTo(ChronoUnit.HOURS).toString()));
-    }
-    return events;
-  }
-
-  private static String formatAnswer(
-      Grouping grouping, int watermarkSecond, List<JsonNode> events) {
-    String keyField = grouping.getFieldName();
-    Map<String, ObjectNode> rows = new TreeMap<>();
-    for (JsonNode event : events) {
-      ObjectNode row =
-          rows.computeIfAbsent(
-              event.required(keyField).asText(),
-              key -> Json.MAPPER.createObjectNode().put(keyField, key));
-      for (String metric : List.of("impressions", "clicks", "conversions")) {
-        boolean counts = metric.startsWith(event.required("type").asText());
-        row.put(metric, row.path(metric).asLong() + (counts ? 1 : 0));
-      }
-      for (String metric : List.of("cost_micros", "revenue_micros")) {
-        row.put(metric, row.path(metric).asLong() + event.required(metric).asLong());
-      }
-    }
-    Instant watermark = Instant.ofEpochMilli(START_MS).plusSeconds(watermarkSecond);
-    return """
-    {"rows": %s, "completeness": {"status": "current", "watermark": "%s",
-     "closed_before": "2026-12-01T00:00:00Z",
-     "sites": [{"site": "east", "watermark": "%s", "delayed": false}]}}
-    """
-        .formatted(List.copyOf(rows.values()), watermark, watermark);
   }
 }

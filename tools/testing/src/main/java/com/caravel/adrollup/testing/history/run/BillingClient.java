@@ -1,0 +1,102 @@
+package com.caravel.adrollup.testing.history.run;
+
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.testing.history.record.HistoryEntry;
+import com.caravel.adrollup.testing.history.record.HistoryFile;
+import com.caravel.adrollup.testing.history.record.Response;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Bills the closed days in one chain of statements, oldest first. For one thread at a time. */
+final class BillingClient {
+  private static final String REQUEST_KIND = "statement requests";
+  private static final Pattern STATEMENT_ID = Pattern.compile("[0-9a-f]{64}");
+
+  private final TargetCluster cluster;
+  private final RecordingClient client;
+  private final HistoryFile history;
+  private final ClosedDays days;
+  private final Random random;
+  private final List<String> statementIds = new ArrayList<>();
+  private long billedUntilMs;
+  private boolean mayHaveUnknownStatement;
+
+  BillingClient(
+      TargetCluster cluster,
+      RecordingClient client,
+      HistoryFile history,
+      ClosedDays days,
+      long seed) {
+    this.cluster = cluster;
+    this.client = client;
+    this.history = history;
+    this.days = days;
+    this.random = new Random(seed);
+    this.billedUntilMs = days.fromMs();
+  }
+
+  /** Tries to bill one more day. The last two are left to {@link #finishChain}. */
+  void billNextDay() throws IOException, InterruptedException {
+    if (billedUntilMs < days.getStartMs(ClosedDays.DAY_COUNT - 2)) {
+      tryStatement(billedUntilMs + ClosedDays.DAY_MS);
+    }
+  }
+
+  /** Bills the remaining days and every adjustment, and then reads all statements again. */
+  void finishChain() throws IOException, InterruptedException {
+    // A failed request may have created the next day's statement before the last write.
+    for (long toMs :
+        List.of(billedUntilMs + ClosedDays.DAY_MS, days.getStartMs(ClosedDays.DAY_COUNT))) {
+      Polling.waitUntil("a statement is created", () -> tryStatement(toMs));
+    }
+    for (String id : statementIds) {
+      Polling.waitUntil("statement " + id + " is read", () -> recordStatement(fetchStatement(id)));
+    }
+  }
+
+  private boolean tryStatement(long toMs) throws IOException, InterruptedException {
+    ObjectNode request =
+        Json.MAPPER
+            .createObjectNode()
+            .put("from", formatDate(billedUntilMs))
+            .put("to", formatDate(toMs))
+            .put("previous", statementIds.isEmpty() ? null : statementIds.getLast())
+            .put("accept_repeats", true);
+    Response response =
+        client.postJson(cluster.drawCentralNode(random), "/v1/statements", request.toString());
+    Matcher existingId = STATEMENT_ID.matcher(response.body());
+    if (mayHaveUnknownStatement
+        && response.parseBody().path("code").asText().equals("statement_conflict")
+        && existingId.find()) {
+      response = fetchStatement(existingId.group());
+    }
+    mayHaveUnknownStatement = !recordStatement(response);
+    if (response.isSuccessful()) {
+      statementIds.add(response.parseBody().required("id").asText());
+      billedUntilMs = toMs;
+    }
+    return response.isSuccessful();
+  }
+
+  private Response fetchStatement(String id) throws IOException, InterruptedException {
+    return client.fetchPath(cluster.drawCentralNode(random), "/v1/statements/" + id);
+  }
+
+  private boolean recordStatement(Response response) throws IOException {
+    if (client.recordIfFailed(REQUEST_KIND, response)) {
+      return false;
+    }
+    history.appendEntry(new HistoryEntry.Statement(response));
+    return true;
+  }
+
+  private static String formatDate(long dayStartMs) {
+    return LocalDate.ofEpochDay(dayStartMs / ClosedDays.DAY_MS).toString();
+  }
+}
