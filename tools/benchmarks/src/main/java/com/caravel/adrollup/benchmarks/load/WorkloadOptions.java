@@ -12,6 +12,9 @@ public final class WorkloadOptions {
   private static final Duration HISTORY_DURATION = Duration.ofDays(35);
   private static final double PEAK_TO_MEAN_RATIO = 3.3;
 
+/** The machine's cores, counted before the driver is pinned to some of them. */
+public final int coreCount = Runtime.getRuntime().availableProcessors();
+
   @Option(names = "--seed", description = "Seed of the data and the queries (default: random).")
   public long seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
 
@@ -67,7 +70,7 @@ public final class WorkloadOptions {
     return "seed %d, %d cores, %,d events of history, %,d events/s and %d queries/s for %d s"
         .formatted(
             seed,
-            Runtime.getRuntime().availableProcessors(),
+            coreCount,
             historyEventCount,
             eventRate,
             queryRate,

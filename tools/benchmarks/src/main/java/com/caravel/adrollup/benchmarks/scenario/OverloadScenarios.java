@@ -1,5 +1,8 @@
 package com.caravel.adrollup.benchmarks.scenario;
 
+import java.util.stream.LongStream;
+import com.caravel.adrollup.workload.GeneratedQuery;
+
 import com.caravel.adrollup.benchmarks.load.ClosedLoop;
 import com.caravel.adrollup.benchmarks.load.QueryDriver;
 import com.caravel.adrollup.benchmarks.load.TimeWindow;
@@ -24,7 +27,7 @@ import java.util.stream.Collectors;
 /** More queries and connections than the cluster can serve. */
 final class OverloadScenarios {
   static final int OVERLOAD_FACTOR = 5;
-  private static final int SATURATING_THREAD_COUNT = 2 * Runtime.getRuntime().availableProcessors();
+  
   private static final int STALLED_CONNECTIONS_PER_NODE = 100;
 
   private OverloadScenarios() {}
@@ -34,8 +37,11 @@ final class OverloadScenarios {
       throws IOException, InterruptedException, TimeoutException {
     load.setLoad(1, 0);
     double capacity = measureCapacity(load);
-    try (QueryDriver overload =
-        new QueryDriver(load.getClient(), load.queries::getQuery, (_, _) -> {})) {
+// Samples retain their requests, and copying new ones would lengthen the driver's collector pauses.
+List<GeneratedQuery> queries = LongStream.rangeClosed(0, (long) (OVERLOAD_FACTOR * capacity * load.workload.durationSeconds)).mapToObj(load.queries::getQuery).toList();
+System.gc();
+try (QueryDriver overload =
+        new QueryDriver(load.getClient(), index -> queries.get((int) (index % queries.size())), (_, _) -> {})) {
       overload.setRate(OVERLOAD_FACTOR * capacity);
       TimeWindow window = load.runPhase();
       overload.drainQueries(ScenarioLoad.TIMEOUT);
@@ -116,9 +122,7 @@ final class OverloadScenarios {
     long endMs = System.currentTimeMillis() + durationMs;
     AtomicLong nextIndex = new AtomicLong();
     AtomicLong answerCount = new AtomicLong();
-    ClosedLoop.executeAll(
-        SATURATING_THREAD_COUNT,
-        SATURATING_THREAD_COUNT,
+    int threadCount = 2 * load.workload.coreCount; ClosedLoop.executeAll(threadCount, threadCount,
         _ -> {
           while (System.currentTimeMillis() < endMs) {
             try {
