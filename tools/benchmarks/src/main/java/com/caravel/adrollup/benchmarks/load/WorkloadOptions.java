@@ -12,8 +12,8 @@ public final class WorkloadOptions {
   private static final Duration HISTORY_DURATION = Duration.ofDays(35);
   private static final double PEAK_TO_MEAN_RATIO = 3.3;
 
-/** The machine's cores, counted before the driver is pinned to some of them. */
-public final int coreCount = Runtime.getRuntime().availableProcessors();
+  /** The machine's cores, counted before the driver is pinned to some of them. */
+  public final int coreCount = Runtime.getRuntime().availableProcessors();
 
   @Option(names = "--seed", description = "Seed of the data and the queries (default: random).")
   public long seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
@@ -68,12 +68,6 @@ public final int coreCount = Runtime.getRuntime().availableProcessors();
   @Override
   public String toString() {
     return "seed %d, %d cores, %,d events of history, %,d events/s and %d queries/s for %d s"
-        .formatted(
-            seed,
-            coreCount,
-            historyEventCount,
-            eventRate,
-            queryRate,
-            durationSeconds);
+        .formatted(seed, coreCount, historyEventCount, eventRate, queryRate, durationSeconds);
   }
 }

@@ -1,14 +1,12 @@
 package com.caravel.adrollup.benchmarks.scenario;
 
-import java.util.stream.LongStream;
-import com.caravel.adrollup.workload.GeneratedQuery;
-
 import com.caravel.adrollup.benchmarks.load.ClosedLoop;
 import com.caravel.adrollup.benchmarks.load.QueryDriver;
 import com.caravel.adrollup.benchmarks.load.TimeWindow;
 import com.caravel.adrollup.benchmarks.load.Timing;
 import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.workload.GeneratedQuery;
 import com.caravel.adrollup.workload.QueryClass;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -23,11 +21,12 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /** More queries and connections than the cluster can serve. */
 final class OverloadScenarios {
   static final int OVERLOAD_FACTOR = 5;
-  
+
   private static final int STALLED_CONNECTIONS_PER_NODE = 100;
 
   private OverloadScenarios() {}
@@ -37,11 +36,17 @@ final class OverloadScenarios {
       throws IOException, InterruptedException, TimeoutException {
     load.setLoad(1, 0);
     double capacity = measureCapacity(load);
-// Samples retain their requests, and copying new ones would lengthen the driver's collector pauses.
-List<GeneratedQuery> queries = LongStream.rangeClosed(0, (long) (OVERLOAD_FACTOR * capacity * load.workload.durationSeconds)).mapToObj(load.queries::getQuery).toList();
-System.gc();
-try (QueryDriver overload =
-        new QueryDriver(load.getClient(), index -> queries.get((int) (index % queries.size())), (_, _) -> {})) {
+    // Samples retain their requests, and copying new ones would lengthen the driver's collector
+    // pauses.
+    List<GeneratedQuery> queries =
+        LongStream.rangeClosed(
+                0, (long) (OVERLOAD_FACTOR * capacity * load.workload.durationSeconds))
+            .mapToObj(load.queries::getQuery)
+            .toList();
+    System.gc();
+    try (QueryDriver overload =
+        new QueryDriver(
+            load.getClient(), index -> queries.get((int) (index % queries.size())), (_, _) -> {})) {
       overload.setRate(OVERLOAD_FACTOR * capacity);
       TimeWindow window = load.runPhase();
       overload.drainQueries(ScenarioLoad.TIMEOUT);
@@ -122,7 +127,10 @@ try (QueryDriver overload =
     long endMs = System.currentTimeMillis() + durationMs;
     AtomicLong nextIndex = new AtomicLong();
     AtomicLong answerCount = new AtomicLong();
-    int threadCount = 2 * load.workload.coreCount; ClosedLoop.executeAll(threadCount, threadCount,
+    int threadCount = 2 * load.workload.coreCount;
+    ClosedLoop.executeAll(
+        threadCount,
+        threadCount,
         _ -> {
           while (System.currentTimeMillis() < endMs) {
             try {
