@@ -19,8 +19,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 
 /**
- * Transfers files on low-priority threads, with a bounded number of parts in memory. Each stream
- * serves one file while others are waiting, and then helps with the remaining ones. Thread-safe.
+ * Transfers files on several threads, with a bounded number of parts in memory. Each stream serves
+ * one file while others are waiting, and then helps with the remaining ones. Thread-safe.
  */
 final class TransferPool implements PartScheduler, AutoCloseable {
   /** At S3's 85 MB/s per request, this leaves a fifth of 10 Gbit/s to queries. */
@@ -28,6 +28,9 @@ final class TransferPool implements PartScheduler, AutoCloseable {
 
   private static final int MAX_COMMAND_STREAM_COUNT = 32;
   private static final long HEAP_BYTES_PER_STREAM = 128 << 20;
+
+  private static final ThreadFactory THREADS =
+      Thread.ofPlatform().daemon().name("transfer-", 0).factory();
 
   private final Semaphore streams;
   private final ExecutorService fileExecutor;
@@ -40,12 +43,11 @@ final class TransferPool implements PartScheduler, AutoCloseable {
     void transferFile(T file) throws IOException;
   }
 
-  private TransferPool(int maxStreamCount, Runnable progressListener) {
+  private TransferPool(int maxStreamCount, ThreadFactory threads, Runnable progressListener) {
     this.progressListener = progressListener;
     int streamCount =
         Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_STREAM, 2, maxStreamCount);
-    ThreadFactory threads =
-        new LowPriorityThreadFactory(Thread.ofPlatform().daemon().name("transfer-", 0).factory());
+
     streams = new Semaphore(streamCount, /* fair= */ true);
     fileExecutor = Executors.newFixedThreadPool(streamCount, threads);
     partExecutor = Executors.newFixedThreadPool(streamCount, threads);
@@ -53,11 +55,12 @@ final class TransferPool implements PartScheduler, AutoCloseable {
 
   /** Creates a pool beside a running replica. progressListener runs after each part and file. */
   static TransferPool createForNode(Runnable progressListener) {
-    return new TransferPool(MAX_NODE_STREAM_COUNT, progressListener);
+    return new TransferPool(
+        MAX_NODE_STREAM_COUNT, new LowPriorityThreadFactory(THREADS), progressListener);
   }
 
   static TransferPool createForCommand() {
-    return new TransferPool(MAX_COMMAND_STREAM_COUNT, () -> {});
+    return new TransferPool(MAX_COMMAND_STREAM_COUNT, THREADS, () -> {});
   }
 
   /** Runs task for each of files, largest first. After a failure, the pool must be closed. */

@@ -5,6 +5,7 @@ import com.caravel.adrollup.benchmarks.ingest.SmallRequestsCommand;
 import com.caravel.adrollup.benchmarks.kafka.CompareKafkaCommand;
 import com.caravel.adrollup.benchmarks.run.RunCommand;
 import com.caravel.adrollup.benchmarks.scale.ScaleCommand;
+import com.caravel.adrollup.benchmarks.scenario.BackupBenchmark;
 import com.caravel.adrollup.benchmarks.scenario.ScenarioCommand;
 import com.caravel.adrollup.benchmarks.shardday.IsolationCommand;
 import com.caravel.adrollup.benchmarks.shardday.ShardDayCommand;
@@ -32,6 +33,7 @@ import picocli.CommandLine.Command;
       HistoryCommand.class,
       ScaleCommand.class,
       ScenarioCommand.class,
+      BackupBenchmark.class,
       CompareCommand.class,
       CompareKafkaCommand.class,
       SmallRequestsCommand.class,

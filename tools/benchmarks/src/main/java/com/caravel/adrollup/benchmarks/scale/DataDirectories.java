@@ -6,10 +6,10 @@ import java.nio.file.Path;
 import java.util.stream.Stream;
 
 /** Frees the disk between the clusters of one benchmark. */
-final class DataDirectories {
+public final class DataDirectories {
   private DataDirectories() {}
 
-  static void deleteRecursively(Path directory) throws IOException {
+  public static void deleteRecursively(Path directory) throws IOException {
     if (Files.exists(directory)) {
       try (Stream<Path> paths = Files.walk(directory)) {
         for (Path path : paths.toList().reversed()) {

@@ -89,7 +89,7 @@ final class ReconciliationScenario implements Scenario {
     return new TimeWindow(startMs, System.currentTimeMillis());
   }
 
-  private static String describeReports(ScenarioLoad load, List<TimeWindow> windows) {
+  static String describeReports(ScenarioLoad load, List<TimeWindow> windows) {
     List<Timing> timings =
         windows.stream()
             .flatMap(
