@@ -11,7 +11,8 @@ import java.util.TreeSet;
  * What a store no longer keeps. It only ever grows, so folding cannot bring rows back.
  *
  * <p>Between the two floors a store keeps the long-term rollups: by campaign and quarter hour; and
- * by UTC day and either one {@link DimensionGroup} or campaign, country and device.
+ * by day, in UTC and in the advertiser's zone, and either one {@link DimensionGroup} or campaign,
+ * country and device.
  *
  * @param rawFloorMs the start of the first UTC day whose raw rows are kept, or Long.MIN_VALUE
  * @param rollupFloorMs the same for rollups; at most rawFloorMs
