@@ -31,13 +31,13 @@ public final class AdmissionController {
   /** A query of this cost takes 3 s on the third of the cores that is idle at peak load. */
   private static final long SPARE_COST_MICROS_PER_THREAD = 1_000_000;
 
-  private static final int SPARE_SLOTS_PER_ADVERTISER = 2;
-  private static final int ARCHIVE_SLOTS_PER_ADVERTISER = 4;
+  private static final int SPARE_SLOTS_PER_FLOW = 2;
+  private static final int ARCHIVE_SLOTS_PER_FLOW = 4;
 
   private static final long MAX_BACKGROUND_DELAY_MS = 600_000;
   private static final long WARM_UP_LOAD_MS = 1_000;
 
-  /** One advertiser's tasks of one class. */
+  /** One flow's tasks of one class. */
   private record Flow(QueryClass queryClass, long flowKey) {}
 
   private final NodeEnvironment environment;
@@ -60,8 +60,8 @@ public final class AdmissionController {
     // A large scan runs on all threads. A few slots let shorter ones overtake it.
     largeSlotsPerFlow = Math.ceilDiv(threadCount, 8);
     addQueue(QueryClass.LARGE, largeSlotsPerFlow, 1, maxLargeDelayMs);
-    addQueue(QueryClass.SPARE, SPARE_SLOTS_PER_ADVERTISER, threadCount, maxLargeDelayMs);
-    addQueue(QueryClass.ARCHIVE, ARCHIVE_SLOTS_PER_ADVERTISER, 1, maxLargeDelayMs);
+    addQueue(QueryClass.SPARE, SPARE_SLOTS_PER_FLOW, threadCount, maxLargeDelayMs);
+    addQueue(QueryClass.ARCHIVE, ARCHIVE_SLOTS_PER_FLOW, 1, maxLargeDelayMs);
     addQueue(QueryClass.BACKGROUND, 1, 1, () -> MAX_BACKGROUND_DELAY_MS);
   }
 
@@ -87,7 +87,7 @@ public final class AdmissionController {
     overloadEndMs = environment.clock().getMonotonicMs() + LOW_PRIORITY_DURATION_MS;
   }
 
-  /** Estimates how much the present tasks would delay a small query of another advertiser. */
+  /** Estimates how much the present tasks would delay a small query of another flow. */
   public long estimateLoadMs() {
     long maxCostMicros = getLargeCostMicros();
     long costMicros =
@@ -135,7 +135,7 @@ public final class AdmissionController {
     if (taskCount >= BACKLOG_SIZE) {
       backlogEndMsByFlow.put(new Flow(queryClass, flowKey), nowMs + LOW_PRIORITY_DURATION_MS);
     }
-    if (smallQueue.getWaitingAdvertiserCount() >= BACKLOG_SIZE) {
+    if (smallQueue.getWaitingFlowCount() >= BACKLOG_SIZE) {
       recordOverload();
     }
   }
@@ -160,7 +160,7 @@ public final class AdmissionController {
 
   /**
    * Returns the age from which a small query has the normal priority, and may use any free slot. A
-   * node's overload would otherwise starve it. One advertiser's flood stays confined. Thread-safe.
+   * node's overload would otherwise starve it. One flow's flood stays confined. Thread-safe.
    */
   long getOverdueAgeMs() {
     return environment.clock().getMonotonicMs() < overloadEndMs
@@ -172,15 +172,15 @@ public final class AdmissionController {
     return SPARE_COST_MICROS_PER_THREAD * threadCount;
   }
 
-  /** One advertiser can keep every thread busy, but can take only half of a queue's slots. */
+  /** One flow can keep every thread busy, but can take only half of a queue's slots. */
   private void addQueue(
-      QueryClass queryClass, int slotsPerAdvertiser, int threadsPerTask, LongSupplier maxDelayMs) {
+      QueryClass queryClass, int slotsPerFlow, int threadsPerTask, LongSupplier maxDelayMs) {
     queuesByClass.put(
         queryClass,
         new AdmissionQueue(
             environment.clock(),
-            2 * slotsPerAdvertiser,
-            slotsPerAdvertiser,
+            2 * slotsPerFlow,
+            slotsPerFlow,
             threadsPerTask,
             maxDelayMs,
             queryClass == QueryClass.SMALL ? this::getOverdueAgeMs : () -> Long.MAX_VALUE));

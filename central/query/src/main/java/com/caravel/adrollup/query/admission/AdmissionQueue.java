@@ -18,7 +18,7 @@ import java.util.function.Supplier;
  */
 public final class AdmissionQueue {
   private static final int MAX_QUEUED_TASKS = 4_096;
-  private static final int MAX_QUEUED_TASKS_PER_ADVERTISER = 512;
+  private static final int MAX_QUEUED_TASKS_PER_FLOW = 512;
 
   /** A queue this short is never refused, because one stall distorts the prediction. */
   private static final int MIN_QUEUED_TASKS = 8;
@@ -35,11 +35,11 @@ public final class AdmissionQueue {
 
   private final Clock clock;
   private final int slotCount;
-  private final int slotsPerAdvertiser;
+  private final int slotsPerFlow;
   private final LongSupplier maxDelayMs;
   private final LongSupplier overdueAgeMs;
   private final FairQueue<Ticket> queue = new FairQueue<>();
-  private final Map<Long, Integer> runningCountByAdvertiser = new HashMap<>();
+  private final Map<Long, Integer> runningCountByFlow = new HashMap<>();
   private int runningCount;
   private int runningSimpleCount;
   private long runningCostMicros;
@@ -50,14 +50,14 @@ public final class AdmissionQueue {
 
   /** A task's position in the queue, and then its slot. */
   public final class Ticket {
-    private final long advertiser;
+    private final long flowKey;
     private final long costMicros;
     private final long arrivalTimeMs;
     private final CompletableFuture<Ticket> granted = new CompletableFuture<>();
     private long startTimeMs;
 
     private Ticket(TaskRequest request) {
-      advertiser = request.flowKey();
+      flowKey = request.flowKey();
       costMicros = request.costMicros();
       arrivalTimeMs = request.arrivalTimeMs();
     }
@@ -76,7 +76,7 @@ public final class AdmissionQueue {
 
     /** Fails the task with a CancellationException, unless it has started. */
     public void cancelIfQueued() {
-      queue.removeElement(advertiser, this);
+      queue.removeElement(flowKey, this);
       granted.cancel(false);
     }
   }
@@ -88,14 +88,14 @@ public final class AdmissionQueue {
   public AdmissionQueue(
       Clock clock,
       int slotCount,
-      int slotsPerAdvertiser,
+      int slotsPerFlow,
       int threadsPerTask,
       LongSupplier maxDelayMs,
       LongSupplier overdueAgeMs) {
     measuredCostMicros = 1_000 * measuredTimeMs * threadsPerTask;
     this.clock = clock;
     this.slotCount = slotCount;
-    this.slotsPerAdvertiser = slotsPerAdvertiser;
+    this.slotsPerFlow = slotsPerFlow;
     this.maxDelayMs = maxDelayMs;
     this.overdueAgeMs = overdueAgeMs;
   }
@@ -119,24 +119,24 @@ public final class AdmissionQueue {
   }
 
   /**
-   * Returns the estimated CPU time of the tasks that a new advertiser's task would compete with. It
-   * omits a flood's backlog, which that task would overtake.
+   * Returns the estimated CPU time of the tasks that a new flow's task would compete with. It omits
+   * a flood's backlog, which that task would overtake.
    */
   long estimateCompetingCostMicros(long maxCostPerTaskMicros) {
     return Math.min(runningCostMicros, runningCount * maxCostPerTaskMicros)
         + Math.min(queue.getMeanCost(), maxCostPerTaskMicros) * queue.getFlowCount();
   }
 
-  /** Returns the number of queued and running tasks of {@code advertiser}. */
-  int getTaskCount(long advertiser) {
-    return queue.getSize(advertiser) + runningCountByAdvertiser.getOrDefault(advertiser, 0);
+  /** Returns the number of queued and running tasks of {@code flowKey}. */
+  int getTaskCount(long flowKey) {
+    return queue.getSize(flowKey) + runningCountByFlow.getOrDefault(flowKey, 0);
   }
 
-  int getQueuedCount(long advertiser) {
-    return queue.getSize(advertiser);
+  int getQueuedCount(long flowKey) {
+    return queue.getSize(flowKey);
   }
 
-  int getWaitingAdvertiserCount() {
+  int getWaitingFlowCount() {
     return queue.getFlowCount();
   }
 
@@ -170,11 +170,11 @@ public final class AdmissionQueue {
     boolean isOverloaded = clock.getMonotonicMs() - lastShortTimeMs > MAX_BURST_DURATION_MS;
     long limitMs = maxDelayMs.getAsLong() / (isOverloaded ? OVERLOAD_DELAY_DIVISOR : 1);
     long delayMs = predictQueueTimeMs(request);
-    // An advertiser that already has queued tasks stops at half of the limit, which leaves the
+    // A flow that already has queued tasks stops at half of the limit, which leaves the
     // other half to those that have none.
     int ownCount = queue.getSize(request.flowKey());
     if (delayMs > (ownCount < MIN_QUEUED_TASKS ? limitMs : limitMs / 2)
-        || ownCount >= MAX_QUEUED_TASKS_PER_ADVERTISER
+        || ownCount >= MAX_QUEUED_TASKS_PER_FLOW
         || queue.getSize() >= MAX_QUEUED_TASKS) {
       throw createOverloadError(
           "the predicted wait is " + delayMs + " ms", Math.min(delayMs, limitMs) / 2);
@@ -195,9 +195,9 @@ public final class AdmissionQueue {
     Ticket ticket;
     while ((ticket = queue.pollElement(this::hasFreeSlot)) != null) {
       runningCount++;
-      runningSimpleCount += FlowKeys.isSimpleFlow(ticket.advertiser) ? 1 : 0;
+      runningSimpleCount += FlowKeys.isSimpleFlow(ticket.flowKey) ? 1 : 0;
       runningCostMicros += ticket.costMicros;
-      runningCountByAdvertiser.merge(ticket.advertiser, 1, Integer::sum);
+      runningCountByFlow.merge(ticket.flowKey, 1, Integer::sum);
       ticket.startTimeMs = clock.getMonotonicMs();
       ticket.granted.complete(ticket);
     }
@@ -205,30 +205,30 @@ public final class AdmissionQueue {
   }
 
   /**
-   * The slots beyond {@code slotsPerAdvertiser} are only for advertisers that have none, and for
-   * overdue tasks. Under a lasting overload, one slot would never drain an advertiser's queue.
+   * The slots beyond {@code slotsPerFlow} are only for flows that have none, and for overdue tasks.
+   * Under a lasting overload, one slot would never drain a flow's queue.
    */
-  boolean hasFreeSlot(Long advertiser) {
-    int ownCount = runningCountByAdvertiser.getOrDefault(advertiser, 0);
+  boolean hasFreeSlot(Long flowKey) {
+    int ownCount = runningCountByFlow.getOrDefault(flowKey, 0);
     int usedCount =
-        FlowKeys.isSimpleFlow(advertiser) ? runningSimpleCount : runningCount - runningSimpleCount;
+        FlowKeys.isSimpleFlow(flowKey) ? runningSimpleCount : runningCount - runningSimpleCount;
     return usedCount < slotCount
-        && (usedCount < slotsPerAdvertiser
+        && (usedCount < slotsPerFlow
             || ownCount == 0
-            || (ownCount < slotsPerAdvertiser && hasOverdueTask(advertiser)));
+            || (ownCount < slotsPerFlow && hasOverdueTask(flowKey)));
   }
 
-  private boolean hasOverdueTask(long advertiser) {
-    Ticket next = queue.peekElement(advertiser);
+  private boolean hasOverdueTask(long flowKey) {
+    Ticket next = queue.peekElement(flowKey);
     return next != null && clock.getMonotonicMs() - next.arrivalTimeMs > overdueAgeMs.getAsLong();
   }
 
   private void releaseSlot(Ticket ticket, boolean succeeded) {
     runningCount--;
-    runningSimpleCount -= FlowKeys.isSimpleFlow(ticket.advertiser) ? 1 : 0;
+    runningSimpleCount -= FlowKeys.isSimpleFlow(ticket.flowKey) ? 1 : 0;
     runningCostMicros -= ticket.costMicros;
-    runningCountByAdvertiser.computeIfPresent(
-        ticket.advertiser, (_, count) -> count == 1 ? null : count - 1);
+    runningCountByFlow.computeIfPresent(
+        ticket.flowKey, (_, count) -> count == 1 ? null : count - 1);
     if (succeeded) {
       measuredTimeMs =
           measuredTimeMs * CALIBRATION_DECAY

@@ -8,10 +8,10 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A queue that serves advertisers in turn, in proportion to cost (surplus round robin). In each
- * round an advertiser gains one quantum of credit and, unless it is in debt, dequeues one element.
- * An advertiser with nothing queued therefore waits for at most one element of each other one. One
- * advertiser's elements leave in ascending rank.
+ * A queue that serves flows in turn, in proportion to cost (surplus round robin). In each round a
+ * flow gains one quantum of credit and, unless it is in debt, dequeues one element. A flow with
+ * nothing queued therefore waits for at most one element of each other one. One flow's elements
+ * leave in ascending rank.
  */
 final class FairQueue<T> {
   private record Entry<T>(T element, long cost, long rank) {}
@@ -22,14 +22,14 @@ final class FairQueue<T> {
     long debt;
   }
 
-  /** In the order of the advertisers' next turns. */
-  private final LinkedHashMap<Long, Flow<T>> flowsByAdvertiser = new LinkedHashMap<>();
+  /** In the order of the flows' next turns. */
+  private final LinkedHashMap<Long, Flow<T>> flowsByFlow = new LinkedHashMap<>();
 
   private int size;
   private long totalCost;
 
-  void addElement(long advertiser, T element, long cost, long rank) {
-    Flow<T> flow = flowsByAdvertiser.computeIfAbsent(advertiser, _ -> new Flow<>());
+  void addElement(long flowKey, T element, long cost, long rank) {
+    Flow<T> flow = flowsByFlow.computeIfAbsent(flowKey, _ -> new Flow<>());
     int index = flow.entries.size();
     while (index > 0 && flow.entries.get(index - 1).rank() > rank) {
       index--;
@@ -41,38 +41,36 @@ final class FairQueue<T> {
   }
 
   /** Removes {@code element}, if it is queued. */
-  void removeElement(long advertiser, T element) {
-    Flow<T> flow = flowsByAdvertiser.get(advertiser);
+  void removeElement(long flowKey, T element) {
+    Flow<T> flow = flowsByFlow.get(flowKey);
     for (int index = 0; flow != null && index < flow.entries.size(); index++) {
       if (flow.entries.get(index).element().equals(element)) {
-        removeEntry(advertiser, flow, index);
+        removeEntry(flowKey, flow, index);
         return;
       }
     }
   }
 
-  private void removeEntry(long advertiser, Flow<T> flow, int index) {
+  private void removeEntry(long flowKey, Flow<T> flow, int index) {
     long cost = flow.entries.remove(index).cost();
     flow.queuedCost -= cost;
     totalCost -= cost;
     size--;
     if (flow.entries.isEmpty()) {
-      flowsByAdvertiser.remove(advertiser);
+      flowsByFlow.remove(flowKey);
     }
   }
 
-  /**
-   * Dequeues the next element of an advertiser that {@code isEligible} accepts, if there is one.
-   */
+  /** Dequeues the next element of a flow that {@code isEligible} accepts, if there is one. */
   @Nullable T pollElement(Predicate<Long> isEligible) {
-    if (flowsByAdvertiser.keySet().stream().noneMatch(isEligible)) {
+    if (flowsByFlow.keySet().stream().noneMatch(isEligible)) {
       return null;
     }
     long quantum = Math.max(1, getMeanCost());
     while (true) {
-      Map.Entry<Long, Flow<T>> entry = flowsByAdvertiser.firstEntry();
+      Map.Entry<Long, Flow<T>> entry = flowsByFlow.firstEntry();
       Flow<T> flow = entry.getValue();
-      flowsByAdvertiser.putLast(entry.getKey(), flow);
+      flowsByFlow.putLast(entry.getKey(), flow);
       // Debt above the cost of all queued elements cannot change the order any further.
       flow.debt = Math.clamp(flow.debt - quantum, 0, totalCost);
       if (flow.debt == 0 && isEligible.test(entry.getKey())) {
@@ -84,14 +82,14 @@ final class FairQueue<T> {
     }
   }
 
-  @Nullable T peekElement(long advertiser) {
-    Flow<T> flow = flowsByAdvertiser.get(advertiser);
+  @Nullable T peekElement(long flowKey) {
+    Flow<T> flow = flowsByFlow.get(flowKey);
     return flow == null ? null : flow.entries.getFirst().element();
   }
 
-  /** Estimates the cost that is dequeued before a new element of {@code advertiser}. */
-  long estimateCostAhead(long advertiser, long rank) {
-    Flow<T> ownFlow = flowsByAdvertiser.get(advertiser);
+  /** Estimates the cost that is dequeued before a new element of {@code flowKey}. */
+  long estimateCostAhead(long flowKey, long rank) {
+    Flow<T> ownFlow = flowsByFlow.get(flowKey);
     long costPerFlow = getMeanCost();
     if (ownFlow != null) {
       costPerFlow +=
@@ -101,7 +99,7 @@ final class FairQueue<T> {
               .sum();
     }
     long costAhead = 0;
-    for (Flow<T> flow : flowsByAdvertiser.values()) {
+    for (Flow<T> flow : flowsByFlow.values()) {
       costAhead += Math.min(flow.queuedCost, costPerFlow);
     }
     return costAhead;
@@ -111,13 +109,13 @@ final class FairQueue<T> {
     return size;
   }
 
-  int getSize(long advertiser) {
-    Flow<T> flow = flowsByAdvertiser.get(advertiser);
+  int getSize(long flowKey) {
+    Flow<T> flow = flowsByFlow.get(flowKey);
     return flow == null ? 0 : flow.entries.size();
   }
 
   int getFlowCount() {
-    return flowsByAdvertiser.size();
+    return flowsByFlow.size();
   }
 
   long getMeanCost() {
