@@ -38,6 +38,7 @@ public final class IngestClient {
   private final EventSource source;
   private final Deque<Event> eventsToRetry = new ArrayDeque<>();
   private int unresolvedBatchCount;
+  private long maxStampDelayMs;
 
   public IngestClient(SimulatedCluster cluster, History history) {
     this.cluster = cluster;
@@ -65,6 +66,11 @@ public final class IngestClient {
     }
   }
 
+  /** Gives a quarter of later batches a time of saving that is up to maxDelayMs too early. */
+  public void setMaxStampDelayMs(long maxDelayMs) {
+    maxStampDelayMs = maxDelayMs;
+  }
+
   /** Returns whether every event ever sent has been acknowledged. */
   public boolean isIdle() {
     return unresolvedBatchCount == 0 && eventsToRetry.isEmpty();
@@ -73,9 +79,14 @@ public final class IngestClient {
   private CompletableFuture<Long> sendEvents(SimulatedNode node, SiteLog log, List<Event> bodies) {
     String site = Objects.requireNonNull(node.getSite());
     long sentAtMs = simulation.getTimeMs();
+    long delayMs =
+        maxStampDelayMs > 0 && simulation.getRandom().nextInt(4) == 0
+            ? simulation.getRandom().nextLong(maxStampDelayMs)
+            : 0;
     // Each node has its own skew, so copies reach the replicas in any order of their times.
     long savedAtMs =
         sentAtMs
+            - delayMs
             + new SplittableRandom(node.getName().hashCode()).nextLong(-MAX_SKEW_MS, MAX_SKEW_MS);
     List<Event> events = bodies.stream().map(body -> body.withSavedAtMs(savedAtMs)).toList();
     history.addSentEvents(events);

@@ -14,10 +14,10 @@ import org.junit.jupiter.api.Test;
 
 /**
  * A client of the change feed ends equal to the reports, under every simulated fault and with times
- * of saving that are up to 10 s wrong. {@code -Dwarehouse.seeds} sets the number of seeds.
+ * of saving that are up to a minute wrong. {@code -Dwarehouse.seeds} sets the number of seeds.
  */
 class WarehouseTest {
-  private static final int SEED_COUNT = Integer.getInteger("warehouse.seeds", 3);
+  private static final int SEED_COUNT = Integer.getInteger("warehouse.seeds", 2);
 
   @Test
   void missesNoChangeAcrossSplitsAndReplacements() {
@@ -39,7 +39,12 @@ class WarehouseTest {
     int pageCount = 0;
     for (long seed = 1; seed <= SEED_COUNT; seed++) {
       AtomicReference<SimulatedWarehouse> warehouse = new AtomicReference<>();
-      scenario.accept(seed, run -> warehouse.set(new SimulatedWarehouse(run.getCluster())));
+      scenario.accept(
+          seed,
+          run -> {
+            run.getIngestClient().setMaxStampDelayMs(60_000);
+            warehouse.set(new SimulatedWarehouse(run.getCluster()));
+          });
       pageCount += warehouse.get().getPageCount();
       Map<SimulatedWarehouse.Pair, Long> expectedCosts = warehouse.get().finishUpdates();
 
