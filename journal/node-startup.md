@@ -58,3 +58,8 @@ less often. Cores in use by the whole cluster, in successive 12 s windows after 
 | Log peers back off too | 0.39 to 0.46 | 0.21 to 0.25 | 0.21 to 0.25 |
 
 The target is met only just, and not in the first window.
+
+## The cache on another CPU
+
+A cache recorded on a CPU with AVX-512 was run under `qemu-x86_64 -cpu Nehalem`, which has no AVX, with `-XX:AOTMode=on`.
+`token create` succeeded with 9,294 classes from the cache, and the JVM logged "AOT Code Cache is empty". This is a manual check.

@@ -259,3 +259,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "The feature level has not been raised since an upgrade"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'adrollup_log_acknowledged_events_total{site="silent",instance="a"}', values: 0+600x90 54000+0x30}
+      - {series: 'adrollup_log_acknowledged_events_total{site="failover",instance="b"}', values: 0+600x90 54000+0x30}
+      - {series: 'adrollup_log_acknowledged_events_total{site="failover",instance="c"}', values: 0+0x90 0+600x30}
+    alert_rule_test:
+      - alertname: TrafficDropped
+        eval_time: 118m
+        exp_alerts:
+          - exp_labels: {severity: warning, site: silent}
+            exp_annotations: {summary: "silent receives under a quarter of its events of an hour ago"}

@@ -245,3 +245,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The feature level has not been raised since an upgrade"
+
+      - alert: TrafficDropped
+        expr: |
+          sum by (site) (rate(adrollup_log_acknowledged_events_total[10m]))
+            < 0.25 * (sum by (site) (rate(adrollup_log_acknowledged_events_total[10m] offset 1h)) > 1)
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.site }} receives under a quarter of its events of an hour ago"

@@ -65,6 +65,8 @@ test("sorts by name, keeps the focus, and fits long names on a phone", async ({ 
   await getButton(page, `${LONG_NAME}A`).click();
   await expect(getTotal(page, "Cost")).toHaveText("¥3,720");
   expect(await page.locator("html").evaluate(getOverflow)).toBe(0);
+  await page.emulateMedia({ colorScheme: "dark" });
+  await expect(page.locator("html")).toHaveCSS("background-color", "rgb(16, 20, 28)");
 });
 
 test("pages past 1,000 rows", async ({ page }) => {

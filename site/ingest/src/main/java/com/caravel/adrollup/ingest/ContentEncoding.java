@@ -15,6 +15,8 @@ public enum ContentEncoding {
   GZIP,
   ZSTD;
 
+  private static final int MAX_FILE_WINDOW_LOG = 31;
+
   /** Returns the encoding of a Content-Encoding header, or throws {@code unsupported_encoding}. */
   public static ContentEncoding fromHeader(@Nullable String header) {
     String name = header == null ? "" : header.strip().toLowerCase(Locale.ROOT);
@@ -28,6 +30,14 @@ public enum ContentEncoding {
               "unsupported_encoding",
               "Content-Encoding is " + ErrorText.quote(name) + "; expected gzip, zstd or identity");
     };
+  }
+
+  /** Works like {@link #decompress}, and also allows the 2 GiB window of {@code zstd --long=31}. */
+  InputStream decompressFile(InputStream input) throws IOException {
+    InputStream content = decompress(input);
+    return content instanceof ZstdInputStreamNoFinalizer zstd
+        ? zstd.setLongMax(MAX_FILE_WINDOW_LOG)
+        : content;
   }
 
   /** Returns the decompressed form of input. Closing the result frees native memory. */

@@ -147,6 +147,11 @@ final class CsvEventReader {
                   + columns.length));
     } else if (options.quoting() == Quoting.UNSPECIFIED && row.hasQuotedRows(delimiter)) {
       rejectQuoting("A quote opens a value that seems to hold the following rows");
+    } else if (header.separator().length() > 1 && row.hasUnsplitQuote(delimiter)) {
+      event.reject(
+          new Rejection(
+              "malformed_csv",
+              "The header has a space after each delimiter, but a quoted value of this row has none before it"));
     } else {
       copyCells();
     }

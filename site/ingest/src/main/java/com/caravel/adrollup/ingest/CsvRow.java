@@ -79,6 +79,12 @@ final class CsvRow extends AbstractBaseCsvCallbackHandler<CsvRow> {
     return true;
   }
 
+  /** Returns whether an unquoted cell has a quote right after delimiter. */
+  boolean hasUnsplitQuote(char delimiter) {
+    return IntStream.range(0, cellCount)
+        .anyMatch(index -> !quotedCells.get(index) && getCell(index).contains(delimiter + "\""));
+  }
+
   List<String> getCells() {
     return IntStream.range(0, cellCount).mapToObj(this::getCell).toList();
   }

@@ -75,7 +75,7 @@ public final class EventFiles {
       ReadOptions fileOptions =
           file == null ? options : PartitionColumns.addToOptions(file, options);
       ContentEncoding encoding = detectEncoding(peekPrefix(rawInput));
-      try (BufferedInputStream input = new BufferedInputStream(encoding.decompress(rawInput))) {
+      try (BufferedInputStream input = new BufferedInputStream(encoding.decompressFile(rawInput))) {
         String prefix = peekPrefix(input);
         checkSupported(prefix);
         if (!prefix.startsWith(PARQUET_MAGIC)) {

@@ -73,6 +73,18 @@ class CsvInputTest {
   }
 
   @Test
+  void rejectsAQuotedValueWithoutTheSeparatorsSpace() throws IOException {
+    IngestResult result =
+        parseBody(
+            "text/csv",
+            "event_time, type, advertiser, event_id, os\n%1$d, click, 7, a, x\n%1$d, click, 7, b,\"x, y\"\n"
+                .formatted(NOW_MS));
+
+    assertThat(decodeEvents(result)).map(Event::eventId).containsExactly("a");
+    assertThat(result.errors()).singleElement().asString().contains("malformed_csv", "space");
+  }
+
+  @Test
   void reportsPhysicalLinesAcrossQuotedNewlines() throws IOException {
     IngestResult result =
         parseBody(

@@ -9,9 +9,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.caravel.adrollup.model.batch.EventBatchBuilder;
+import com.github.luben.zstd.ZstdOutputStream;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,6 +59,20 @@ class EventFilesTest implements EventSink {
     try (InputStream input = EventFilesTest.class.getResourceAsStream("/events.parquet")) {
       return input.readAllBytes();
     }
+  }
+
+  @Test
+  void readsZstandardWithALongWindow() throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (OutputStream output = new ZstdOutputStream(bytes)) {
+      output.write(CSV.getBytes(UTF_8));
+    }
+    byte[] content = bytes.toByteArray();
+    // The frame header's window descriptor, as zstd --long=30 writes it.
+    content[5] = (byte) ((30 - 10) << 3);
+
+    readContent(content, ReadOptions.DEFAULTS);
+    assertThat(builder.getRowCount()).isEqualTo(1);
   }
 
   @Test

@@ -42,7 +42,9 @@ final class SiteLogMetrics {
     sink.addCounter(
         "adrollup_log_acknowledged_events_total",
         "Events that this node acknowledged, repeats included.",
-        status.acknowledgedEventCount());
+        status.acknowledgedEventCount(),
+        "site",
+        environment.topology().getCurrentOrRetiredGroupOfNode(environment.nodeName()).site());
     sink.addCounter(
         "adrollup_log_corrupt_files_total",
         "Corrupt or missing log files that the node found.",

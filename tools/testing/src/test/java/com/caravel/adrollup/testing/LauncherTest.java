@@ -1,0 +1,53 @@
+package com.caravel.adrollup.testing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Runs bin/adrollup in the layout of a release, with the environment of the systemd unit. */
+class LauncherTest {
+  @TempDir private Path release;
+
+  @ParameterizedTest
+  @CsvSource({"-Dunrelated=1, 0.3", "-XX:MaxRAMPercentage=20, 0.2", "-Xmx100m, 0.1"})
+  void nodeOptionsAddToTheUnitsFixedHeap(String nodeOptions, double expectedShare)
+      throws Exception {
+    copyFile("bin/adrollup", "bin");
+    copyFile("bin/common.sh", "bin");
+    copyFile("app/cli/src/main/resources/jvm.options", "lib");
+    ProcessBuilder launcher =
+        new ProcessBuilder("bash", release.resolve("bin/adrollup").toString(), "node")
+            .redirectErrorStream(true);
+    Pattern.compile("(?m)^Environment=\"(\\w+)=(.*)\"$")
+        .matcher(Files.readString(Path.of("../../deploy/adrollup@.service")))
+        .results()
+        .forEach(match -> launcher.environment().put(match.group(1), match.group(2)));
+    launcher.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    launcher
+        .environment()
+        .put(
+            "ADROLLUP_JAVA_OPTS",
+            nodeOptions + " -XX:MaxRAM=1000m -XX:+PrintCommandLineFlags -version");
+
+    String output =
+        new String(launcher.start().getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+
+    long expectedBytes = Math.round(expectedShare * 1000) << 20;
+    assertThat(output)
+        .contains(
+            "InitialHeapSize=" + expectedBytes, "MaxHeapSize=" + expectedBytes, "+AlwaysPreTouch");
+  }
+
+  private void copyFile(String projectPath, String directory) throws IOException {
+    Path source = Path.of("../..", projectPath);
+    Files.copy(
+        source, Files.createDirectories(release.resolve(directory)).resolve(source.getFileName()));
+  }
+}
