@@ -86,6 +86,10 @@ tests:
       - {series: 'adrollup_backup_last_success_timestamp_seconds{instance="n",job="adrollup"}', values: 0+0x45}
       - {series: 'adrollup_backup_interval_seconds{instance="n",job="adrollup"}', values: 60+0x45}
       - {series: 'adrollup_archive_failures_total{instance="n",job="adrollup"}', values: 0+60x45}
+      - {series: 'adrollup_seal_due_days{instance="n",job="adrollup"}', values: 1+0x250}
+      - {series: 'adrollup_seal_builds_total{instance="n",job="adrollup"}', values: 2+0x250}
+      - {series: 'adrollup_seal_adoptions_total{instance="n",job="adrollup"}', values: 2+0x250}
+      - {series: 'adrollup_seal_invalid_total{instance="n",job="adrollup"}', values: 0+1x45}
       - {series: 'adrollup_archive_corrupt_segments{instance="n",job="adrollup"}', values: 1+0x45}
       - {series: 'adrollup_backup_reclaim_pending{instance="n",job="adrollup"}', values: 1+0x1450}
       - {series: 'adrollup_reconciliation_differences{instance="n",job="adrollup"}', values: 2+0x250}
@@ -210,6 +214,16 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: n, job: adrollup}
             exp_annotations: {summary: "Requests of n to the archive fail"}
+      - alertname: SealingStalled
+        eval_time: 245m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: n, job: adrollup}
+            exp_annotations: {summary: "n does not seal its closed days"}
+      - alertname: SealInvalid
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: n, job: adrollup}
+            exp_annotations: {summary: "n has rejected the files of a sealed day"}
       - alertname: ArchiveCorrupt
         eval_time: 45m
         exp_alerts:
