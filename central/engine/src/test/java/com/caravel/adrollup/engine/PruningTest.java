@@ -268,6 +268,8 @@ class PruningTest {
         simulation.await(ShardStore.open(simulation.getMachine("central-1").start()));
     simulation.await(store.fold(List.of(EventBatch.of(events)), Coverage.EMPTY, Map.of()));
     simulation.await(store.compact());
+    // A sealed day's codes are in the order of their values.
+    simulation.await(store.startSealing().sealDay(START_MS));
     List<Event> voids =
         events.stream()
             .filter(event -> event.publisher().compareTo("p720") < 0)

@@ -23,6 +23,14 @@ public interface TupleSet {
    */
   @Nullable Exceptions findExceptions();
 
+  /**
+   * Returns the ascending tuples below endTuple at which membership changes, starting with the first
+   * member, or null if they exceed maxCount. The first call tests every tuple of the dictionary.
+   */
+  default int @Nullable [] findBounds(int endTuple, int maxCount) {
+    return null;
+  }
+
   /** Returns the result of {@link #findExceptions} if it takes no test, and otherwise null. */
   default @Nullable Exceptions findKnownExceptions() {
     return null;

@@ -30,6 +30,7 @@ public record KeyRestriction(Relation relation, List<QueryShape.Order> keys, Str
   private static final int MAX_VALUE_COUNT = 1 << 13;
 
   private static final int MAX_VALUE_BYTES = 1 << 19;
+ private static final int MAX_POINT_BYTES = 1 << 20;
 
   /** How a group's keys relate to the encoded ones. */
   public enum Relation {
@@ -75,9 +76,7 @@ public record KeyRestriction(Relation relation, List<QueryShape.Order> keys, Str
             .map(key -> new SortKey(key, false))
             .toList();
     PartialResult points = selectKeys(query, order, groups);
-    return axisCount > 1
-            && points.getRowCount() <= MAX_VALUE_COUNT
-            && points.estimateByteSize() <= MAX_VALUE_BYTES
+    return axisCount > 1 && points.estimateByteSize() <= MAX_POINT_BYTES
         ? Optional.of(
             encodeKeys(Relation.POINTS, order, ResultMerger.mergeResults(List.of(points))))
         : Optional.empty();

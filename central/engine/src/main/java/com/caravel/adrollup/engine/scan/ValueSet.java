@@ -183,6 +183,26 @@ final class ValueSet implements TupleSet {
     return exceptions;
   }
 
+  @Override
+  public int @Nullable [] findBounds(int endTuple, int maxCount) {
+    testAllTuples();
+    long[] words = members;
+    IntStream.Builder bounds = IntStream.builder();
+    int count = 0;
+    long previousBit = 0;
+    for (int word = 0; word < words.length && count <= maxCount; word++) {
+      for (long changes = words[word] ^ ((words[word] << 1) | previousBit); changes != 0; changes &= changes - 1) {
+        int tuple = word * Long.SIZE + Long.numberOfTrailingZeros(changes);
+        if (tuple < endTuple) {
+          bounds.add(tuple);
+          count++;
+        }
+      }
+      previousBit = words[word] >>> (Long.SIZE - 1);
+    }
+    return words.length == 0 || count > maxCount ? null : bounds.build().toArray();
+  }
+
   private void startBitSet() {
     long[] words = tryAllocateWords();
     if (knownExceptions == null) {
@@ -206,7 +226,7 @@ final class ValueSet implements TupleSet {
     }
   }
 
-  private void testAllTuples() {
+  private synchronized void testAllTuples() {
     long[] words = members.length == 0 ? tryAllocateWords() : new long[0];
     if (words.length > 0) {
       testRange(0, tupleCount, words);

@@ -185,8 +185,7 @@ final class CubeScan implements Scan {
     LeafReader leaf = buffers.getLeafReader();
     int row = startRow;
     for (; row < endRow; row = leaf.getEndRow()) {
-      leaf.seekRow(this, row);
-      if (leaf.getRegion() != Region.Constant.NONE) {
+      leaf.seekRow(this, row); leaf.prefetchLeaves(endRow); if (leaf.getRegion() != Region.Constant.NONE) {
         break;
       }
     }
@@ -203,17 +202,7 @@ final class CubeScan implements Scan {
   @Override
   public int selectRows(ReadBuffers buffers, int startRow, int rowCount, int[] positions) {
     LeafReader leaf = buffers.getLeafReader();
-    int start = leaf.seekRow(this, startRow);
-    if (leaf.getRegion() == Region.Constant.ALL) {
-      return rowCount;
-    }
-    long[] mask = leaf.acquireMask();
-    RowMasks.setRows(mask, rowCount);
-    leaf.getRegion().retainRows(leaf, start, rowCount, mask);
-    int count =
-        RowMasks.countRows(mask) == rowCount ? rowCount : RowMasks.listRows(mask, positions);
-    leaf.releaseMask(mask);
-    return count;
+    return leaf.selectRows(leaf.seekRow(this, startRow), rowCount, positions);
   }
 
   /** Takes the whole stripes that start in [startRow, endRow), so adjacent ranges lose no row. */

@@ -91,7 +91,9 @@ final class IndexPage {
     position = getByteCount(entry);
   }
 
-  int getLow(int axis) {
+  long getPageOffset() { return pageOffset; }
+
+ int getLow(int axis) {
     return LittleEndian.getInt(bytes, position + axis * Integer.BYTES);
   }
 

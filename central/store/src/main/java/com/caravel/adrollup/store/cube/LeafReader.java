@@ -29,6 +29,17 @@ public final class LeafReader {
   private int leaf;
   private int loadedColumnMask;
 
+  /** The leaves of the page before this one have been prefetched, or are not read. */
+  private int prefetchedLeafCount;
+
+  private final int[][] codesByAxis = new int[Cuboid.AXIS_COUNT][];
+
+  /** The axes whose element of codesByAxis has the rows that are being selected. */
+  private int decodedAxisMask;
+
+  private int selectionStart;
+  private int selectionCount;
+
   public LeafReader() {
     Arrays.setAll(columns, _ -> new PackedColumn());
   }
@@ -68,6 +79,34 @@ public final class LeafReader {
   /** Returns the page in which this leaf's entry is selected. */
   IndexPage getEntry() {
     return page;
+  }
+
+  /** Implements {@link CubeScan#selectRows} for count rows of this leaf, from start. */
+  int selectRows(int start, int count, int[] positions) {
+    if (getRegion() == Region.Constant.ALL) {
+      return count;
+    }
+    selectionStart = start;
+    selectionCount = count;
+    decodedAxisMask = 0;
+    long[] mask = acquireMask();
+    RowMasks.setRows(mask, count);
+    getRegion().retainRows(this, mask);
+    int selectedCount = RowMasks.countRows(mask) == count ? count : RowMasks.listRows(mask, positions);
+    releaseMask(mask);
+    return selectedCount;
+  }
+
+  /** Returns the codes of the rows that {@link #selectRows} is testing. The caller must not modify them. */
+  int[] getTestedCodes(int axis) {
+    if (codesByAxis[axis] == null) {
+      codesByAxis[axis] = new int[PackedColumn.MAX_VALUE_COUNT];
+    }
+    if ((decodedAxisMask & (1 << axis)) == 0) {
+      readCodes(axis, selectionStart, selectionCount, codesByAxis[axis]);
+      decodedAxisMask |= 1 << axis;
+    }
+    return codesByAxis[axis];
   }
 
   void readCodes(int axis, int start, int count, int[] target) {
@@ -117,7 +156,7 @@ public final class LeafReader {
     return columns[column];
   }
 
-  /** Loads the page of leaves that has row, and starts the disk reads of its matching leaves. */
+  /** Loads the page of leaves that has row. */
   private void loadStripe(CubeScan newScan, int row) {
     scan = null;
     int stripeIndex = newScan.findStripe(row);
@@ -135,29 +174,35 @@ public final class LeafReader {
       leafRegions[index] = null;
     }
     stripeRegion = stripe.region();
-    prefetchLeaves(newScan.getSource(), stripe.pageOffset());
+    prefetchedLeafCount = PageAdvice.shouldPrefetch() ? 0 : leafCount;
     leaf = 0;
     page.selectEntry(0);
     loadedColumnMask = 0;
     scan = newScan;
   }
 
-  private void prefetchLeaves(ByteSource source, long endOffset) {
-    if (!PageAdvice.shouldPrefetch()) {
+  /** Starts the disk reads of the page's matching leaves, from this one to the scan's endRow. */
+  void prefetchLeaves(int endRow) {
+    if (leaf < prefetchedLeafCount) {
       return;
     }
+    ByteSource source = Objects.requireNonNull(scan).getSource();
+    int firstLeaf = leaf;
     long runOffset = -1;
-    for (leaf = 0; leaf < leafCount; leaf++) {
+    for (; leaf < leafCount; leaf++) {
       page.selectEntry(leaf);
-      if (getRegion() != Region.Constant.NONE) {
+      if (leafBounds[leaf] < endRow && getRegion() != Region.Constant.NONE) {
         runOffset = runOffset < 0 ? page.getChildOffset() : runOffset;
       } else if (runOffset >= 0) {
         source.prefetchBytes(runOffset, page.getChildOffset());
         runOffset = -1;
       }
+      prefetchedLeafCount = leafBounds[leaf] < endRow ? leaf + 1 : prefetchedLeafCount;
     }
     if (runOffset >= 0) {
-      source.prefetchBytes(runOffset, endOffset);
+      source.prefetchBytes(runOffset, page.getPageOffset());
     }
+    leaf = firstLeaf;
+    page.selectEntry(leaf);
   }
 }

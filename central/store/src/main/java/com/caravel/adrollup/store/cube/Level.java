@@ -84,6 +84,16 @@ final class Level {
     translateTuples(codes, count);
   }
 
+  boolean isAscending() {
+    return isAscending;
+  }
+
+  /** Returns the first code whose tuple is at least tuple, in a level that {@link #isAscending}. */
+  int findFirstCode(int tuple) {
+    int[] cached = findTuples(1);
+    return BinarySearch.findFirst(getCodeCount(), code -> (cached == null ? getTuple(code) : cached[code]) >= tuple);
+  }
+
   /** Returns the ascending codes whose tuple is one of soughtTuples. */
   int[] findCodes(int[] soughtTuples) {
     IntUnaryOperator search =
@@ -97,7 +107,7 @@ final class Level {
       return tuple -> Arrays.binarySearch(cached, tuple);
     }
     return tuple -> {
-      int code = BinarySearch.findFirst(getCodeCount(), candidate -> getTuple(candidate) >= tuple);
+      int code = findFirstCode(tuple);
       return code < getCodeCount() && getTuple(code) == tuple ? code : -1;
     };
   }

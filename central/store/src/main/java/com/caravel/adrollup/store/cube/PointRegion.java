@@ -91,7 +91,7 @@ final class PointRegion implements Region {
 
   /** Keeps all rows, since a leaf is selected or skipped as a whole. */
   @Override
-  public void retainRows(LeafReader leaf, int start, int count, long[] mask) {}
+  public void retainRows(LeafReader leaf, long[] mask) {}
 
   private boolean intersectsEntry(int offset, IndexPage entry) {
     int signs = 0;

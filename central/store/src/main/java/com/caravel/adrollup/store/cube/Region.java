@@ -22,7 +22,7 @@ interface Region {
     }
 
     @Override
-    public void retainRows(LeafReader leaf, int start, int count, long[] mask) {
+    public void retainRows(LeafReader leaf, long[] mask) {
       if (this == NONE) {
         Arrays.fill(mask, 0);
       }
@@ -51,8 +51,8 @@ interface Region {
   /** Returns what is left to test for rows within the bounds of the selected entry. */
   Region restrictTo(IndexPage entry);
 
-  /** Clears bit i of mask if row start + i of leaf is outside this region. See {@link RowMasks}. */
-  void retainRows(LeafReader leaf, int start, int count, long[] mask);
+  /** Clears the rows of {@link LeafReader#getTestedCodes} that are outside this region. */
+  void retainRows(LeafReader leaf, long[] mask);
 
   /** See {@link #join}. */
   record Junction(boolean requiresAll, List<Region> operands) implements Region {
@@ -73,10 +73,10 @@ interface Region {
     }
 
     @Override
-    public void retainRows(LeafReader leaf, int start, int count, long[] mask) {
+    public void retainRows(LeafReader leaf, long[] mask) {
       if (requiresAll) {
         for (int index = 0; index < operands.size() && RowMasks.countRows(mask) > 0; index++) {
-          operands.get(index).retainRows(leaf, start, count, mask);
+          operands.get(index).retainRows(leaf, mask);
         }
         return;
       }
@@ -85,7 +85,7 @@ interface Region {
       System.arraycopy(mask, 0, unmatched, 0, mask.length);
       for (int index = 0; index < operands.size() && RowMasks.countRows(unmatched) > 0; index++) {
         System.arraycopy(unmatched, 0, matched, 0, mask.length);
-        operands.get(index).retainRows(leaf, start, count, matched);
+        operands.get(index).retainRows(leaf, matched);
         removeRows(matched, unmatched);
       }
       removeRows(unmatched, mask);
@@ -140,14 +140,11 @@ interface Region {
     }
 
     @Override
-    public void retainRows(LeafReader leaf, int startRow, int count, long[] mask) {
-      int[] codes = leaf.acquireScratch();
-      leaf.readCodes(axis, startRow, count, codes);
+    public void retainRows(LeafReader leaf, long[] mask) {
+      int[] codes = leaf.getTestedCodes(axis);
       // A bound with an even index ends a gap between two ranges.
       for (int index = start + start % 2; index <= end; index += 2) {
-        RowMasks.removeRange(codes, getBound(index - 1), getBound(index), mask);
-      }
-      leaf.releaseScratch(codes);
+        RowMasks.removeRange(codes, getBound(index - 1), getBound(index), mask); }
     }
 
     /** Returns a bit for each code below codeCount, for {@link RowMasks#retainMembers}. */
@@ -216,10 +213,9 @@ interface Region {
     }
 
     @Override
-    public void retainRows(LeafReader leaf, int start, int count, long[] mask) {
+    public void retainRows(LeafReader leaf, long[] mask) {
       int axis = level.getAxis();
-      int[] codes = leaf.acquireScratch();
-      leaf.readCodes(axis, start, count, codes);
+      int[] codes = leaf.getTestedCodes(axis);
       if (ranges != null && level.getCodeCount() <= MAX_MEMBER_CODE_COUNT) {
         int[] bits = members;
         if (bits == null) {
@@ -229,19 +225,16 @@ interface Region {
         RowMasks.retainMembers(
             codes, leaf.getEntry().getLow(axis), leaf.getEntry().getHigh(axis), bits, mask);
       } else {
-        testTuples(leaf, codes, mask);
-      }
-      leaf.releaseScratch(codes);
+        testTuples(leaf, codes, mask); }
     }
 
     private void testTuples(LeafReader leaf, int[] codes, long[] mask) {
       int[] flags = leaf.acquireScratch();
-      int count = RowMasks.listRows(mask, flags);
+      int[] selected = leaf.acquireScratch(); int count = RowMasks.listRows(mask, flags);
       for (int index = 0; index < count; index++) {
-        codes[index] = codes[flags[index]];
+        selected[index] = codes[flags[index]];
       }
-      level.convertToTuples(codes, count);
-      tuples.matchTuples(codes, count, flags);
+      level.convertToTuples(selected, count); tuples.matchTuples(selected, count, flags); leaf.releaseScratch(selected);
       for (int word = 0, index = 0; index < count; word++) {
         long kept = negated ? mask[word] : 0;
         for (long bits = mask[word]; bits != 0; bits &= bits - 1) {

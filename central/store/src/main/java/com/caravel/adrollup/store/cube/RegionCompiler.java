@@ -31,7 +31,9 @@ final class RegionCompiler {
   /** A set of more ranges than this has members in nearly every leaf. */
   private static final int MAX_RANGE_COUNT = 1 << 11;
 
-  private final Map<Key, KnownRanges> knownRanges = new HashMap<>();
+  private static final int MIN_ROWS_PER_RANGE = 1 << 10;
+
+ private final Map<Key, KnownRanges> knownRanges = new HashMap<>();
 
   private record Key(Level level, TupleSet tuples) {}
 
@@ -95,12 +97,12 @@ final class RegionCompiler {
       return null;
     }
     TupleSet.Exceptions exceptions = findExceptions(key, table, high - low);
-    if (exceptions != null) {
-      Region.Ranges ranges = createRanges(axis, key.level().findCodes(exceptions.tuples()));
-      known =
-          new KnownRanges(0, Integer.MAX_VALUE, exceptions.areMembers() ? ranges : ranges.negate());
+    Region.Ranges ranges = exceptions == null ? findOrderedRanges(key, table, high - low) : createRanges(axis, key.level().findCodes(exceptions.tuples()));
+    if (ranges != null) {
+      known = new KnownRanges(0, Integer.MAX_VALUE, exceptions == null || exceptions.areMembers() ? ranges : ranges.negate());
     } else if (table.rowCount() / MIN_ROWS_PER_CODE > high - low) {
-      known = new KnownRanges(low, high, testCodes(key, low, high));
+      
+      known = new KnownRanges(low, high, testCodes(key, low, high, getMaxRangeCount(table)));
     } else {
       return null;
     }
@@ -119,15 +121,39 @@ final class RegionCompiler {
         && known.tuples().length <= Math.min(codeCount, table.rowCount()) / TESTS_PER_LOOKUP) {
       return known;
     }
-    int tupleCount =
-        table
-            .section()
-            .file()
-            .getDictionary()
-            .getTupleCount(DimensionGroup.ALL.get(key.level().getAxis()));
-    return codeCount >= tupleCount / 64 && table.rowCount() >= tupleCount / MAX_TUPLES_PER_ROW
-        ? key.tuples().findExceptions()
+    return !key.level().isAscending() && paysToTestAllTuples(key, table, codeCount) ? key.tuples().findExceptions() : null;
+  }
+
+  /** Translates ranges of tuples to ranges of codes, where both have the same order. */
+  private static Region.@Nullable Ranges findOrderedRanges(Key key, CubeTable table, int codeCount) {
+    Level level = key.level();
+    int[] bounds = level.isAscending() && paysToTestAllTuples(key, table, codeCount)
+        ? key.tuples().findBounds(level.getTuple(level.getCodeCount() - 1) + 1, 2 * getMaxRangeCount(table))
         : null;
+    if (bounds == null) {
+      return null;
+    }
+    int count = 0;
+    for (int tuple : bounds) {
+      int code = level.findFirstCode(tuple);
+      // Equal bounds enclose tuples that the level lacks.
+      if (count > 0 && bounds[count - 1] == code) {
+        count--;
+      } else {
+        bounds[count++] = code;
+      }
+    }
+    return new Region.Ranges(level.getAxis(), bounds, 0, count);
+  }
+
+  /** A large table gains from more ranges too, because its rows then need no translation to be tested. */
+  private static int getMaxRangeCount(CubeTable table) {
+    return Math.clamp(table.rowCount() / MIN_ROWS_PER_RANGE, MAX_RANGE_COUNT, 16 * MAX_RANGE_COUNT);
+  }
+
+  private static boolean paysToTestAllTuples(Key key, CubeTable table, int codeCount) {
+    int tupleCount = table.section().file().getDictionary().getTupleCount(DimensionGroup.ALL.get(key.level().getAxis()));
+    return codeCount >= tupleCount / 64 && table.rowCount() >= tupleCount / MAX_TUPLES_PER_ROW;
   }
 
   private static Region.Ranges createRanges(int axis, int[] ascendingCodes) {
@@ -143,7 +169,7 @@ final class RegionCompiler {
     return new Region.Ranges(axis, Arrays.copyOf(bounds, count), 0, count);
   }
 
-  private static Region.@Nullable Ranges testCodes(Key key, int low, int high) {
+  private static Region.@Nullable Ranges testCodes(Key key, int low, int high, int maxRangeCount) {
     int[] tuples = new int[Math.min(PackedColumn.MAX_VALUE_COUNT, high - low + 1)];
     int[] flags = new int[tuples.length];
     int[] bounds = new int[16];
@@ -161,7 +187,7 @@ final class RegionCompiler {
           bounds[boundCount++] = start + index;
         }
       }
-      if (boundCount > 2 * MAX_RANGE_COUNT) {
+      if (boundCount > 2 * maxRangeCount) {
         return null;
       }
     }
