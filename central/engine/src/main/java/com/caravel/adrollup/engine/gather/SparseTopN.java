@@ -97,9 +97,7 @@ record SparseTopN(
             return widenSearch(candidateCount);
           }
           return rounds
-              .lookUpGroups(
-                  subquery,
-                  isRankingExact()
+              .lookUpGroups(selectLookupRows(), isRankingExact()
                       ? candidates.selectRows(
                           ResultFinisher.findLeadingRowsWithTies(
                               ranking.query(), candidates, order.sortKeys(), limit + 1))
@@ -153,6 +151,12 @@ record SparseTopN(
                               report.withOmittedGroupCount(
                                   report.getOmittedGroupCount() + zeros.getOmittedGroupCount())));
                     }));
+  }
+
+  /** A candidate is known to have events, so a report of only sparse sums needs no impressions. */
+  private Subquery selectLookupRows() {
+    Set<Metric> sums = subquery.query().getRequiredSums();
+    return sums.stream().allMatch(SemiJoin::isSparse) ? subquery.withNonZeroSums(sums) : subquery;
   }
 
   private CompletableFuture<Optional<PartialResult>> widenSearch(int candidateCount) {
