@@ -91,6 +91,11 @@ public interface Scan {
     return null;
   }
 
+  /** Works like {@link #readMeasure} for count of a clustered scan's rows, at positions from startRow. */
+  default int readSelectedMeasure(ReadBuffers buffers, Measure measure, int startRow, int[] positions, int count, long[] target) {
+    throw new IllegalStateException("The scan is not clustered");
+  }
+
   /** Reads the numbers, below 96, of a clustered scan's time cells. */
   default void readTimeCells(ReadBuffers buffers, int startRow, int rowCount, int[] target) {
     throw new IllegalStateException("The scan is not clustered");

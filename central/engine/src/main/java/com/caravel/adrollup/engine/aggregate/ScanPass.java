@@ -29,7 +29,7 @@ final class ScanPass {
   }
 
   /** Clustered rows resemble their neighbors, so a sample needs many short intervals. */
-  private static final int INTERVALS_PER_MORSEL = 256;
+  private static final int INTERVALS_PER_MORSEL = 128;
 
   /** Limits the tasks that are skipped while a compaction is due. */
   private static final int MAX_MORSELS_PER_STAGE = 2048;

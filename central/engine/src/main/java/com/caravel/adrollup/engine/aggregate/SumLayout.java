@@ -122,10 +122,7 @@ final class SumLayout {
    */
   void accumulateBatch(RowBatch batch, int[] groups, long[] sums) {
     int count = batch.getSelectedCount();
-    int[] offsets = groups;
-    for (int row = 0; row < count; row++) {
-      offsets[row] *= stride;
-    }
+    int[] offsets = groups; multiplyInts(offsets, stride, count);
     long sign = batch.getScan().isRetraction() ? -1 : 1;
     if (addsPlainEvents(batch) || (!wide && batch.isClustered())) {
       if (batch.isClustered()) {
@@ -187,6 +184,12 @@ final class SumLayout {
       columns.put(metric, result);
     }
     return columns;
+  }
+
+  private static void multiplyInts(int[] values, int factor, int count) {
+    for (int row = 0; row < count; row++) {
+      values[row] *= factor;
+    }
   }
 
   private void addRollupRows(RowBatch batch, int[] offsets, long[] sums) {

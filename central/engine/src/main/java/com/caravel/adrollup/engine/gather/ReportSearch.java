@@ -1,5 +1,7 @@
 package com.caravel.adrollup.engine.gather;
 
+import com.caravel.adrollup.model.query.ComparisonOperator;
+
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.ResultFinisher;
 import com.caravel.adrollup.engine.result.ResultMerger;
@@ -85,7 +87,7 @@ record ReportSearch(ShardRounds rounds, int maxRowCount) {
       if (!isOnOneShard(query) && sparse.isEmpty()) {
         if (query.getTotalOrder().getFirst().field() instanceof GroupKey) {
           shortcuts.add(new KeyRangeTopN(subquery, rounds)::findReport);
-        } else if (OmittedGroupBounds.supportsOrder(query, rounds)) {
+        } else if (OmittedGroupBounds.supportsOrder(query, rounds) && !rejectsLargestGroups(query)) {
           shortcuts.add(new ThresholdTopN(subquery, rounds)::findReport);
         }
       }
@@ -167,6 +169,12 @@ record ReportSearch(ShardRounds rounds, int maxRowCount) {
             ? Math.max(
                 rounds.getFirstFetchRowCount(query.limit()), roundRowCount / SMALL_PROBE_DIVISOR)
             : roundRowCount / PROBE_DIVISOR);
+  }
+
+  /** Returns whether the order is descending, and few of the leading groups will satisfy {@code having}. */
+  private static boolean rejectsLargestGroups(ReportQuery query) {
+    return query.orderBy().getFirst().descending() && query.having().stream()
+        .anyMatch(condition -> condition.operator() == ComparisonOperator.EQ && condition.value().signum() != 0);
   }
 
   /** Only a merge of all groups that satisfy {@code having} counts them. */

@@ -89,8 +89,7 @@ record SemiJoin(ReportQuery query, Metric sum, boolean isCertain) {
       return isCertain;
     }
     int lastRow = report.getRowCount() - 1;
-    int position = findDecidingPosition();
-    for (SortKey earlier : query.orderBy().subList(0, position)) {
+    int position = findDecidingPosition(); if (position < 0) { return false; } for (SortKey earlier : query.orderBy().subList(0, position)) {
       Metric metric = (Metric) earlier.field();
       if (report.createReader(metric).applyAsDouble(lastRow) != 0
           || !rounds.isNonNegative(metric)) {

@@ -109,7 +109,7 @@ record SparseTopN(
                         || (report.isTruncated()
                             && precedesOmittedGroups(report, limit - 1, candidates))) {
                       return finishSearch(
-                          Optional.of(report).filter(_ -> join.provesReport(report, rounds)));
+                          Optional.of(report).filter(this::excludesUnrankedGroups));
                     }
                     int requiredRow = limit / GROWTH_FACTOR;
                     boolean mayFillReport =
@@ -151,6 +151,11 @@ record SparseTopN(
                               report.withOmittedGroupCount(
                                   report.getOmittedGroupCount() + zeros.getOmittedGroupCount())));
                     }));
+  }
+
+  /** A group that {@link #ranking} lacks has none of its sums, so any one of them may prove that. */
+  private boolean excludesUnrankedGroups(PartialResult report) {
+    return join.isCertain() || ranking.scope().nonZeroSums().stream().anyMatch(sum -> new SemiJoin(join.query(), sum, false).provesReport(report, rounds));
   }
 
   /** A candidate is known to have events, so a report of only sparse sums needs no impressions. */

@@ -141,7 +141,7 @@ public final class Execution {
       boolean paysToSkip =
           rows.getStats().rollupRowCount() >= 16L * tuning.minPruningRowCount()
               && keySpace > 2L * query.limit();
-      KeyCutoff cutoff = new KeyCutoff(this, query, selection, rows);
+      KeyCutoff cutoff = new KeyCutoff(this, query, selection, rows, keySpace);
       if (cutoff.isApplicable() && (paysToSkip || keySpace >= tuning.minPruningRowCount())) {
         return cutoff.computeTopGroups();
       }

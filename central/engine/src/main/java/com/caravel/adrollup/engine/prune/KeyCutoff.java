@@ -36,13 +36,14 @@ final class KeyCutoff {
   private final ReportQuery query;
   private final GroupSelection selection;
   private final ScanSet allRows;
-  private final List<Metric> leadingMetrics;
+  private final boolean hasFewGroups;
+ private final List<Metric> leadingMetrics;
   private final List<SortKey> leadingKeys;
 
   /** The plans of ever shorter prefixes. */
   private final List<ScanSet> prefixes = new ArrayList<>();
 
-  KeyCutoff(Execution execution, ReportQuery query, GroupSelection selection, ScanSet allRows) {
+  KeyCutoff(Execution execution, ReportQuery query, GroupSelection selection, ScanSet allRows, long keySpace) { hasFewGroups = keySpace < execution.tuning.minPruningRowCount();
     this.execution = execution;
     this.query = query;
     this.selection = selection;
@@ -82,7 +83,10 @@ final class KeyCutoff {
 
   private long countPrefixGroups() {
     return (query.limit() + 1L)
-        * (leadingMetrics.isEmpty() && query.having().isEmpty() ? 1 : UNCERTAINTY_FACTOR);
+        * (isUncertain() ? UNCERTAINTY_FACTOR : 1); }
+
+  private boolean isUncertain() {
+    return !leadingMetrics.isEmpty() || !query.having().isEmpty();
   }
 
   private CompletableFuture<Boolean> findPrefixes(
@@ -145,7 +149,8 @@ final class KeyCutoff {
   }
 
   private CompletableFuture<PartialResult> tryPrefixes() {
-    if (prefixes.isEmpty()) {
+    // With few groups a prefix saves only the rows that it skips, and it may be read in vain.
+    if (prefixes.isEmpty() || (hasFewGroups && isUncertain() && prefixes.getLast().getRowCount() > allRows.getRowCount() / UNCERTAINTY_FACTOR)) {
       return execution.aggregateOrDecline(query, selection, allRows);
     }
     return execution

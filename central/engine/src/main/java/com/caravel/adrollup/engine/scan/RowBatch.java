@@ -223,8 +223,7 @@ public final class RowBatch {
     if (tuples == null) {
       return selectCodes(column);
     }
-    Kernels.gatherInts(
-        tuples, selectCodes(column), selectedCount, getBuffer(selectedCodes, column));
+    lookUpTupleIndexes(group, tuples, getBuffer(selectedCodes, column));
     return selectedCodes[column];
   }
 
@@ -282,6 +281,11 @@ public final class RowBatch {
 
   /** Reads the measure at {@code sumIndex} of {@link Metric#SUMS}, without a retraction's sign. */
   public long[] readMeasure(int sumIndex) {
+    if (isClustered && selectedCount < rowCount) {
+      long[] target = getBuffer(selectedMeasures, sumIndex);
+      magnitudeBound += Math.scalb((double) selectedCount, getScan().readSelectedMeasure(buffers, MEASURES.get(sumIndex), startRow, selection, selectedCount, target));
+      return target;
+    }
     if (markDecoded(FIRST_MEASURE_COLUMN + sumIndex)) {
       int bitCount =
           getScan()

@@ -133,19 +133,14 @@ public final class ScanSet {
     return timeIndex;
   }
 
-  /** Returns the scans that start in the UTC day with the most rows. */
-  public ScanSet selectLargestDay() {
-    return scans.stream()
+  /** Returns the scans that start in the middle UTC day. Partial days may have more rows, from finer tables. */ public ScanSet selectMiddleDay() { List<List<Scan>> days = List.copyOf(scans.stream()
         .collect(
             Collectors.groupingBy(
                 scan -> Math.floorDiv(scan.getMinTimeMs(), TimeUnit.DAYS.toMillis(1)),
                 TreeMap::new,
                 Collectors.toList()))
-        .values()
-        .stream()
-        .map(day -> new ScanSet(day, condition, timeIndex, dictionary, memory))
-        .max(Comparator.comparingLong(ScanSet::getRowCount))
-        .orElse(this);
+        .values());
+ return new ScanSet(days.get(days.size() / 2), condition, timeIndex, dictionary, memory);
   }
 
   /** Returns whether most rows come from rollups, whose neighbors have similar keys. */
@@ -168,9 +163,11 @@ public final class ScanSet {
         startUnit,
         endUnit,
         (scan, startRow, endRow) -> {
-          batch.startScan(scan, endRow);
-          for (int row = scan.skipRows(buffers, startRow, endRow); row < endRow; ) {
-            int rowCount = Math.min(scan.countBatchRows(buffers, row), endRow - row);
+          int firstRow = alignRow(scan, buffers, startRow);
+          batch.startScan(scan, scan.isClustered() ? scan.getRowCount() : endRow);
+          for (int row = scan.skipRows(buffers, firstRow, endRow); row < endRow; ) {
+            int rowCount = scan.countBatchRows(buffers, row);
+            rowCount = scan.isClustered() ? rowCount : Math.min(rowCount, endRow - row);
             batch.moveTo(row, rowCount);
             action.run();
             row = scan.skipRows(buffers, row + rowCount, endRow);
@@ -230,6 +227,11 @@ public final class ScanSet {
             Collectors.collectingAndThen(
                 Collectors.toList(),
                 group -> new ScanSet(group, condition, timeIndex, dictionary, memory))));
+  }
+
+  /** A leaf is verified as a whole, so it belongs to the range that has its first row. */
+  private static int alignRow(Scan scan, ReadBuffers buffers, int row) {
+    return scan.isClustered() && row > 0 ? row - 1 + scan.countBatchRows(buffers, row - 1) : row;
   }
 
   private static StoreDictionary combineDictionaries(

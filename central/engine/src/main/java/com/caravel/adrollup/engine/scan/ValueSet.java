@@ -257,8 +257,11 @@ final class ValueSet implements TupleSet {
 
   /** Replaces each value code by 1 if it passes the test, and else by 0. */
   private void testCodes(int[] codes, int count) {
+    int previousCode = -1;
     for (int row = 0; row < count; row++) {
-      codes[row] = valueTest.test(codes[row]) ? 1 : 0;
+      int code = codes[row];
+      codes[row] = code == previousCode ? codes[row - 1] : valueTest.test(code) ? 1 : 0;
+      previousCode = code;
     }
   }
 

@@ -83,10 +83,15 @@ public final class ByteSource {
 
   /** Starts to read from the disk those of the bytes [start, end) that are mapped. */
   public void prefetchBytes(long start, long end) {
+    prefetchBytes(start, end, CacheSampler.OTHER_DATA);
+  }
+
+  /** Works like the other overload, for the kind of data that sampler tracks. */
+  public void prefetchBytes(long start, long end, CacheSampler sampler) {
     long mappedEnd = Math.min(end, bytes.byteSize());
     if (reader == null && bytes.isMapped() && mappedEnd > Math.max(0, start)) {
       try {
-        PageAdvice.prefetchPages(bytes, Math.max(0, start), mappedEnd);
+        if (!sampler.isLikelyCached(bytes, (Math.max(0, start) + mappedEnd) / 2)) { PageAdvice.prefetchPages(bytes, Math.max(0, start), mappedEnd); }
       } catch (IllegalStateException _) {
         bytes = mapping.getBytes();
       }

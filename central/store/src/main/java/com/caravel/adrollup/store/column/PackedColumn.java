@@ -1,5 +1,7 @@
 package com.caravel.adrollup.store.column;
 
+import java.util.Arrays;
+
 import com.caravel.adrollup.model.Checksums;
 
 /**
@@ -12,7 +14,10 @@ import com.caravel.adrollup.model.Checksums;
 public final class PackedColumn {
   public static final int MAX_VALUE_COUNT = 1024;
 
-  private byte[] bytes = new byte[0];
+  /** Unpacking one value costs as much as unpacking this many with vectors. */
+ private static final int ROWS_PER_SINGLE_READ = 12;
+
+ private byte[] bytes = new byte[0];
   private int width;
   private long base;
 
@@ -51,6 +56,23 @@ public final class PackedColumn {
 
   public void readInts(int start, int count, int[] target) {
     BitPacking.unpackInts(bytes, Integer.BYTES, width, (int) base, start, count, target, 0);
+  }
+
+  /** Reads the values at the first count of the ascending positions from start. Overwrites scratch. */
+  public void readSelectedLongs(int start, int[] positions, int count, long[] target, int[] scratch) {
+    int rowCount = count == 0 ? 0 : positions[count - 1] + 1;
+    if (count * ROWS_PER_SINGLE_READ > rowCount && BitPacking.isVectorized(width, rowCount)) {
+      BitPacking.unpackInts(bytes, Integer.BYTES, width, 0, start, rowCount, scratch, 0);
+      for (int index = 0; index < count; index++) {
+        target[index] = base + scratch[positions[index]];
+      }
+    } else if (width == 0) {
+      Arrays.fill(target, 0, count, base);
+    } else {
+      for (int index = 0; index < count; index++) {
+        target[index] = base + BitPacking.unpackValue(bytes, Integer.BYTES, width, start + positions[index]);
+      }
+    }
   }
 
   /** Reads count values from start. Overwrites scratch. */

@@ -29,14 +29,7 @@ public final class PageAdvice {
   private static final long MAX_PAGE_BYTES = 64 << 10;
   private static final @Nullable MethodHandle MADVISE = findFunction();
 
-  /** One prefetch in this many checks whether its range is in the page cache. */
-  private static final int SAMPLE_INTERVAL = 16;
-
-  /** After this many cached samples in a row, prefetches are skipped until an uncached one. */
-  private static final int MAX_CACHED_SAMPLE_COUNT = 1024;
-
-  /** The samples since the last uncached one, in any file. Lost updates are harmless. */
-  private static int cachedSampleCount;
+  
 
   private PageAdvice() {}
 
@@ -59,23 +52,11 @@ public final class PageAdvice {
     }
   }
 
-  /**
-   * Returns whether it pays to find out what to prefetch: pages were uncached, or a sample is due.
-   */
-  public static boolean shouldPrefetch() {
-    return cachedSampleCount < MAX_CACHED_SAMPLE_COUNT
-        || ThreadLocalRandom.current().nextInt(SAMPLE_INTERVAL) == 0;
-  }
+  
 
   /** Starts to read the bytes [start, end) of a mapped file, without waiting. */
   static void prefetchPages(MemorySegment file, long start, long end) {
-    if (ThreadLocalRandom.current().nextInt(SAMPLE_INTERVAL) == 0) {
-      boolean isCached = file.asSlice((start + end) / 2, 1).isLoaded();
-      cachedSampleCount = isCached ? Math.min(cachedSampleCount + 1, MAX_CACHED_SAMPLE_COUNT) : 0;
-    }
-    if (cachedSampleCount == MAX_CACHED_SAMPLE_COUNT) {
-      return;
-    }
+    
     for (long offset = start; offset < end; offset += MAX_PREFETCH_BYTES) {
       advisePages(file, offset, Math.min(end, offset + MAX_PREFETCH_BYTES), MADV_WILLNEED);
     }

@@ -40,16 +40,18 @@ public final class RowMasks {
     return count;
   }
 
-  /** Clears the rows whose code is in [startCode, endCode), where 0 <= startCode <= endCode. */
-  public static void removeRange(int[] codes, int startCode, int endCode, long[] mask) {
+  /**
+   * Clears the rows whose code is in [first, second) or [third, fourth). The bounds ascend from 0.
+   */
+  public static void removeRanges(int[] codes, int first, int second, int third, int fourth, long[] mask) {
     if (BitPacking.USES_VECTORS) {
-      VectorMasks.removeRange(codes, startCode, endCode, mask);
+      VectorMasks.removeRanges(codes, first, second, third, fourth, mask);
       return;
     }
     for (int word = 0; word < WORD_COUNT; word++) {
       for (long bits = mask[word]; bits != 0; bits &= bits - 1) {
         int code = codes[word * Long.SIZE + Long.numberOfTrailingZeros(bits)];
-        mask[word] ^= code >= startCode && code < endCode ? Long.lowestOneBit(bits) : 0;
+        mask[word] ^= (code >= first && code < second) || (code >= third && code < fourth) ? Long.lowestOneBit(bits) : 0;
       }
     }
   }

@@ -10,17 +10,16 @@ final class VectorMasks {
 
   private VectorMasks() {}
 
-  static void removeRange(int[] codes, int startCode, int endCode, long[] mask) {
+  static void removeRanges(int[] codes, int first, int second, int third, int fourth, long[] mask) {
+    IntVector firstWidth = IntVector.broadcast(INTS, second - first);
+    IntVector secondWidth = IntVector.broadcast(INTS, fourth - third);
     for (int word = 0; word < RowMasks.WORD_COUNT; word++) {
       if (mask[word] != 0) {
         long removed = 0;
         for (int bit = 0; bit < Long.SIZE; bit += INTS.length()) {
-          removed |=
-              IntVector.fromArray(INTS, codes, word * Long.SIZE + bit)
-                      .sub(startCode)
-                      .compare(VectorOperators.ULT, endCode - startCode)
-                      .toLong()
-                  << bit;
+          IntVector values = IntVector.fromArray(INTS, codes, word * Long.SIZE + bit);
+          removed |= values.sub(first).compare(VectorOperators.ULT, firstWidth)
+              .or(values.sub(third).compare(VectorOperators.ULT, secondWidth)).toLong() << bit;
         }
         mask[word] &= ~removed;
       }

@@ -1,5 +1,10 @@
 package com.caravel.adrollup.store.cube;
 
+import com.caravel.adrollup.store.column.CacheSampler;
+
+import com.caravel.adrollup.model.event.Dimension;
+import java.util.Set;
+
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.Measure;
 import com.caravel.adrollup.store.ReadBuffers;
@@ -64,11 +69,11 @@ final class CubeScan implements Scan {
       Region region,
       Adjustment adjustment,
       int minCell,
-      int maxCell) {
-    List<Stripe> stripes = new ArrayList<>();
+      int maxCell) { List<Stripe> stripes = new ArrayList<>();
     page.selectEntry(table.entry());
     Stripe.collectStripes(table.section().file().getFile().getSource(), page, region, stripes);
-    List<Scan> scans = new ArrayList<>(1);
+    
+ List<Scan> scans = new ArrayList<>(1);
     int maxStripeCount = Integer.MAX_VALUE / 2 / Stripe.MAX_ROW_COUNT;
     for (int start = 0; start < stripes.size(); start += maxStripeCount) {
       scans.add(
@@ -176,7 +181,7 @@ final class CubeScan implements Scan {
     for (int index = findStripe(startRow); startRows[index] < endRow; index++) {
       Stripe stripe = stripes.get(index);
       source.prefetchBytes(
-          stripe.pageOffset(), stripe.pageOffset() + IndexPage.getByteCount(stripe.leafCount()));
+          stripe.pageOffset(), stripe.pageOffset() + IndexPage.getByteCount(stripe.leafCount()), CacheSampler.CUBES);
     }
   }
 
@@ -285,6 +290,12 @@ final class CubeScan implements Scan {
   @Override
   public int readMeasure(
       ReadBuffers buffers, Measure measure, int startRow, int rowCount, long[] target) {
+    return readSelectedMeasure(buffers, measure, startRow, null, rowCount, target);
+  }
+
+  /** Without positions, it reads consecutive rows. */
+  @Override
+  public int readSelectedMeasure(ReadBuffers buffers, Measure measure, int startRow, int @Nullable [] positions, int rowCount, long[] target) {
     int countedType = Measures.getCountedTypeCode(measure);
     if (countedType >= 0 && countedType != table.typeCode()) {
       Arrays.fill(target, 0, rowCount, 0);
@@ -295,7 +306,7 @@ final class CubeScan implements Scan {
         countedType >= 0
             ? CodeBatch.COUNT
             : measure == Measure.COST_MICROS ? CodeBatch.COST : CodeBatch.REVENUE;
-    return leaf.readMeasure(column, leaf.seekRow(this, startRow), rowCount, target);
+    return leaf.readMeasure(column, leaf.seekRow(this, startRow), positions, rowCount, target);
   }
 
   @Override

@@ -1,5 +1,10 @@
 package com.caravel.adrollup.store.cube;
 
+import com.caravel.adrollup.store.column.CacheSampler;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+
 import com.caravel.adrollup.store.column.ByteSource;
 import com.caravel.adrollup.store.column.PackedColumn;
 import com.caravel.adrollup.store.column.PageAdvice;
@@ -119,11 +124,15 @@ public final class LeafReader {
         && page.getBase(Cuboid.AXIS_COUNT + measure) == 0;
   }
 
-  /** Reads a measure, and returns a bit count that bounds the values' magnitudes. */
-  int readMeasure(int measure, int start, int count, long[] target) {
+  /** Reads count values of a measure from start, or at positions from there, and returns a bit count that bounds the values' magnitudes. */
+  int readMeasure(int measure, int start, int @Nullable [] positions, int count, long[] target) {
     int column = Cuboid.AXIS_COUNT + measure;
     int[] scratch = acquireScratch();
-    loadColumn(column).readLongs(start, count, target, scratch);
+    if (positions == null) {
+      loadColumn(column).readLongs(start, count, target, scratch);
+    } else {
+      loadColumn(column).readSelectedLongs(start, positions, count, target, scratch);
+    }
     releaseScratch(scratch);
     int bitCount =
         Math.max(page.getWidth(column), PackedColumn.getWidth(Math.abs(page.getBase(column))));
@@ -151,7 +160,7 @@ public final class LeafReader {
   private PackedColumn loadColumn(int column) {
     if ((loadedColumnMask & (1 << column)) == 0) {
       page.loadColumn(Objects.requireNonNull(scan).getSource(), column, columns[column]);
-      loadedColumnMask |= 1 << column;
+      loadedColumnMask |= 1 << column; 
     }
     return columns[column];
   }
@@ -174,18 +183,20 @@ public final class LeafReader {
       leafRegions[index] = null;
     }
     stripeRegion = stripe.region();
-    prefetchedLeafCount = PageAdvice.shouldPrefetch() ? 0 : leafCount;
+    prefetchedLeafCount = CacheSampler.CUBES.shouldPrefetch() ? 0 : leafCount;
     leaf = 0;
     page.selectEntry(0);
     loadedColumnMask = 0;
     scan = newScan;
   }
 
+  
+
   /** Starts the disk reads of the page's matching leaves, from this one to the scan's endRow. */
   void prefetchLeaves(int endRow) {
     if (leaf < prefetchedLeafCount) {
-      return;
-    }
+      
+      return; }
     ByteSource source = Objects.requireNonNull(scan).getSource();
     int firstLeaf = leaf;
     long runOffset = -1;
@@ -194,13 +205,13 @@ public final class LeafReader {
       if (leafBounds[leaf] < endRow && getRegion() != Region.Constant.NONE) {
         runOffset = runOffset < 0 ? page.getChildOffset() : runOffset;
       } else if (runOffset >= 0) {
-        source.prefetchBytes(runOffset, page.getChildOffset());
+        source.prefetchBytes(runOffset, page.getChildOffset(), CacheSampler.CUBES);
         runOffset = -1;
       }
       prefetchedLeafCount = leafBounds[leaf] < endRow ? leaf + 1 : prefetchedLeafCount;
     }
     if (runOffset >= 0) {
-      source.prefetchBytes(runOffset, page.getPageOffset());
+      source.prefetchBytes(runOffset, page.getPageOffset(), CacheSampler.CUBES);
     }
     leaf = firstLeaf;
     page.selectEntry(leaf);

@@ -107,7 +107,7 @@ interface Region {
   @SuppressWarnings("ArrayRecordComponent")
   record Ranges(int axis, int[] bounds, int start, int end) implements Region {
     /** Comparing a batch with this many bounds costs as much as one table lookup per row. */
-    static final int MAX_COMPARED_BOUND_COUNT = 16;
+    static final int MAX_COMPARED_BOUND_COUNT = 14;
 
     /** Returns the set bits of codes. */
     static Ranges ofCodes(int axis, BitSet codes) {
@@ -143,8 +143,7 @@ interface Region {
     public void retainRows(LeafReader leaf, long[] mask) {
       int[] codes = leaf.getTestedCodes(axis);
       // A bound with an even index ends a gap between two ranges.
-      for (int index = start + start % 2; index <= end; index += 2) {
-        RowMasks.removeRange(codes, getBound(index - 1), getBound(index), mask); }
+      for (int index = start + start % 2; index <= end; index += 4) { RowMasks.removeRanges(codes, getBound(index - 1), getBound(index), getBound(index + 1), getBound(index + 2), mask); }
     }
 
     /** Returns a bit for each code below codeCount, for {@link RowMasks#retainMembers}. */

@@ -159,7 +159,11 @@ record ShiftedScan(Scan source, long shiftMs) implements Scan {
   }
 
   @Override
-  public int readMeasure(
+  public int readSelectedMeasure(ReadBuffers buffers, Measure measure, int startRow, int[] positions, int count, long[] target) {
+    return source.readSelectedMeasure(buffers, measure, startRow, positions, count, target);
+  }
+
+  @Override public int readMeasure(
       ReadBuffers buffers, Measure measure, int startRow, int rowCount, long[] target) {
     return source.readMeasure(buffers, measure, startRow, rowCount, target);
   }
