@@ -102,6 +102,7 @@ class PruningTest {
       }
       checkLookups(snapshot, random);
       checkCompactedRuns(snapshot);
+      checkPackedImpressions(snapshot);
     }
     assertThat(shortcutCounts)
         .as("queries that tried a key cutoff, and sum bounds")
@@ -178,6 +179,33 @@ class PruningTest {
         .isEqualTo(
             listCells(query, executeQuery(plainEngine, query, report, snapshot, Priority.NORMAL)));
     assertThat(passCount).hasValue(1);
+  }
+
+  /** The costs fill a packed word about ten times, and refunds cannot be packed. */
+  private void checkPackedImpressions(StoreSnapshot snapshot) {
+    ShardEngine engine =
+        new ShardEngine(
+            loop,
+            new Resources(1 << 26, new Tuning(1 << 17, 64, 32, 64, 64, 512, Long.MAX_VALUE)),
+            new ReportGatherer(loop));
+    ReportQuery query =
+        ReportQuery.builder(START_MS, START_MS + 2 * DAY_MS)
+            .advertiser(1L)
+            .groupBy(List.of(KEYS.get(1)))
+            .metrics(METRICS)
+            .filter(new Filter.Contains(Dimension.PLACEMENT, List.of("1")))
+            .build();
+    GroupSelection report = new Subquery(query).selectReport(1_000);
+    assertThat(listCells(query, executeQuery(engine, query, report, snapshot, Priority.NORMAL)))
+        .isEqualTo(
+            listCells(
+                query,
+                executeQuery(
+                    plainEngine,
+                    query.toBuilder().rawOnly(true).build(),
+                    report,
+                    snapshot,
+                    Priority.NORMAL)));
   }
 
   private PartialResult executeQuery(
@@ -261,7 +289,7 @@ class PruningTest {
               .setPlacement("s" + placement)
               .setCountry("A" + (char) ('A' + skewed.applyAsInt(25)))
               .setDevice("d" + skewed.applyAsInt(5))
-              .setCostMicros((isRefund ? -10L : 10L) * random.nextInt(3))
+              .setCostMicros(((isRefund ? -1L : 1L) << 28) * random.nextInt(3))
               .build());
     }
     ShardStore store =

@@ -91,8 +91,17 @@ public interface Scan {
     return null;
   }
 
-  /** Works like {@link #readMeasure} for count of a clustered scan's rows, at positions from startRow. */
-  default int readSelectedMeasure(ReadBuffers buffers, Measure measure, int startRow, int[] positions, int count, long[] target) {
+  /**
+   * Works like {@link #readMeasure} for count of a clustered scan's rows, at positions from
+   * startRow.
+   */
+  default int readSelectedMeasure(
+      ReadBuffers buffers,
+      Measure measure,
+      int startRow,
+      int[] positions,
+      int count,
+      long[] target) {
     throw new IllegalStateException("The scan is not clustered");
   }
 

@@ -24,8 +24,9 @@ public interface TupleSet {
   @Nullable Exceptions findExceptions();
 
   /**
-   * Returns the ascending tuples below endTuple at which membership changes, starting with the first
-   * member, or null if they exceed maxCount. The first call tests every tuple of the dictionary.
+   * Returns the ascending tuples below endTuple at which membership changes, starting with the
+   * first member, or null if they exceed maxCount. The first call tests every tuple of the
+   * dictionary.
    */
   default int @Nullable [] findBounds(int endTuple, int maxCount) {
     return null;

@@ -77,7 +77,7 @@ public record Aggregation(
             < resources.tuning.localGroupCount()
         ? context.collectGroups(context.predicates, null, 1)
         : context
-            .estimateSelectivity(context.predicates)
+            .estimateSelectivity()
             .thenCompose(selectivity -> collectManyGroups(context, selectivity));
   }
 

@@ -25,11 +25,26 @@ final class DenseAggregator implements Aggregator {
   private static final int[] COPY_BY_ROW =
       IntStream.range(0, RowBatch.MAX_CAPACITY).map(row -> row % COPY_COUNT).toArray();
 
+  /** Which rows are summed in single words. */
+  enum Packing {
+    NONE(0),
+    /** See {@link PackedImpressions}. */
+    IMPRESSIONS(1),
+    /** See {@link PackedSums}. */
+    EVENTS(PackedSums.PLANE_COUNT);
+
+    final int wordsPerKey;
+
+    Packing(int wordsPerKey) {
+      this.wordsPerKey = wordsPerKey;
+    }
+  }
+
   private final SumLayout layout;
   private final int copyCount;
   private final int keySpace;
   private final long firstKey;
-  private final boolean packsEvents;
+  private final Packing packing;
 
   /** The copies of all keys, then {@link #COPY_COUNT} slots for rejected rows. */
   private final int slotCount;
@@ -37,28 +52,26 @@ final class DenseAggregator implements Aggregator {
   private final WorkerArrays arrays;
   private final WorkerArrays packedArrays;
   private final @Nullable PackedSums[] packedSums;
+  private final @Nullable PackedImpressions[] packedImpressions;
 
-  /**
-   * Creates an aggregator whose key 0 stands for the query's {@code firstKey}.
-   *
-   * @param packsEvents whether enough rows are raw events to pay for {@link PackedSums}
-   */
+  /** Creates an aggregator whose key 0 stands for the query's {@code firstKey}. */
   DenseAggregator(
       SumLayout layout,
       ArrayPool pool,
       long firstKey,
       int keySpace,
       int workerCount,
-      boolean packsEvents) {
-    this.packsEvents = packsEvents;
+      Packing packing) {
+    this.packing = packing;
     this.firstKey = firstKey;
     this.layout = layout;
     this.keySpace = keySpace;
     copyCount = keySpace <= MAX_COPIED_KEY_SPACE ? COPY_COUNT : 1;
     slotCount = copyCount * keySpace + COPY_COUNT;
     arrays = new WorkerArrays(pool, workerCount, slotCount * layout.stride);
-    packedArrays = new WorkerArrays(pool, workerCount, slotCount * PackedSums.PLANE_COUNT);
+    packedArrays = new WorkerArrays(pool, workerCount, slotCount * packing.wordsPerKey);
     packedSums = new PackedSums[workerCount];
+    packedImpressions = new PackedImpressions[workerCount];
   }
 
   long getFirstKey() {
@@ -71,7 +84,7 @@ final class DenseAggregator implements Aggregator {
 
   @Override
   public long getRequiredBytes() {
-    return arrays.getMaxBytes() + (packsEvents ? packedArrays.getMaxBytes() : 0);
+    return arrays.getMaxBytes() + packedArrays.getMaxBytes();
   }
 
   @Override
@@ -93,7 +106,15 @@ final class DenseAggregator implements Aggregator {
     if (matches != null) {
       redirectRejectedRows(keys, matches, copyCount * keySpace, batch.getSelectedCount());
     }
-    if (!packsEvents || !layout.addsPlainEvents(batch) || !tryAddPacked(workerIndex, batch, keys)) {
+    boolean isPacked =
+        switch (packing) {
+          case NONE -> false;
+          case IMPRESSIONS ->
+              PackedImpressions.acceptsBatch(layout, batch)
+                  && tryAddImpressions(workerIndex, batch, keys);
+          case EVENTS -> layout.addsPlainEvents(batch) && tryAddEvents(workerIndex, batch, keys);
+        };
+    if (!isPacked) {
       layout.accumulateBatch(batch, keys, arrays.getArray(workerIndex));
     }
   }
@@ -117,6 +138,11 @@ final class DenseAggregator implements Aggregator {
     Arrays.fill(totals, 0);
     for (int slot = startKey; slot < copyCount * keySpace; slot += keySpace) {
       arrays.addTo(slot * layout.stride, keyCount * layout.stride, totals, 0);
+      for (PackedImpressions packed : packedImpressions) {
+        if (packed != null) {
+          packed.addTo(totals, slot, slot + keyCount);
+        }
+      }
       for (PackedSums packed : packedSums) {
         if (packed != null) {
           packed.addTo(totals, slot, slot + keyCount);
@@ -132,7 +158,16 @@ final class DenseAggregator implements Aggregator {
     packedArrays.releaseArrays();
   }
 
-  private boolean tryAddPacked(int workerIndex, RowBatch batch, int[] keys) {
+  private boolean tryAddImpressions(int workerIndex, RowBatch batch, int[] keys) {
+    PackedImpressions packed = packedImpressions[workerIndex];
+    if (packed == null) {
+      packed = new PackedImpressions(layout, packedArrays.getArray(workerIndex), slotCount);
+      packedImpressions[workerIndex] = packed;
+    }
+    return packed.tryAddBatch(batch, keys, () -> arrays.getArray(workerIndex));
+  }
+
+  private boolean tryAddEvents(int workerIndex, RowBatch batch, int[] keys) {
     PackedSums packed = packedSums[workerIndex];
     if (packed == null) {
       packed = new PackedSums(layout, packedArrays.getArray(workerIndex), slotCount);

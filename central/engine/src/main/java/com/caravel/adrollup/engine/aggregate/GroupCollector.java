@@ -5,6 +5,7 @@ import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.ResultFinisher;
 import com.caravel.adrollup.engine.scan.KeyEncoder;
+import com.caravel.adrollup.engine.scan.KeyPredicates;
 import com.caravel.adrollup.engine.schedule.MemoryQuota;
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.MetricCondition;
@@ -44,6 +45,7 @@ final class GroupCollector {
   private final @Nullable MetricReader rankReader;
 
   private final boolean isRankDescending;
+  private volatile KeyPredicates.@Nullable KeyFilter filter;
   private final AtomicLong acceptedGroupCount = new AtomicLong();
 
   /** The lowest of the workers' limits on the rank of a top-N's groups. */
@@ -81,6 +83,11 @@ final class GroupCollector {
             : null;
     isRankDescending = first != null && first.descending();
     clear();
+  }
+
+  /** Drops the groups that {@code newFilter} rejects. No group may have been offered. */
+  void setFilter(KeyPredicates.KeyFilter newFilter) {
+    filter = newFilter;
   }
 
   boolean isTopN() {
@@ -124,7 +131,7 @@ final class GroupCollector {
   private void offerGroups(Worker worker, IntToLongFunction keys, long[] sums, int groupCount) {
     worker.maxRank = Math.min(worker.maxRank, sharedMaxRank.get());
     int stride = layout.stride;
-    if (hasOverflowed()) {
+    if (hasOverflowed() && filter == null) {
       acceptedGroupCount.addAndGet(
           IntStream.range(0, groupCount).filter(group -> isPresent(sums, group * stride)).count());
       return;
@@ -266,13 +273,18 @@ final class GroupCollector {
     /** Moves the pending groups to the kept ones, and drops those that the result cannot need. */
     void compactGroups() {
       reserveGroups(chunkedGroupCount + kept.size + pending.size);
+      KeyPredicates.KeyFilter keyFilter = filter;
+      GroupBuffer added =
+          keyFilter == null
+              ? pending
+              : pending.selectRows(keyFilter.selectKeys(pending.keys, pending.size));
       if (layout.wide) {
         kept.addGroups(
-            pending,
-            IntStream.range(0, pending.size)
-                .filter(ResultFinisher.createHavingPredicate(query, pending.materializeSums())));
+            added,
+            IntStream.range(0, added.size)
+                .filter(ResultFinisher.createHavingPredicate(query, added.materializeSums())));
       } else {
-        kept.addRange(pending, 0, pending.size);
+        kept.addRange(added, 0, added.size);
       }
       pending.size = 0;
       if (!isTopN()) {

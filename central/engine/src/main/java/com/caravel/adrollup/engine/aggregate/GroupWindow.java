@@ -147,8 +147,14 @@ final class GroupWindow {
 
     /** Sorts the hashes in {@code entries}, and replaces each with its row. */
     HashBuckets(int[] entries) {
-      minHash = Arrays.stream(entries).min().orElse(0);
-      maxHash = Arrays.stream(entries).max().orElse(0);
+      int low = entries.length == 0 ? 0 : entries[0];
+      int high = low;
+      for (int hash : entries) {
+        low = Math.min(low, hash);
+        high = Math.max(high, hash);
+      }
+      minHash = low;
+      maxHash = high;
       int bucketCount = entries.length / GROUPS_PER_BUCKET + 1;
       bucketsPerHash = ((long) bucketCount << Integer.SIZE) / (maxHash - minHash + 1L);
       startRows = new int[bucketCount + 1];

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.engine.aggregate;
 
+import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.scan.KeyEncoder;
 import com.caravel.adrollup.engine.scan.KeyPredicates;
 import com.caravel.adrollup.engine.scan.RowPredicate;
@@ -25,6 +26,7 @@ final class QueryContext {
   private static final int MIN_CELL_COUNT = 1 << 8;
   static final int MAX_CELL_COUNT = 1 << 18;
   private static final int MIN_ROWS_PER_DENSE_KEY = 2;
+  private static final int MIN_ROWS_PER_PACKED_KEY = 6;
   private static final int ROLLUP_ROWS_PER_DENSE_KEY = 16;
   private static final int MAX_MORSELS_PER_DENSE_WORKER = 32;
   private static final int ALWAYS_DENSE_KEY_SPACE = 256;
@@ -40,7 +42,11 @@ final class QueryContext {
 
   private static final double PART_FILL_FACTOR = 0.8;
 
+  /** Testing the rows' hashes does not pay if this share of them passes. */
+  private static final double MIN_UNTESTED_SHARE = 0.45;
+
   final ReportQuery query;
+  private final GroupSelection selection;
   final ScanSet scans;
   final Job job;
   final Resources resources;
@@ -59,6 +65,7 @@ final class QueryContext {
 
   QueryContext(Aggregation aggregation, boolean wide, MemoryQuota.Account memory) {
     query = aggregation.query();
+    selection = aggregation.selection();
     scans = aggregation.scans().withMemory(memory);
     job = aggregation.job();
     resources = aggregation.resources();
@@ -88,14 +95,34 @@ final class QueryContext {
         new GroupCollector(query, aggregation.selection(), layout, encoder, workerCount, memory);
   }
 
-  /** Returns the share of a sample's rows that match {@code rowPredicates}. */
-  CompletableFuture<Double> estimateSelectivity(List<RowPredicate> rowPredicates) {
-    if (rowPredicates.isEmpty() && conditionPredicates.isEmpty()) {
+  /**
+   * Returns the share of a sample's rows that match {@link #predicates}. If the last one tests
+   * hashes and accepts many rows, it first moves that test from the rows to their groups.
+   */
+  CompletableFuture<Double> estimateSelectivity() {
+    if (predicates.isEmpty() && conditionPredicates.isEmpty()) {
       return CompletableFuture.completedFuture(1.0);
     }
     ScanPass sample =
-        new ScanPass(this, rowPredicates).sampleRows(Math.max(SAMPLE_DIVISOR, morselCount));
-    return sample.run().thenApply(_ -> sample.getSelectivity());
+        new ScanPass(this, predicates).sampleRows(Math.max(SAMPLE_DIVISOR, morselCount));
+    return sample
+        .run()
+        .thenApply(
+            _ -> {
+              double share = sample.getSelectivityBeforeLast();
+              // The other groups are few if they fit in arrays, or share a lookup's values.
+              if (!selection.restrictsHashes()
+                  || sample.getSelectivity() < MIN_UNTESTED_SHARE * share
+                  || !(prefersArrays(share)
+                      || (scans.isMostlyRollups()
+                          && !selection.hashes().isEmpty()
+                          && !encoder.isWide()))) {
+                return sample.getSelectivity();
+              }
+              predicates.removeLast();
+              collector.setFilter(KeyPredicates.matchHashes(encoder, selection, scans));
+              return share;
+            });
   }
 
   /**
@@ -123,13 +150,17 @@ final class QueryContext {
   }
 
   DenseAggregator createDenseAggregator(long firstKey, long keyCount, int denseWorkerCount) {
+    // Packing a cube's rows pays if the arrays exceed the CPU cache, and are used many times over.
+    boolean packsImpressions =
+        keyCount >= resources.tuning.localGroupCount()
+            && scans.getRowCount() / denseWorkerCount
+                >= MIN_ROWS_PER_PACKED_KEY * encoder.getKeySpace();
+    DenseAggregator.Packing packing =
+        !scans.isMostlyRollups()
+            ? DenseAggregator.Packing.EVENTS
+            : packsImpressions ? DenseAggregator.Packing.IMPRESSIONS : DenseAggregator.Packing.NONE;
     return new DenseAggregator(
-        layout,
-        resources.arrays,
-        firstKey,
-        (int) keyCount,
-        denseWorkerCount,
-        !scans.isMostlyRollups());
+        layout, resources.arrays, firstKey, (int) keyCount, denseWorkerCount, packing);
   }
 
   /**

@@ -5,9 +5,12 @@ import com.caravel.adrollup.engine.scan.RowBatch;
 import com.caravel.adrollup.engine.scan.RowPredicate;
 import com.caravel.adrollup.engine.scan.ScanSet;
 import com.caravel.adrollup.engine.schedule.CostModel;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -146,15 +149,18 @@ final class ScanPass {
 
   /** Returns the share of the rows read that matched the predicates. No task may be running. */
   double getSelectivity() {
-    long readCount = 0;
-    long matchCount = 0;
-    for (Worker worker : workers) {
-      if (worker != null) {
-        readCount += worker.readCount;
-        matchCount += worker.matchCount;
-      }
-    }
-    return (matchCount + 1.0) / (readCount + 1.0);
+    return computeShare(worker -> worker.matchCount);
+  }
+
+  /** Works like {@link #getSelectivity} without the last predicate. */
+  double getSelectivityBeforeLast() {
+    return computeShare(worker -> worker.testedCount);
+  }
+
+  private double computeShare(ToLongFunction<Worker> count) {
+    List<Worker> used = Arrays.stream(workers).filter(Objects::nonNull).toList();
+    return (used.stream().mapToLong(count).sum() + 1.0)
+        / (used.stream().mapToLong(worker -> worker.readCount).sum() + 1.0);
   }
 
   private CompletableFuture<?> runStages() {
@@ -227,6 +233,7 @@ final class ScanPass {
   private final class Worker {
     final RowBatch batch = new RowBatch(context.scans);
     long readCount;
+    long testedCount;
     long matchCount;
     private final int workerIndex;
     private final long[] keys = new long[batch.getCapacity()];
@@ -249,7 +256,9 @@ final class ScanPass {
         aggregateDensely(dense);
       } else {
         readCount += batch.getRowCount();
-        boolean hasMatches = applyPredicates(predicates.size());
+        int lastIndex = Math.max(0, predicates.size() - 1);
+        testedCount += applyPredicates(0, lastIndex) ? batch.getSelectedCount() : 0;
+        boolean hasMatches = applyPredicates(lastIndex, predicates.size());
         matchCount += batch.getSelectedCount();
         if (hasMatches && (aggregator != null || bounds != null)) {
           aggregateByKey();
@@ -257,9 +266,9 @@ final class ScanPass {
       }
     }
 
-    /** Returns whether any row matches the first {@code predicateCount} predicates. */
-    private boolean applyPredicates(int predicateCount) {
-      for (int index = 0; index < predicateCount && batch.getSelectedCount() > 0; index++) {
+    /** Returns whether any row matches the predicates [start, end). */
+    private boolean applyPredicates(int start, int end) {
+      for (int index = start; index < end && batch.getSelectedCount() > 0; index++) {
         predicates.get(index).evaluateRows(batch, matches);
         batch.retainRows(matches);
       }
@@ -268,7 +277,7 @@ final class ScanPass {
 
     /** If most rows match, adding the others to unused slots is cheaper than removing them. */
     private void aggregateDensely(DenseAggregator dense) {
-      if (!applyPredicates(predicates.size() - 1)) {
+      if (!applyPredicates(0, predicates.size() - 1)) {
         return;
       }
       boolean isMasked = false;

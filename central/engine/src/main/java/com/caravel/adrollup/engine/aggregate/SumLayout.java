@@ -122,7 +122,8 @@ final class SumLayout {
    */
   void accumulateBatch(RowBatch batch, int[] groups, long[] sums) {
     int count = batch.getSelectedCount();
-    int[] offsets = groups; multiplyInts(offsets, stride, count);
+    int[] offsets = groups;
+    multiplyInts(offsets, stride, count);
     long sign = batch.getScan().isRetraction() ? -1 : 1;
     if (addsPlainEvents(batch) || (!wide && batch.isClustered())) {
       if (batch.isClustered()) {
@@ -234,11 +235,27 @@ final class SumLayout {
       long[] amounts,
       int count,
       long sign) {
-    for (int row = 0; row < count; row++) {
-      int offset = offsets[row];
-      sums[offset + typeCode] += sign * counts[row];
-      sums[offset + FIRST_AMOUNT_COLUMN] += sign * amounts[row];
+    int row = 0;
+    // Four offsets are loaded before storing, because a load after a store to a computed index is
+    // slow.
+    for (; row < count - 3; row += 4) {
+      int first = offsets[row];
+      int second = offsets[row + 1];
+      int third = offsets[row + 2];
+      int fourth = offsets[row + 3];
+      addTypedRow(sums, first, typeCode, sign * counts[row], sign * amounts[row]);
+      addTypedRow(sums, second, typeCode, sign * counts[row + 1], sign * amounts[row + 1]);
+      addTypedRow(sums, third, typeCode, sign * counts[row + 2], sign * amounts[row + 2]);
+      addTypedRow(sums, fourth, typeCode, sign * counts[row + 3], sign * amounts[row + 3]);
     }
+    for (; row < count; row++) {
+      addTypedRow(sums, offsets[row], typeCode, sign * counts[row], sign * amounts[row]);
+    }
+  }
+
+  private static void addTypedRow(long[] sums, int offset, int typeCode, long count, long amount) {
+    sums[offset + typeCode] += count;
+    sums[offset + FIRST_AMOUNT_COLUMN] += amount;
   }
 
   static void addSparseColumn(

@@ -1,7 +1,5 @@
 package com.caravel.adrollup.engine.aggregate;
 
-import java.util.concurrent.TimeUnit;
-
 import com.caravel.adrollup.engine.result.CompiledCondition;
 import com.caravel.adrollup.engine.scan.ScanSet;
 import com.caravel.adrollup.model.query.ComparisonOperator;
@@ -9,6 +7,7 @@ import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.MetricCondition;
 import com.caravel.adrollup.model.query.SortKey;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,9 +42,9 @@ final class SumPruning {
   private static final double OUTLIER_FACTOR = 5;
 
   /** Covers a day that has a smaller share of a group than of the range. */
- private static final double SAMPLE_DAY_MARGIN = 2;
+  private static final double SAMPLE_DAY_MARGIN = 2;
 
- private final QueryContext context;
+  private final QueryContext context;
 
   SumPruning(QueryContext context) {
     this.context = context;
@@ -96,7 +95,8 @@ final class SumPruning {
    */
   CompletableFuture<?> collectTopGroups(Metric metric) {
     if (context.scans.isMostlyRollups()) {
-      ScanSet day = findSampleDay(); return (day != null
+      ScanSet day = findSampleDay();
+      return (day != null
               ? collectSampledCandidates(metric, computeBounds(metric, day))
               : collectExactCandidates(metric))
           .thenCompose(this::collectCells);
@@ -110,10 +110,16 @@ final class SumPruning {
         .thenCompose(this::collectCells);
   }
 
-  /** Evenly spaced intervals of clustered rows miss most rows of any one group, but a day does not. */
+  /**
+   * Evenly spaced intervals of clustered rows miss most rows of any one group, but a day does not.
+   */
   private @Nullable ScanSet findSampleDay() {
     ScanSet day = context.scans.selectMiddleDay();
-    return context.scans.isMostlyRollups() && context.scans.getTimeKeyCount() == 1 && day.getRowCount() <= context.scans.getRowCount() / 3 ? day : null;
+    return context.scans.isMostlyRollups()
+            && context.scans.getTimeKeyCount() == 1
+            && day.getRowCount() <= context.scans.getRowCount() / 3
+        ? day
+        : null;
   }
 
   private CompletableFuture<CellBounds> computeBounds(Metric metric, ScanSet rows) {
@@ -186,29 +192,52 @@ final class SumPruning {
     CompiledCondition minimum = new CompiledCondition(condition);
     ScanSet day = findSampleDay();
     if (day == null) {
-      return computeBounds(condition.metric(), 1, context.cellCount).thenCompose(bounds -> collectCells(
-          new Cells(context.cellCount, cell -> minimum.acceptsSum(bounds.getBound(cell)))));
+      return computeBounds(condition.metric(), 1, context.cellCount)
+          .thenCompose(
+              bounds ->
+                  collectCells(
+                      new Cells(
+                          context.cellCount, cell -> minimum.acceptsSum(bounds.getBound(cell)))));
     }
     // The cells that are likely to qualify are aggregated by the pass that bounds all cells.
-    double scale = SAMPLE_DAY_MARGIN * (context.query.toMs() - context.query.fromMs()) / TimeUnit.DAYS.toMillis(1);
+    double scale =
+        SAMPLE_DAY_MARGIN
+            * (context.query.toMs() - context.query.fromMs())
+            / TimeUnit.DAYS.toMillis(1);
     CellBounds bounds = createBounds(condition.metric(), context.cellCount);
-    return computeBounds(condition.metric(), day).thenCompose(sample -> {
-      Cells candidates = new Cells(context.cellCount, cell -> minimum.acceptsSum((long) (scale * sample.getBound(cell))));
-      ScanPass pass = new ScanPass(context, context.predicates).computeBounds(bounds)
-          .aggregateCells(candidates, context.createAggregator(estimateShare(candidates)));
-      return context.runWithinMemory(pass).thenCompose(fitted -> collectCells(new Cells(context.cellCount,
-          cell -> !fitted || (minimum.acceptsSum(bounds.getBound(cell)) && !candidates.contains(cell)))));
-    });
+    return computeBounds(condition.metric(), day)
+        .thenCompose(
+            sample -> {
+              Cells candidates =
+                  new Cells(
+                      context.cellCount,
+                      cell -> minimum.acceptsSum((long) (scale * sample.getBound(cell))));
+              ScanPass pass =
+                  new ScanPass(context, context.predicates)
+                      .computeBounds(bounds)
+                      .aggregateCells(
+                          candidates, context.createAggregator(estimateShare(candidates)));
+              return context
+                  .runWithinMemory(pass)
+                  .thenCompose(
+                      fitted ->
+                          collectCells(
+                              new Cells(
+                                  context.cellCount,
+                                  cell ->
+                                      !fitted
+                                          || (minimum.acceptsSum(bounds.getBound(cell))
+                                              && !candidates.contains(cell)))));
+            });
   }
 
   private static double estimateShare(Cells cells) {
-    return Math.min(1, (double) CANDIDATE_CELLS_PER_ROW * cells.getMemberCount() / cells.getCellCount());
+    return Math.min(
+        1, (double) CANDIDATE_CELLS_PER_ROW * cells.getMemberCount() / cells.getCellCount());
   }
 
   private CompletableFuture<?> collectCells(Cells cells) {
-    return context.collectGroups(
-        context.predicates,
-        cells, estimateShare(cells));
+    return context.collectGroups(context.predicates, cells, estimateShare(cells));
   }
 
   private Cells findRemainingCells(Metric metric, CellBounds bounds, Cells candidates) {

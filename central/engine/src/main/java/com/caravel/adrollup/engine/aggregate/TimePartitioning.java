@@ -23,6 +23,12 @@ final class TimePartitioning {
   /** Bounds the share of time that starting the passes takes. */
   private static final int MAX_PASSES_PER_MORSEL = 8;
 
+  private static final int CACHED_WINDOW_COUNT = 4;
+  private static final double MAX_READS_PER_ROW = 1.2;
+
+  /** Hashing a row costs as much as reading this many. */
+  private static final int READS_PER_HASHED_ROW = 4;
+
   private final QueryContext context;
   private final int windowCodeCount;
 
@@ -43,7 +49,13 @@ final class TimePartitioning {
 
   boolean isApplicable() {
     long keySpace = context.encoder.getKeySpace();
+    // An array of all keys that fits in the CPU caches needs no windows.
+    boolean isCached =
+        context.scans.isMostlyRollups()
+            && keySpace <= CACHED_WINDOW_COUNT * (long) context.resources.tuning.localGroupCount()
+            && context.prefersArrays(selectivity);
     return keyCount < keySpace
+        && !isCached
         && keyCount <= context.resources.tuning.maxDenseKeySpace()
         && getMaxWorkerCount() > 0
         && keySpace / keyCount <= (long) MAX_PASSES_PER_MORSEL * context.morselCount
@@ -73,6 +85,16 @@ final class TimePartitioning {
                   .stream()
                   .sorted(Comparator.comparingLong(entry -> -entry.getValue().getWorkUnits()))
                   .forEach(pendingScans::add);
+              // A leaf that spans several windows is read for each.
+              long rowCount =
+                  pendingScans.stream().mapToLong(entry -> entry.getValue().getRowCount()).sum();
+              if (rowCount
+                  > (MAX_READS_PER_ROW + READS_PER_HASHED_ROW * selectivity)
+                      * context.scans.getRowCount()) {
+                return context
+                    .collectGroups(context.predicates, null, selectivity)
+                    .thenRun(() -> {});
+              }
               return CompletableFuture.allOf(
                   IntStream.range(0, getMaxWorkerCount())
                       .mapToObj(_ -> runPendingPasses())

@@ -1,11 +1,10 @@
 package com.caravel.adrollup.engine.gather;
 
-import com.caravel.adrollup.model.query.ComparisonOperator;
-
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.ResultFinisher;
 import com.caravel.adrollup.engine.result.ResultMerger;
 import com.caravel.adrollup.engine.result.Subquery;
+import com.caravel.adrollup.model.query.ComparisonOperator;
 import com.caravel.adrollup.model.query.GroupKey;
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.MetricCondition;
@@ -87,7 +86,8 @@ record ReportSearch(ShardRounds rounds, int maxRowCount) {
       if (!isOnOneShard(query) && sparse.isEmpty()) {
         if (query.getTotalOrder().getFirst().field() instanceof GroupKey) {
           shortcuts.add(new KeyRangeTopN(subquery, rounds)::findReport);
-        } else if (OmittedGroupBounds.supportsOrder(query, rounds) && !rejectsLargestGroups(query)) {
+        } else if (OmittedGroupBounds.supportsOrder(query, rounds)
+            && !rejectsLargestGroups(query)) {
           shortcuts.add(new ThresholdTopN(subquery, rounds)::findReport);
         }
       }
@@ -171,10 +171,17 @@ record ReportSearch(ShardRounds rounds, int maxRowCount) {
             : roundRowCount / PROBE_DIVISOR);
   }
 
-  /** Returns whether the order is descending, and few of the leading groups will satisfy {@code having}. */
+  /**
+   * Returns whether the order is descending, and few of the leading groups will satisfy {@code
+   * having}.
+   */
   private static boolean rejectsLargestGroups(ReportQuery query) {
-    return query.orderBy().getFirst().descending() && query.having().stream()
-        .anyMatch(condition -> condition.operator() == ComparisonOperator.EQ && condition.value().signum() != 0);
+    return query.orderBy().getFirst().descending()
+        && query.having().stream()
+            .anyMatch(
+                condition ->
+                    condition.operator() == ComparisonOperator.EQ
+                        && condition.value().signum() != 0);
   }
 
   /** Only a merge of all groups that satisfy {@code having} counts them. */

@@ -89,7 +89,11 @@ record SemiJoin(ReportQuery query, Metric sum, boolean isCertain) {
       return isCertain;
     }
     int lastRow = report.getRowCount() - 1;
-    int position = findDecidingPosition(); if (position < 0) { return false; } for (SortKey earlier : query.orderBy().subList(0, position)) {
+    int position = findDecidingPosition();
+    if (position < 0) {
+      return false;
+    }
+    for (SortKey earlier : query.orderBy().subList(0, position)) {
       Metric metric = (Metric) earlier.field();
       if (report.createReader(metric).applyAsDouble(lastRow) != 0
           || !rounds.isNonNegative(metric)) {
@@ -99,6 +103,12 @@ record SemiJoin(ReportQuery query, Metric sum, boolean isCertain) {
     Metric metric = (Metric) query.orderBy().get(position).field();
     double value = report.createReader(metric).applyAsDouble(lastRow);
     return metric.getNumerator() == sum ? value > 0 : !Double.isNaN(value);
+  }
+
+  /** Returns whether the sort key that puts the groups without {@link #sum} last is that sum. */
+  boolean isOrderedBySum() {
+    int position = findDecidingPosition();
+    return position >= 0 && query.orderBy().get(position).field() == sum;
   }
 
   /**

@@ -87,8 +87,10 @@ record SparseTopN(
             .findReport(ranking.changeQuery(builder -> builder.limit(candidateCount))),
         candidates -> {
           if (!join.isCertain() && candidates.getRowCount() <= limit) {
-            return order.sortKeys().getFirst().field() == join.sum()
-                ? addZeroGroups(candidates)
+            return join.isOrderedBySum()
+                ? rounds
+                    .lookUpGroups(subquery, removeZeroGroups(candidates))
+                    .thenCompose(this::addZeroGroups)
                 : finishSearch(Optional.empty());
           }
           // The report's last row cannot be better than the N-th candidate.
@@ -97,7 +99,9 @@ record SparseTopN(
             return widenSearch(candidateCount);
           }
           return rounds
-              .lookUpGroups(selectLookupRows(), isRankingExact()
+              .lookUpGroups(
+                  selectLookupRows(),
+                  isRankingExact()
                       ? candidates.selectRows(
                           ResultFinisher.findLeadingRowsWithTies(
                               ranking.query(), candidates, order.sortKeys(), limit + 1))
@@ -108,8 +112,12 @@ record SparseTopN(
                     if (!candidates.isTruncated()
                         || (report.isTruncated()
                             && precedesOmittedGroups(report, limit - 1, candidates))) {
-                      return finishSearch(
-                          Optional.of(report).filter(this::excludesUnrankedGroups));
+                      if (excludesUnrankedGroups(report)) {
+                        return finishSearch(Optional.of(report));
+                      }
+                      return join.isOrderedBySum()
+                          ? addZeroGroups(removeZeroGroups(report))
+                          : finishSearch(Optional.empty());
                     }
                     int requiredRow = limit / GROWTH_FACTOR;
                     boolean mayFillReport =
@@ -122,40 +130,49 @@ record SparseTopN(
         });
   }
 
+  private PartialResult removeZeroGroups(PartialResult groups) {
+    return groups.filterRows(row -> groups.getSums(join.sum()).getDouble(row) != 0);
+  }
+
   /**
-   * Adds the groups in which the first sort key is 0, because too few {@code candidates} have it.
+   * Adds the leading groups whose sum of {@link #join} is 0 to {@code groups}, the leading other
+   * ones.
    */
-  private CompletableFuture<Optional<PartialResult>> addZeroGroups(PartialResult candidates) {
+  private CompletableFuture<Optional<PartialResult>> addZeroGroups(PartialResult groups) {
     ReportQuery query = subquery.query();
     List<MetricCondition> having = new ArrayList<>(query.having());
     having.add(new MetricCondition(join.sum(), ComparisonOperator.EQ, BigDecimal.ZERO));
     Subquery zeroGroups =
         subquery.changeQuery(
             builder ->
-                builder.having(having).orderBy(query.orderBy().subList(1, query.orderBy().size())));
+                builder
+                    .having(having)
+                    .orderBy(
+                        query.orderBy().stream()
+                            .filter(sortKey -> sortKey.field() != join.sum())
+                            .toList()));
     rounds.limits.listener().recordOutcome(Shortcut.ZERO_GROUPS, true);
-    return rounds
-        .lookUpGroups(
-            subquery,
-            candidates.filterRows(row -> candidates.getSums(join.sum()).getDouble(row) != 0))
-        .thenCompose(
-            groups ->
-                rounds.continueOnPool(
-                    new ReportSearch(rounds, query.limit()).findReport(zeroGroups),
-                    zeros -> {
-                      PartialResult report =
-                          ResultFinisher.finishReport(
-                              query, ResultMerger.mergeResults(List.of(groups, zeros)));
-                      return CompletableFuture.completedFuture(
-                          Optional.of(
-                              report.withOmittedGroupCount(
-                                  report.getOmittedGroupCount() + zeros.getOmittedGroupCount())));
-                    }));
+    return rounds.continueOnPool(
+        new ReportSearch(rounds, query.limit()).findReport(zeroGroups),
+        zeros -> {
+          PartialResult report =
+              ResultFinisher.finishReport(query, ResultMerger.mergeResults(List.of(groups, zeros)));
+          return CompletableFuture.completedFuture(
+              Optional.of(
+                  report.withOmittedGroupCount(
+                      report.getOmittedGroupCount()
+                          + groups.getOmittedGroupCount()
+                          + zeros.getOmittedGroupCount())));
+        });
   }
 
-  /** A group that {@link #ranking} lacks has none of its sums, so any one of them may prove that. */
+  /**
+   * A group that {@link #ranking} lacks has none of its sums, so any one of them may prove that.
+   */
   private boolean excludesUnrankedGroups(PartialResult report) {
-    return join.isCertain() || ranking.scope().nonZeroSums().stream().anyMatch(sum -> new SemiJoin(join.query(), sum, false).provesReport(report, rounds));
+    return join.isCertain()
+        || ranking.scope().nonZeroSums().stream()
+            .anyMatch(sum -> new SemiJoin(join.query(), sum, false).provesReport(report, rounds));
   }
 
   /** A candidate is known to have events, so a report of only sparse sums needs no impressions. */

@@ -37,13 +37,19 @@ final class KeyCutoff {
   private final GroupSelection selection;
   private final ScanSet allRows;
   private final boolean hasFewGroups;
- private final List<Metric> leadingMetrics;
+  private final List<Metric> leadingMetrics;
   private final List<SortKey> leadingKeys;
 
   /** The plans of ever shorter prefixes. */
   private final List<ScanSet> prefixes = new ArrayList<>();
 
-  KeyCutoff(Execution execution, ReportQuery query, GroupSelection selection, ScanSet allRows, long keySpace) { hasFewGroups = keySpace < execution.tuning.minPruningRowCount();
+  KeyCutoff(
+      Execution execution,
+      ReportQuery query,
+      GroupSelection selection,
+      ScanSet allRows,
+      long keySpace) {
+    hasFewGroups = keySpace < execution.tuning.minPruningRowCount();
     this.execution = execution;
     this.query = query;
     this.selection = selection;
@@ -82,8 +88,8 @@ final class KeyCutoff {
   }
 
   private long countPrefixGroups() {
-    return (query.limit() + 1L)
-        * (isUncertain() ? UNCERTAINTY_FACTOR : 1); }
+    return (query.limit() + 1L) * (isUncertain() ? UNCERTAINTY_FACTOR : 1);
+  }
 
   private boolean isUncertain() {
     return !leadingMetrics.isEmpty() || !query.having().isEmpty();
@@ -150,25 +156,34 @@ final class KeyCutoff {
 
   private CompletableFuture<PartialResult> tryPrefixes() {
     // With few groups a prefix saves only the rows that it skips, and it may be read in vain.
-    if (prefixes.isEmpty() || (hasFewGroups && isUncertain() && prefixes.getLast().getRowCount() > allRows.getRowCount() / UNCERTAINTY_FACTOR)) {
+    if (prefixes.isEmpty() || (hasFewGroups && isUncertain() && isLargePart(prefixes.getLast()))) {
       return execution.aggregateOrDecline(query, selection, allRows);
     }
     return execution
         .aggregateRows(query, selection, prefixes.removeLast())
         .thenCompose(
-            top -> isDecidedByKeys(top) ? CompletableFuture.completedFuture(top) : tryPrefixes());
+            top -> {
+              if (isDecidedByKeys(top)) {
+                return CompletableFuture.completedFuture(top);
+              }
+              if (top.isTruncated() && !isAtZero(top, 0)) {
+                // A few times more groups will hardly have N at 0.
+                prefixes.removeIf(this::isLargePart);
+              }
+              return tryPrefixes();
+            });
   }
 
   private boolean isDecidedByKeys(PartialResult top) {
-    int lastRow = top.getRowCount() - 1;
-    return top.isTruncated()
-        && (lastRow < 0
-            || leadingMetrics.stream()
-                .allMatch(
-                    metric ->
-                        (metric.isRatio()
-                                ? top.getRatio(metric, lastRow)
-                                : top.getSums(metric).getDouble(lastRow))
-                            == 0));
+    return top.isTruncated() && (top.getRowCount() == 0 || isAtZero(top, top.getRowCount() - 1));
+  }
+
+  private boolean isAtZero(PartialResult groups, int row) {
+    return leadingMetrics.stream()
+        .allMatch(metric -> groups.createReader(metric).applyAsDouble(row) == 0);
+  }
+
+  private boolean isLargePart(ScanSet prefix) {
+    return prefix.getRowCount() > allRows.getRowCount() / UNCERTAINTY_FACTOR;
   }
 }

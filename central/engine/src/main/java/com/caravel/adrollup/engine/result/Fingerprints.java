@@ -50,54 +50,71 @@ public final class Fingerprints {
     return groups.withKeys(List.of(new LongColumn(groupHashes), new LongColumn(hashes)));
   }
 
-  /**
-   * Adds up the shards' results of {@code range}. A slot's position follows the group hash, in
-   * which the inputs roughly ascend, so the table is accessed almost sequentially.
-   */
-  public static PartialResult mergeResults(List<PartialResult> inputs, GroupSelection range) {
-    int inputRowCount = inputs.stream().mapToInt(PartialResult::getRowCount).sum();
-    // A merged row plus one, or 0 if the slot is empty.
-    int[] slots = new int[Integer.highestOneBit(3 * inputRowCount + 1)];
-    long slotsPerHash =
-        ((long) slots.length << Integer.SIZE) / (range.hashEnd() - range.hashStart());
-    int slotMask = slots.length - 1;
-    // Spreads the groups of one hash over its slots, if it has several.
-    int spreadMask = Integer.highestOneBit((int) (slotsPerHash >>> Integer.SIZE) | 1) - 1;
-    long[] groupHashes = new long[inputRowCount];
-    long[] hashes = new long[inputRowCount];
-    int[] mergedRows = new int[inputRowCount];
-    int mergedRowCount = 0;
+  /** Adds up the shards' results of one range. */
+  public static PartialResult mergeResults(List<PartialResult> inputs) {
+    int[] mergedRows = new int[inputs.stream().mapToInt(PartialResult::getRowCount).sum()];
+    Index index = new Index();
     int inputRow = 0;
     for (PartialResult input : inputs) {
-      long[] inputGroupHashes = ((LongColumn) input.keys.getFirst()).values;
-      long[] inputHashes = ((LongColumn) input.keys.getLast()).values;
-      for (int row = 0; row < input.getRowCount(); row++) {
-        long groupHash = inputGroupHashes[row];
-        long hash = inputHashes[row];
-        int slot =
-            ((int) (((groupHash - range.hashStart()) * slotsPerHash) >>> Integer.SIZE)
-                    + ((int) hash & spreadMask))
-                & slotMask;
-        int mergedRow = slots[slot] - 1;
-        while (mergedRow >= 0
-            && (hashes[mergedRow] != hash || groupHashes[mergedRow] != groupHash)) {
-          slot = (slot + 1) & slotMask;
-          mergedRow = slots[slot] - 1;
-        }
-        if (mergedRow < 0) {
-          mergedRow = mergedRowCount++;
-          slots[slot] = mergedRowCount;
-          groupHashes[mergedRow] = groupHash;
-          hashes[mergedRow] = hash;
-        }
-        mergedRows[inputRow++] = mergedRow;
-      }
+      index.internRows(
+          ((LongColumn) input.keys.getFirst()).values,
+          ((LongColumn) input.keys.getLast()).values,
+          mergedRows,
+          inputRow);
+      inputRow += input.getRowCount();
     }
     return new PartialResult(
-        mergedRowCount,
+        index.size,
         List.of(
-            new LongColumn(Arrays.copyOf(groupHashes, mergedRowCount)),
-            new LongColumn(Arrays.copyOf(hashes, mergedRowCount))),
-        ResultMerger.addSums(inputs, mergedRows, mergedRowCount));
+            new LongColumn(Arrays.copyOf(index.groupHashes, index.size)),
+            new LongColumn(Arrays.copyOf(index.hashes, index.size))),
+        ResultMerger.addSums(inputs, mergedRows, index.size));
+  }
+
+  /**
+   * Numbers fingerprints. It grows with the distinct ones, so that it stays in the CPU caches if
+   * they repeat.
+   */
+  private static final class Index {
+    long[] groupHashes = new long[0];
+    long[] hashes = new long[0];
+    int size;
+
+    /** A number plus one, or 0 if the slot is empty. */
+    private int[] slots = new int[0];
+
+    /** Writes the numbers of the new fingerprints to {@code target}, from {@code targetStart}. */
+    void internRows(long[] newGroupHashes, long[] newHashes, int[] target, int targetStart) {
+      if (size + newHashes.length > hashes.length) {
+        growTable(2 * Integer.highestOneBit(size + newHashes.length));
+      }
+      for (int row = 0; row < newHashes.length; row++) {
+        int slot = findSlot(newGroupHashes[row], newHashes[row]);
+        if (slots[slot] == 0) {
+          groupHashes[size] = newGroupHashes[row];
+          hashes[size] = newHashes[row];
+          slots[slot] = ++size;
+        }
+        target[targetStart + row] = slots[slot] - 1;
+      }
+    }
+
+    private int findSlot(long groupHash, long hash) {
+      int slot = (int) hash & (slots.length - 1);
+      while (slots[slot] != 0
+          && (hashes[slots[slot] - 1] != hash || groupHashes[slots[slot] - 1] != groupHash)) {
+        slot = (slot + 1) & (slots.length - 1);
+      }
+      return slot;
+    }
+
+    private void growTable(int capacity) {
+      groupHashes = Arrays.copyOf(groupHashes, capacity);
+      hashes = Arrays.copyOf(hashes, capacity);
+      slots = new int[2 * capacity];
+      for (int number = 0; number < size; number++) {
+        slots[findSlot(groupHashes[number], hashes[number])] = number + 1;
+      }
+    }
   }
 }

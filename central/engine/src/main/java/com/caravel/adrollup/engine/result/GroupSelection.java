@@ -184,7 +184,7 @@ public record GroupSelection(
             ranked,
             fingerprintSums.isEmpty()
                 ? ResultMerger.mergeResults(parts)
-                : Fingerprints.mergeResults(parts, this));
+                : Fingerprints.mergeResults(parts));
     PartialResult leading =
         ranked.orderBy().isEmpty()
             ? accepted

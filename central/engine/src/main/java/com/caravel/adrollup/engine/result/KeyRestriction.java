@@ -30,7 +30,7 @@ public record KeyRestriction(Relation relation, List<QueryShape.Order> keys, Str
   private static final int MAX_VALUE_COUNT = 1 << 13;
 
   private static final int MAX_VALUE_BYTES = 1 << 19;
- private static final int MAX_POINT_BYTES = 1 << 20;
+  private static final int MAX_POINT_BYTES = 1 << 20;
 
   /** How a group's keys relate to the encoded ones. */
   public enum Relation {

@@ -45,6 +45,9 @@ public final class KeyEncoder {
   private int retainedKeyCount;
   private long keySpace = 1;
 
+  /** The leading components whose digits together fit in an int. */
+  private int intComponentCount;
+
   /** Creates an encoder whose prefix tables grow by at most {@code maxTableBytes} in one pass. */
   public KeyEncoder(ReportQuery query, ScanSet scans, long maxKeySpace, long maxTableBytes) {
     groupBy = query.groupBy();
@@ -72,6 +75,11 @@ public final class KeyEncoder {
         keySpace = Math.min(scans.getMaxRowCount(), MAX_PREFIX_COUNT);
       }
       keySpace *= codeCount;
+      if (intComponentCount == index
+          && prefixTables[index] == null
+          && keySpace <= Integer.MAX_VALUE) {
+        intComponentCount++;
+      }
     }
     prefixTableCount = (int) Arrays.stream(prefixTables).filter(Objects::nonNull).count();
     maxPrefixCountPerPass =
@@ -195,8 +203,12 @@ public final class KeyEncoder {
   /** Writes the keys of the selected rows of {@code batch}. */
   public void encodeKeys(RowBatch batch, int[] scratch, long[] keys) {
     int count = batch.getSelectedCount();
-    Arrays.fill(keys, 0, count, 0);
-    for (int index = 0; index < components.size(); index++) {
+    // Leading digits are combined as ints, which take half of the time and of the cache.
+    int[] leadingDigits = batch.acquireScratch();
+    encodeLeadingDigits(batch, intComponentCount, scratch, leadingDigits);
+    widenInts(leadingDigits, count, keys);
+    batch.releaseScratch(leadingDigits);
+    for (int index = intComponentCount; index < components.size(); index++) {
       LongIndex prefixTable = prefixTables[index];
       if (prefixTable != null) {
         shortenPrefixes(prefixTable, keys, count, scratch);
@@ -221,15 +233,7 @@ public final class KeyEncoder {
    */
   public void encodeSmallKeys(RowBatch batch, long firstKey, int[] scratch, int[] keys) {
     int count = batch.getSelectedCount();
-    if (components.isEmpty()) {
-      Arrays.fill(keys, 0, count, 0);
-    } else {
-      System.arraycopy(components.getFirst().readCodes(batch, scratch), 0, keys, 0, count);
-    }
-    for (int index = 1; index < components.size(); index++) {
-      KeyComponent component = components.get(index);
-      appendSmallDigits(keys, component.codeCount(), component.readCodes(batch, scratch), count);
-    }
+    encodeLeadingDigits(batch, components.size(), scratch, keys);
     if (firstKey != 0) {
       // The digits may have overflowed, but the difference is right modulo 2^32.
       for (int row = 0; row < count; row++) {
@@ -277,6 +281,25 @@ public final class KeyEncoder {
       component.projectCodes(dimension, codes);
     }
     return codes;
+  }
+
+  private void encodeLeadingDigits(RowBatch batch, int digitCount, int[] scratch, int[] keys) {
+    int count = batch.getSelectedCount();
+    if (digitCount == 0) {
+      Arrays.fill(keys, 0, count, 0);
+    } else {
+      System.arraycopy(components.getFirst().readCodes(batch, scratch), 0, keys, 0, count);
+    }
+    for (int index = 1; index < digitCount; index++) {
+      KeyComponent component = components.get(index);
+      appendSmallDigits(keys, component.codeCount(), component.readCodes(batch, scratch), count);
+    }
+  }
+
+  private static void widenInts(int[] values, int count, long[] target) {
+    for (int row = 0; row < count; row++) {
+      target[row] = values[row];
+    }
   }
 
   private static void appendDigits(long[] keys, long radix, int[] digits, int count) {

@@ -283,7 +283,12 @@ public final class RowBatch {
   public long[] readMeasure(int sumIndex) {
     if (isClustered && selectedCount < rowCount) {
       long[] target = getBuffer(selectedMeasures, sumIndex);
-      magnitudeBound += Math.scalb((double) selectedCount, getScan().readSelectedMeasure(buffers, MEASURES.get(sumIndex), startRow, selection, selectedCount, target));
+      magnitudeBound +=
+          Math.scalb(
+              (double) selectedCount,
+              getScan()
+                  .readSelectedMeasure(
+                      buffers, MEASURES.get(sumIndex), startRow, selection, selectedCount, target));
       return target;
     }
     if (markDecoded(FIRST_MEASURE_COLUMN + sumIndex)) {

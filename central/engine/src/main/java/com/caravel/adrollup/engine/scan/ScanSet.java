@@ -133,14 +133,21 @@ public final class ScanSet {
     return timeIndex;
   }
 
-  /** Returns the scans that start in the middle UTC day. Partial days may have more rows, from finer tables. */ public ScanSet selectMiddleDay() { List<List<Scan>> days = List.copyOf(scans.stream()
-        .collect(
-            Collectors.groupingBy(
-                scan -> Math.floorDiv(scan.getMinTimeMs(), TimeUnit.DAYS.toMillis(1)),
-                TreeMap::new,
-                Collectors.toList()))
-        .values());
- return new ScanSet(days.get(days.size() / 2), condition, timeIndex, dictionary, memory);
+  /**
+   * Returns the scans that start in the middle UTC day. Partial days may have more rows, from finer
+   * tables.
+   */
+  public ScanSet selectMiddleDay() {
+    List<List<Scan>> days =
+        List.copyOf(
+            scans.stream()
+                .collect(
+                    Collectors.groupingBy(
+                        scan -> Math.floorDiv(scan.getMinTimeMs(), TimeUnit.DAYS.toMillis(1)),
+                        TreeMap::new,
+                        Collectors.toList()))
+                .values());
+    return new ScanSet(days.get(days.size() / 2), condition, timeIndex, dictionary, memory);
   }
 
   /** Returns whether most rows come from rollups, whose neighbors have similar keys. */

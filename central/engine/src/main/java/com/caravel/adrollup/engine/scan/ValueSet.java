@@ -191,7 +191,9 @@ final class ValueSet implements TupleSet {
     int count = 0;
     long previousBit = 0;
     for (int word = 0; word < words.length && count <= maxCount; word++) {
-      for (long changes = words[word] ^ ((words[word] << 1) | previousBit); changes != 0; changes &= changes - 1) {
+      for (long changes = words[word] ^ ((words[word] << 1) | previousBit);
+          changes != 0;
+          changes &= changes - 1) {
         int tuple = word * Long.SIZE + Long.numberOfTrailingZeros(changes);
         if (tuple < endTuple) {
           bounds.add(tuple);

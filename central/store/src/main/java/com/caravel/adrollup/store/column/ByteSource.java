@@ -91,7 +91,9 @@ public final class ByteSource {
     long mappedEnd = Math.min(end, bytes.byteSize());
     if (reader == null && bytes.isMapped() && mappedEnd > Math.max(0, start)) {
       try {
-        if (!sampler.isLikelyCached(bytes, (Math.max(0, start) + mappedEnd) / 2)) { PageAdvice.prefetchPages(bytes, Math.max(0, start), mappedEnd); }
+        if (!sampler.isLikelyCached(bytes, (Math.max(0, start) + mappedEnd) / 2)) {
+          PageAdvice.prefetchPages(bytes, Math.max(0, start), mappedEnd);
+        }
       } catch (IllegalStateException _) {
         bytes = mapping.getBytes();
       }

@@ -1,7 +1,7 @@
 package com.caravel.adrollup.store.column;
 
-import java.util.concurrent.ThreadLocalRandom;
 import java.lang.foreign.MemorySegment;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Tracks whether one kind of data is in the page cache, in which case prefetching it only costs
@@ -24,7 +24,9 @@ public final class CacheSampler {
 
   private CacheSampler() {}
 
-  /** Returns whether it pays to find out what to prefetch: pages were uncached, or a sample is due. */
+  /**
+   * Returns whether it pays to find out what to prefetch: pages were uncached, or a sample is due.
+   */
   public boolean shouldPrefetch() {
     return cachedSampleCount < MAX_CACHED_SAMPLE_COUNT || isSampleDue();
   }

@@ -1,8 +1,7 @@
 package com.caravel.adrollup.store.column;
 
-import java.util.Arrays;
-
 import com.caravel.adrollup.model.Checksums;
+import java.util.Arrays;
 
 /**
  * Up to {@link #MAX_VALUE_COUNT} values, as differences from a base that is stored elsewhere, like
@@ -15,9 +14,9 @@ public final class PackedColumn {
   public static final int MAX_VALUE_COUNT = 1024;
 
   /** Unpacking one value costs as much as unpacking this many with vectors. */
- private static final int ROWS_PER_SINGLE_READ = 12;
+  private static final int ROWS_PER_SINGLE_READ = 12;
 
- private byte[] bytes = new byte[0];
+  private byte[] bytes = new byte[0];
   private int width;
   private long base;
 
@@ -58,8 +57,11 @@ public final class PackedColumn {
     BitPacking.unpackInts(bytes, Integer.BYTES, width, (int) base, start, count, target, 0);
   }
 
-  /** Reads the values at the first count of the ascending positions from start. Overwrites scratch. */
-  public void readSelectedLongs(int start, int[] positions, int count, long[] target, int[] scratch) {
+  /**
+   * Reads the values at the first count of the ascending positions from start. Overwrites scratch.
+   */
+  public void readSelectedLongs(
+      int start, int[] positions, int count, long[] target, int[] scratch) {
     int rowCount = count == 0 ? 0 : positions[count - 1] + 1;
     if (count * ROWS_PER_SINGLE_READ > rowCount && BitPacking.isVectorized(width, rowCount)) {
       BitPacking.unpackInts(bytes, Integer.BYTES, width, 0, start, rowCount, scratch, 0);
@@ -70,7 +72,8 @@ public final class PackedColumn {
       Arrays.fill(target, 0, count, base);
     } else {
       for (int index = 0; index < count; index++) {
-        target[index] = base + BitPacking.unpackValue(bytes, Integer.BYTES, width, start + positions[index]);
+        target[index] =
+            base + BitPacking.unpackValue(bytes, Integer.BYTES, width, start + positions[index]);
       }
     }
   }

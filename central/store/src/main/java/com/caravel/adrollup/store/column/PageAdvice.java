@@ -5,7 +5,6 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +28,6 @@ public final class PageAdvice {
   private static final long MAX_PAGE_BYTES = 64 << 10;
   private static final @Nullable MethodHandle MADVISE = findFunction();
 
-  
-
   private PageAdvice() {}
 
   /** Makes a page fault read one page. By default it reads megabytes of unneeded columns. */
@@ -52,11 +49,9 @@ public final class PageAdvice {
     }
   }
 
-  
-
   /** Starts to read the bytes [start, end) of a mapped file, without waiting. */
   static void prefetchPages(MemorySegment file, long start, long end) {
-    
+
     for (long offset = start; offset < end; offset += MAX_PREFETCH_BYTES) {
       advisePages(file, offset, Math.min(end, offset + MAX_PREFETCH_BYTES), MADV_WILLNEED);
     }

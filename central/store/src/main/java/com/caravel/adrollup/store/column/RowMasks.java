@@ -43,7 +43,8 @@ public final class RowMasks {
   /**
    * Clears the rows whose code is in [first, second) or [third, fourth). The bounds ascend from 0.
    */
-  public static void removeRanges(int[] codes, int first, int second, int third, int fourth, long[] mask) {
+  public static void removeRanges(
+      int[] codes, int first, int second, int third, int fourth, long[] mask) {
     if (BitPacking.USES_VECTORS) {
       VectorMasks.removeRanges(codes, first, second, third, fourth, mask);
       return;
@@ -51,7 +52,10 @@ public final class RowMasks {
     for (int word = 0; word < WORD_COUNT; word++) {
       for (long bits = mask[word]; bits != 0; bits &= bits - 1) {
         int code = codes[word * Long.SIZE + Long.numberOfTrailingZeros(bits)];
-        mask[word] ^= (code >= first && code < second) || (code >= third && code < fourth) ? Long.lowestOneBit(bits) : 0;
+        mask[word] ^=
+            (code >= first && code < second) || (code >= third && code < fourth)
+                ? Long.lowestOneBit(bits)
+                : 0;
       }
     }
   }

@@ -18,8 +18,13 @@ final class VectorMasks {
         long removed = 0;
         for (int bit = 0; bit < Long.SIZE; bit += INTS.length()) {
           IntVector values = IntVector.fromArray(INTS, codes, word * Long.SIZE + bit);
-          removed |= values.sub(first).compare(VectorOperators.ULT, firstWidth)
-              .or(values.sub(third).compare(VectorOperators.ULT, secondWidth)).toLong() << bit;
+          removed |=
+              values
+                      .sub(first)
+                      .compare(VectorOperators.ULT, firstWidth)
+                      .or(values.sub(third).compare(VectorOperators.ULT, secondWidth))
+                      .toLong()
+                  << bit;
         }
         mask[word] &= ~removed;
       }

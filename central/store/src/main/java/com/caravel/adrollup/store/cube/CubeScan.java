@@ -1,17 +1,12 @@
 package com.caravel.adrollup.store.cube;
 
-import com.caravel.adrollup.store.column.CacheSampler;
-
-import com.caravel.adrollup.model.event.Dimension;
-import java.util.Set;
-
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.Measure;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.StoreDictionary;
 import com.caravel.adrollup.store.column.ByteSource;
-import com.caravel.adrollup.store.column.RowMasks;
+import com.caravel.adrollup.store.column.CacheSampler;
 import com.caravel.adrollup.store.row.Measures;
 import com.caravel.adrollup.store.row.Sections;
 import java.util.ArrayList;
@@ -69,11 +64,12 @@ final class CubeScan implements Scan {
       Region region,
       Adjustment adjustment,
       int minCell,
-      int maxCell) { List<Stripe> stripes = new ArrayList<>();
+      int maxCell) {
+    List<Stripe> stripes = new ArrayList<>();
     page.selectEntry(table.entry());
     Stripe.collectStripes(table.section().file().getFile().getSource(), page, region, stripes);
-    
- List<Scan> scans = new ArrayList<>(1);
+
+    List<Scan> scans = new ArrayList<>(1);
     int maxStripeCount = Integer.MAX_VALUE / 2 / Stripe.MAX_ROW_COUNT;
     for (int start = 0; start < stripes.size(); start += maxStripeCount) {
       scans.add(
@@ -181,7 +177,9 @@ final class CubeScan implements Scan {
     for (int index = findStripe(startRow); startRows[index] < endRow; index++) {
       Stripe stripe = stripes.get(index);
       source.prefetchBytes(
-          stripe.pageOffset(), stripe.pageOffset() + IndexPage.getByteCount(stripe.leafCount()), CacheSampler.CUBES);
+          stripe.pageOffset(),
+          stripe.pageOffset() + IndexPage.getByteCount(stripe.leafCount()),
+          CacheSampler.CUBES);
     }
   }
 
@@ -190,7 +188,9 @@ final class CubeScan implements Scan {
     LeafReader leaf = buffers.getLeafReader();
     int row = startRow;
     for (; row < endRow; row = leaf.getEndRow()) {
-      leaf.seekRow(this, row); leaf.prefetchLeaves(endRow); if (leaf.getRegion() != Region.Constant.NONE) {
+      leaf.seekRow(this, row);
+      leaf.prefetchLeaves(endRow);
+      if (leaf.getRegion() != Region.Constant.NONE) {
         break;
       }
     }
@@ -295,7 +295,13 @@ final class CubeScan implements Scan {
 
   /** Without positions, it reads consecutive rows. */
   @Override
-  public int readSelectedMeasure(ReadBuffers buffers, Measure measure, int startRow, int @Nullable [] positions, int rowCount, long[] target) {
+  public int readSelectedMeasure(
+      ReadBuffers buffers,
+      Measure measure,
+      int startRow,
+      int @Nullable [] positions,
+      int rowCount,
+      long[] target) {
     int countedType = Measures.getCountedTypeCode(measure);
     if (countedType >= 0 && countedType != table.typeCode()) {
       Arrays.fill(target, 0, rowCount, 0);

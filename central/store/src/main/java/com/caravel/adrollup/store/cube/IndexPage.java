@@ -91,9 +91,11 @@ final class IndexPage {
     position = getByteCount(entry);
   }
 
-  long getPageOffset() { return pageOffset; }
+  long getPageOffset() {
+    return pageOffset;
+  }
 
- int getLow(int axis) {
+  int getLow(int axis) {
     return LittleEndian.getInt(bytes, position + axis * Integer.BYTES);
   }
 

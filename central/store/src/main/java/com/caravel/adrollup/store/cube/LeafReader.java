@@ -1,13 +1,8 @@
 package com.caravel.adrollup.store.cube;
 
-import com.caravel.adrollup.store.column.CacheSampler;
-
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-
 import com.caravel.adrollup.store.column.ByteSource;
+import com.caravel.adrollup.store.column.CacheSampler;
 import com.caravel.adrollup.store.column.PackedColumn;
-import com.caravel.adrollup.store.column.PageAdvice;
 import com.caravel.adrollup.store.column.RowMasks;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -97,12 +92,16 @@ public final class LeafReader {
     long[] mask = acquireMask();
     RowMasks.setRows(mask, count);
     getRegion().retainRows(this, mask);
-    int selectedCount = RowMasks.countRows(mask) == count ? count : RowMasks.listRows(mask, positions);
+    int selectedCount =
+        RowMasks.countRows(mask) == count ? count : RowMasks.listRows(mask, positions);
     releaseMask(mask);
     return selectedCount;
   }
 
-  /** Returns the codes of the rows that {@link #selectRows} is testing. The caller must not modify them. */
+  /**
+   * Returns the codes of the rows that {@link #selectRows} is testing. The caller must not modify
+   * them.
+   */
   int[] getTestedCodes(int axis) {
     if (codesByAxis[axis] == null) {
       codesByAxis[axis] = new int[PackedColumn.MAX_VALUE_COUNT];
@@ -124,7 +123,10 @@ public final class LeafReader {
         && page.getBase(Cuboid.AXIS_COUNT + measure) == 0;
   }
 
-  /** Reads count values of a measure from start, or at positions from there, and returns a bit count that bounds the values' magnitudes. */
+  /**
+   * Reads count values of a measure from start, or at positions from there, and returns a bit count
+   * that bounds the values' magnitudes.
+   */
   int readMeasure(int measure, int start, int @Nullable [] positions, int count, long[] target) {
     int column = Cuboid.AXIS_COUNT + measure;
     int[] scratch = acquireScratch();
@@ -160,7 +162,7 @@ public final class LeafReader {
   private PackedColumn loadColumn(int column) {
     if ((loadedColumnMask & (1 << column)) == 0) {
       page.loadColumn(Objects.requireNonNull(scan).getSource(), column, columns[column]);
-      loadedColumnMask |= 1 << column; 
+      loadedColumnMask |= 1 << column;
     }
     return columns[column];
   }
@@ -190,13 +192,12 @@ public final class LeafReader {
     scan = newScan;
   }
 
-  
-
   /** Starts the disk reads of the page's matching leaves, from this one to the scan's endRow. */
   void prefetchLeaves(int endRow) {
     if (leaf < prefetchedLeafCount) {
-      
-      return; }
+
+      return;
+    }
     ByteSource source = Objects.requireNonNull(scan).getSource();
     int firstLeaf = leaf;
     long runOffset = -1;

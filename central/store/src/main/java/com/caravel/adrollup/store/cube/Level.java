@@ -91,7 +91,8 @@ final class Level {
   /** Returns the first code whose tuple is at least tuple, in a level that {@link #isAscending}. */
   int findFirstCode(int tuple) {
     int[] cached = findTuples(1);
-    return BinarySearch.findFirst(getCodeCount(), code -> (cached == null ? getTuple(code) : cached[code]) >= tuple);
+    return BinarySearch.findFirst(
+        getCodeCount(), code -> (cached == null ? getTuple(code) : cached[code]) >= tuple);
   }
 
   /** Returns the ascending codes whose tuple is one of soughtTuples. */

@@ -12,6 +12,9 @@ import java.util.List;
 final class PointRegion implements Region {
   private static final int STRIDE = 2 * Cuboid.AXIS_COUNT;
 
+  /** Testing a leaf against more points takes longer than reading it. */
+  private static final int MAX_STRIPE_POINT_COUNT = 256;
+
   /** For each point and axis, the lowest and the highest code that has its values. */
   private final int[] bounds;
 
@@ -77,9 +80,12 @@ final class PointRegion implements Region {
   public Region restrictTo(IndexPage entry) {
     int[] remaining = new int[0];
     int count = 0;
+
     for (int offset : offsets) {
       if (intersectsEntry(offset, entry)) {
-        if (entry.getHeight() == 0) {
+        if (entry.getHeight() == 0
+            || containsEntry(offset, entry)
+            || (entry.getHeight() == 1 && count == MAX_STRIPE_POINT_COUNT)) {
           return Constant.ALL;
         }
         remaining = count < remaining.length ? remaining : Arrays.copyOf(remaining, 4 * count + 8);
@@ -92,6 +98,16 @@ final class PointRegion implements Region {
   /** Keeps all rows, since a leaf is selected or skipped as a whole. */
   @Override
   public void retainRows(LeafReader leaf, long[] mask) {}
+
+  private boolean containsEntry(int offset, IndexPage entry) {
+    int signs = 0;
+    for (int axis = 0; axis < Cuboid.AXIS_COUNT; axis++) {
+      signs |=
+          (entry.getLow(axis) - bounds[offset + 2 * axis])
+              | (bounds[offset + 2 * axis + 1] - entry.getHigh(axis));
+    }
+    return signs >= 0;
+  }
 
   private boolean intersectsEntry(int offset, IndexPage entry) {
     int signs = 0;

@@ -143,7 +143,15 @@ interface Region {
     public void retainRows(LeafReader leaf, long[] mask) {
       int[] codes = leaf.getTestedCodes(axis);
       // A bound with an even index ends a gap between two ranges.
-      for (int index = start + start % 2; index <= end; index += 4) { RowMasks.removeRanges(codes, getBound(index - 1), getBound(index), getBound(index + 1), getBound(index + 2), mask); }
+      for (int index = start + start % 2; index <= end; index += 4) {
+        RowMasks.removeRanges(
+            codes,
+            getBound(index - 1),
+            getBound(index),
+            getBound(index + 1),
+            getBound(index + 2),
+            mask);
+      }
     }
 
     /** Returns a bit for each code below codeCount, for {@link RowMasks#retainMembers}. */
@@ -224,16 +232,20 @@ interface Region {
         RowMasks.retainMembers(
             codes, leaf.getEntry().getLow(axis), leaf.getEntry().getHigh(axis), bits, mask);
       } else {
-        testTuples(leaf, codes, mask); }
+        testTuples(leaf, codes, mask);
+      }
     }
 
     private void testTuples(LeafReader leaf, int[] codes, long[] mask) {
       int[] flags = leaf.acquireScratch();
-      int[] selected = leaf.acquireScratch(); int count = RowMasks.listRows(mask, flags);
+      int[] selected = leaf.acquireScratch();
+      int count = RowMasks.listRows(mask, flags);
       for (int index = 0; index < count; index++) {
         selected[index] = codes[flags[index]];
       }
-      level.convertToTuples(selected, count); tuples.matchTuples(selected, count, flags); leaf.releaseScratch(selected);
+      level.convertToTuples(selected, count);
+      tuples.matchTuples(selected, count, flags);
+      leaf.releaseScratch(selected);
       for (int word = 0, index = 0; index < count; word++) {
         long kept = negated ? mask[word] : 0;
         for (long bits = mask[word]; bits != 0; bits &= bits - 1) {

@@ -33,7 +33,7 @@ final class RegionCompiler {
 
   private static final int MIN_ROWS_PER_RANGE = 1 << 10;
 
- private final Map<Key, KnownRanges> knownRanges = new HashMap<>();
+  private final Map<Key, KnownRanges> knownRanges = new HashMap<>();
 
   private record Key(Level level, TupleSet tuples) {}
 
@@ -97,11 +97,18 @@ final class RegionCompiler {
       return null;
     }
     TupleSet.Exceptions exceptions = findExceptions(key, table, high - low);
-    Region.Ranges ranges = exceptions == null ? findOrderedRanges(key, table, high - low) : createRanges(axis, key.level().findCodes(exceptions.tuples()));
+    Region.Ranges ranges =
+        exceptions == null
+            ? findOrderedRanges(key, table, high - low)
+            : createRanges(axis, key.level().findCodes(exceptions.tuples()));
     if (ranges != null) {
-      known = new KnownRanges(0, Integer.MAX_VALUE, exceptions == null || exceptions.areMembers() ? ranges : ranges.negate());
+      known =
+          new KnownRanges(
+              0,
+              Integer.MAX_VALUE,
+              exceptions == null || exceptions.areMembers() ? ranges : ranges.negate());
     } else if (table.rowCount() / MIN_ROWS_PER_CODE > high - low) {
-      
+
       known = new KnownRanges(low, high, testCodes(key, low, high, getMaxRangeCount(table)));
     } else {
       return null;
@@ -121,15 +128,21 @@ final class RegionCompiler {
         && known.tuples().length <= Math.min(codeCount, table.rowCount()) / TESTS_PER_LOOKUP) {
       return known;
     }
-    return !key.level().isAscending() && paysToTestAllTuples(key, table, codeCount) ? key.tuples().findExceptions() : null;
+    return !key.level().isAscending() && paysToTestAllTuples(key, table, codeCount)
+        ? key.tuples().findExceptions()
+        : null;
   }
 
   /** Translates ranges of tuples to ranges of codes, where both have the same order. */
-  private static Region.@Nullable Ranges findOrderedRanges(Key key, CubeTable table, int codeCount) {
+  private static Region.@Nullable Ranges findOrderedRanges(
+      Key key, CubeTable table, int codeCount) {
     Level level = key.level();
-    int[] bounds = level.isAscending() && paysToTestAllTuples(key, table, codeCount)
-        ? key.tuples().findBounds(level.getTuple(level.getCodeCount() - 1) + 1, 2 * getMaxRangeCount(table))
-        : null;
+    int[] bounds =
+        level.isAscending() && paysToTestAllTuples(key, table, codeCount)
+            ? key.tuples()
+                .findBounds(
+                    level.getTuple(level.getCodeCount() - 1) + 1, 2 * getMaxRangeCount(table))
+            : null;
     if (bounds == null) {
       return null;
     }
@@ -146,13 +159,21 @@ final class RegionCompiler {
     return new Region.Ranges(level.getAxis(), bounds, 0, count);
   }
 
-  /** A large table gains from more ranges too, because its rows then need no translation to be tested. */
+  /**
+   * A large table gains from more ranges too, because its rows then need no translation to be
+   * tested.
+   */
   private static int getMaxRangeCount(CubeTable table) {
     return Math.clamp(table.rowCount() / MIN_ROWS_PER_RANGE, MAX_RANGE_COUNT, 16 * MAX_RANGE_COUNT);
   }
 
   private static boolean paysToTestAllTuples(Key key, CubeTable table, int codeCount) {
-    int tupleCount = table.section().file().getDictionary().getTupleCount(DimensionGroup.ALL.get(key.level().getAxis()));
+    int tupleCount =
+        table
+            .section()
+            .file()
+            .getDictionary()
+            .getTupleCount(DimensionGroup.ALL.get(key.level().getAxis()));
     return codeCount >= tupleCount / 64 && table.rowCount() >= tupleCount / MAX_TUPLES_PER_ROW;
   }
 

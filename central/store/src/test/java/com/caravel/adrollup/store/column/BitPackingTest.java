@@ -33,7 +33,10 @@ class BitPackingTest {
       int endCode = lowCode == 0 ? Integer.MAX_VALUE : startCode + random.nextInt(100);
       int[] expected =
           BitSet.valueOf(mask).stream()
-              .filter(row -> (codes[row] >= startCode / 2 && codes[row] < startCode) || codes[row] >= endCode)
+              .filter(
+                  row ->
+                      (codes[row] >= startCode / 2 && codes[row] < startCode)
+                          || codes[row] >= endCode)
               .filter(row -> ((members[codes[row] / 32] >>> codes[row]) & 1) == 1)
               .toArray();
       assertThat(VectorMasks.fitsOneVector(lowCode, lowCode + 199)).isTrue();

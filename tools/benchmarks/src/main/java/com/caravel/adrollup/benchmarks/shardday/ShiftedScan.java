@@ -159,11 +159,18 @@ record ShiftedScan(Scan source, long shiftMs) implements Scan {
   }
 
   @Override
-  public int readSelectedMeasure(ReadBuffers buffers, Measure measure, int startRow, int[] positions, int count, long[] target) {
+  public int readSelectedMeasure(
+      ReadBuffers buffers,
+      Measure measure,
+      int startRow,
+      int[] positions,
+      int count,
+      long[] target) {
     return source.readSelectedMeasure(buffers, measure, startRow, positions, count, target);
   }
 
-  @Override public int readMeasure(
+  @Override
+  public int readMeasure(
       ReadBuffers buffers, Measure measure, int startRow, int rowCount, long[] target) {
     return source.readMeasure(buffers, measure, startRow, rowCount, target);
   }
