@@ -33,6 +33,7 @@ import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.store.StoreSnapshot;
+import com.caravel.adrollup.store.access.ShardStores;
 import com.caravel.adrollup.transport.EventLoop;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
@@ -293,7 +294,7 @@ class PruningTest {
               .build());
     }
     ShardStore store =
-        simulation.await(ShardStore.open(simulation.getMachine("central-1").start()));
+        simulation.await(ShardStores.openStore(simulation.getMachine("central-1").start()));
     simulation.await(store.fold(List.of(EventBatch.of(events)), Coverage.EMPTY, Map.of()));
     simulation.await(store.compact());
     // A sealed day's codes are in the order of their values.

@@ -9,6 +9,7 @@ import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.store.StoreSettings;
 import com.caravel.adrollup.store.StoreSnapshot;
+import com.caravel.adrollup.store.access.ShardStores;
 import com.caravel.adrollup.workload.EventGenerator;
 import com.caravel.adrollup.workload.reference.ReferenceEvaluator;
 import java.util.ArrayList;
@@ -56,7 +57,7 @@ final class TestShards {
             .mapToObj(
                 number ->
                     simulation.await(
-                        ShardStore.open(simulation.getMachine("central-" + number).start())))
+                        ShardStores.openStore(simulation.getMachine("central-" + number).start())))
             .toList();
     RandomGenerator random = new SplittableRandom(seed);
     List<Event> sentEvents = new ArrayList<>();

@@ -27,6 +27,7 @@ import com.caravel.adrollup.query.result.ReportSummary;
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.store.FoldResult;
 import com.caravel.adrollup.store.ShardStore;
+import com.caravel.adrollup.store.access.ShardStores;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
@@ -138,7 +139,7 @@ public final class StoreCluster {
 
   public Node startNode(String nodeName) {
     NodeEnvironment environment = simulation.getMachine(nodeName).start();
-    ShardStore store = simulation.await(ShardStore.open(environment));
+    ShardStore store = simulation.await(ShardStores.openStore(environment));
     ShardEngine engine =
         new ShardEngine(
             environment.loop(),

@@ -12,7 +12,8 @@ import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.RowDigest;
 import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.store.SnapshotImport;
-import com.caravel.adrollup.store.file.StoreDirectory;
+import com.caravel.adrollup.store.access.ShardStores;
+import com.caravel.adrollup.store.access.StoreLayout;
 import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.Futures;
@@ -69,7 +70,7 @@ final class DayRebuild extends Repair {
 
   /** Deletes the temporary store, if there is one. Blocks. */
   static boolean deleteStore(Disk disk) throws IOException {
-    String storePath = DIRECTORY + "/" + StoreDirectory.PATH;
+    String storePath = DIRECTORY + "/" + StoreLayout.DIRECTORY;
     for (String name : disk.list(storePath)) {
       disk.delete(storePath + "/" + name);
     }
@@ -82,7 +83,7 @@ final class DayRebuild extends Repair {
     return deleteStoreLater()
         .thenCompose(
             _ ->
-                ShardStore.open(
+                ShardStores.openStore(
                     new NodeEnvironment(
                         node.nodeName(),
                         node.loop(),

@@ -3,9 +3,10 @@ package com.caravel.adrollup.replica;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.store.AdvertiserZones;
-import com.caravel.adrollup.store.CorruptStoreException;
 import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.store.StoreSnapshot;
+import com.caravel.adrollup.store.access.ShardStores;
+import com.caravel.adrollup.store.error.CorruptStoreException;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.ObjectStorage;
 import com.caravel.adrollup.transport.WorkerPool;
@@ -66,7 +67,7 @@ public final class Replica {
   }
 
   private CompletableFuture<Void> openStore(ClockCorrections corrections) {
-    return ShardStore.open(environment, storageFactory)
+    return ShardStores.openStore(environment, storageFactory)
         .thenAcceptAsync(
             store -> {
               store.setAdvertiserZones(

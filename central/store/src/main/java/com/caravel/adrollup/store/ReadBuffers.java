@@ -2,7 +2,7 @@ package com.caravel.adrollup.store;
 
 import com.caravel.adrollup.store.column.BlockCache;
 import com.caravel.adrollup.store.column.ColumnPrefetcher;
-import com.caravel.adrollup.store.cube.LeafReader;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +13,7 @@ public final class ReadBuffers extends BlockCache {
   private final ColumnPrefetcher rawPrefetcher = new ColumnPrefetcher();
   private final ColumnPrefetcher rollupPrefetcher = new ColumnPrefetcher();
 
-  private @Nullable LeafReader leafReader;
+  private @Nullable Object attachment;
 
   public ReadBuffers() {}
 
@@ -27,11 +27,15 @@ public final class ReadBuffers extends BlockCache {
     return isRollup ? rollupPrefetcher : rawPrefetcher;
   }
 
-  public LeafReader getLeafReader() {
-    if (leafReader == null) {
-      leafReader = new LeafReader();
+  /**
+   * Returns the position that scans of one kind keep between reads. Only one type is kept at a
+   * time.
+   */
+  public <T> T getAttachment(Class<T> type, Supplier<T> factory) {
+    if (!type.isInstance(attachment)) {
+      attachment = factory.get();
     }
-    return leafReader;
+    return type.cast(attachment);
   }
 
   /** Forgets all calls of {@link Scan#announceRead}. */

@@ -2,7 +2,6 @@ package com.caravel.adrollup.store;
 
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
-import com.caravel.adrollup.store.row.Grain;
 import java.util.Collections;
 import java.util.Set;
 import java.util.TreeSet;

@@ -2,11 +2,6 @@ package com.caravel.adrollup.store;
 
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
-import com.caravel.adrollup.store.archive.ArchiveId;
-import com.caravel.adrollup.store.archive.ArchiveStatus;
-import com.caravel.adrollup.store.lifecycle.LogStructuredStore;
-import com.caravel.adrollup.transport.NodeEnvironment;
-import com.caravel.adrollup.transport.ObjectStorage;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -24,19 +19,6 @@ import org.jspecify.annotations.Nullable;
  * fail with {@link CorruptStoreException} until an import has repaired them. All others go on.
  */
 public interface ShardStore {
-  /**
-   * Opens or creates the store in the directory {@code store}. A corrupt or missing file does not
-   * fail the result: the store opens with {@link #getCorruption} set.
-   */
-  static CompletableFuture<ShardStore> open(
-      NodeEnvironment environment, ObjectStorage.Factory storageFactory) {
-    return LogStructuredStore.open(environment, storageFactory);
-  }
-
-  /** Opens a store that cannot reach an archive. */
-  static CompletableFuture<ShardStore> open(NodeEnvironment environment) {
-    return open(environment, ObjectStorage.Factory.NONE);
-  }
 
   /**
    * Adds the events of batches, unites coverage with the store's, and raises each group's watermark

@@ -1,7 +1,6 @@
 package com.caravel.adrollup.store;
 
 import com.caravel.adrollup.model.coverage.Coverage;
-import com.caravel.adrollup.store.archive.ArchiveId;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;

@@ -6,6 +6,7 @@ import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.store.access.ProbeHashes;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
@@ -83,7 +84,7 @@ class ConflictAndLookupTest {
                     new BodyProbes(
                         batch.getAdvertisers()[0],
                         Arrays.copyOf(batch.getEventTimesMs(), batch.getRowCount()),
-                        RowHashes.computeProbeHashes(batch)))
+                        ProbeHashes.computeProbeHashes(batch)))
             .toList();
 
     try (StoreSnapshot snapshot = fixture.getStore().pinSnapshot()) {
@@ -95,7 +96,7 @@ class ConflictAndLookupTest {
           .isNotEmpty()
           .hasSizeLessThan(probed.size())
           .containsExactlyInAnyOrder(
-              RowHashes.computeProbeHashes(
+              ProbeHashes.computeProbeHashes(
                   EventBatch.of(
                       probed.stream()
                           .filter(

@@ -12,6 +12,7 @@ import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.store.ImportScope.Kind;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.SnapshotImport.Outcome;
+import com.caravel.adrollup.store.error.CorruptStoreException;
 import com.caravel.adrollup.transport.CorruptFileException;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -8,7 +8,6 @@ import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.simulation.SimulatedDisk;
-import com.caravel.adrollup.store.row.Grain;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;

@@ -9,6 +9,7 @@ import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.store.dictionary.UnionFile;
+import com.caravel.adrollup.store.error.CorruptStoreException;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.caravel.adrollup.model.Checksums;
 import com.caravel.adrollup.simulation.MemoryStorage;
-import com.caravel.adrollup.store.archive.ArchiveId;
 import com.caravel.adrollup.store.archive.ArchiveRepository;
 import com.caravel.adrollup.store.archive.FileObjects;
 import com.caravel.adrollup.store.archive.PartScheduler;

@@ -9,7 +9,6 @@ import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.store.rollup.CellGrid;
-import com.caravel.adrollup.store.row.Grain;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;

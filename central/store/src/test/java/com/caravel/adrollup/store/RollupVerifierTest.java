@@ -10,6 +10,7 @@ import com.caravel.adrollup.model.event.EventBuilder;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.simulation.Simulation;
+import com.caravel.adrollup.store.access.ShardStores;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -62,7 +63,7 @@ class RollupVerifierTest {
     Simulation simulation =
         new Simulation(1, Simulation.createTopology(List.of("east"), 1, settings));
     ShardStore store =
-        simulation.await(ShardStore.open(simulation.getMachine("central-1").start()));
+        simulation.await(ShardStores.openStore(simulation.getMachine("central-1").start()));
     List<Event> events = new ArrayList<>();
     for (int index = 0; index < 2000; index++) {
       events.add(

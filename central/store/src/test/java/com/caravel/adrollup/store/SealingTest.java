@@ -10,6 +10,7 @@ import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.simulation.SimulatedMachine;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
+import com.caravel.adrollup.store.error.InvalidSealException;
 import com.caravel.adrollup.transport.Futures;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

@@ -9,6 +9,7 @@ import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.simulation.MemoryStorage;
 import com.caravel.adrollup.simulation.SimulatedMachine;
 import com.caravel.adrollup.simulation.Simulation;
+import com.caravel.adrollup.store.access.ShardStores;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
@@ -40,7 +41,7 @@ final class StoreFixture {
     node = machine.start();
     store =
         simulation.await(
-            ShardStore.open(
+            ShardStores.openStore(
                 new NodeEnvironment(
                     node.nodeName(),
                     loopDecorator.apply(node.loop()),
@@ -103,7 +104,7 @@ final class StoreFixture {
   void restartAfterPowerCut() {
     machine.cutPower();
     node = machine.start();
-    store = simulation.await(ShardStore.open(node, _ -> storage));
+    store = simulation.await(ShardStores.openStore(node, _ -> storage));
   }
 
   /** Imports the files of source, in as many steps as the store asks for. */

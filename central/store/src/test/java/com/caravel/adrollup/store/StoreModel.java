@@ -9,7 +9,6 @@ import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventIdentity;
 import com.caravel.adrollup.model.event.IdentityHash;
 import com.caravel.adrollup.model.topology.HashRange;
-import com.caravel.adrollup.store.row.Grain;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

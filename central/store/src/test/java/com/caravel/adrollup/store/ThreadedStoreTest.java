@@ -9,6 +9,8 @@ import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.simulation.Simulation;
+import com.caravel.adrollup.store.access.ShardStores;
+import com.caravel.adrollup.store.error.CorruptStoreException;
 import com.caravel.adrollup.transport.Clock;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
@@ -166,7 +168,7 @@ class ThreadedStoreTest {
             .getMachine("central-1")
             .start();
     ShardStore store =
-        ShardStore.open(
+        ShardStores.openStore(
                 new NodeEnvironment(
                     "central-1",
                     loop,

@@ -1,7 +1,7 @@
 package com.caravel.adrollup.backup;
 
 import com.caravel.adrollup.model.settings.CommonSettings;
-import com.caravel.adrollup.store.archive.ArchiveId;
+import com.caravel.adrollup.store.ArchiveId;
 import com.caravel.adrollup.store.archive.ArchiveRepository;
 import com.caravel.adrollup.store.archive.ArchiveRepository.Use;
 import com.caravel.adrollup.store.archive.ArchiveSettings;

@@ -3,7 +3,7 @@ package com.caravel.adrollup.backup;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.model.topology.Topology;
-import com.caravel.adrollup.store.archive.ArchiveId;
+import com.caravel.adrollup.store.ArchiveId;
 import com.caravel.adrollup.store.archive.ArchiveRepository;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;

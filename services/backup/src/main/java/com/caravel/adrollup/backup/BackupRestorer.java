@@ -2,8 +2,7 @@ package com.caravel.adrollup.backup;
 
 import com.caravel.adrollup.model.settings.LineageSettings;
 import com.caravel.adrollup.model.topology.HashRange;
-import com.caravel.adrollup.store.file.StoreDirectory;
-import com.caravel.adrollup.store.version.Manifest;
+import com.caravel.adrollup.store.access.StoreLayout;
 import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.StateFile;
 import java.io.IOException;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public record BackupRestorer(ClusterStorage storage, BackupRepository repository, String nodeName) {
   /** Lets a repeated call repeat its own claim. The store deletes it when it opens. */
   private static final StateFile<Long> TOKEN_FILE =
-      new StateFile<>(StoreDirectory.getPath("restore-token"), 1, Long.class);
+      new StateFile<>(StoreLayout.getPath("restore-token"), 1, Long.class);
 
   /**
    * Restores the backup selectedId or, if it is null, the newest intact one of the node's shard. An
@@ -35,7 +34,7 @@ public record BackupRestorer(ClusterStorage storage, BackupRepository repository
    */
   public BackupManifest restoreBackup(@Nullable BackupId selectedId, Disk disk, long newToken)
       throws IOException {
-    if (disk.exists(Manifest.FILE.path())) {
+    if (disk.exists(StoreLayout.MANIFEST_PATH)) {
       throw new IOException("data_dir already holds a store; move its contents away first");
     }
     List<BackupId> ids = repository.listBackups(getShardId());
@@ -55,8 +54,9 @@ public record BackupRestorer(ClusterStorage storage, BackupRepository repository
     if (!drill && !getClaims().claimNumber(getShardId(), token)) {
       throw createRestoredError();
     }
-    disk.rename(FileDownloader.getTemporaryPath(Manifest.FILE.path()), Manifest.FILE.path());
-    disk.syncDirectory(StoreDirectory.PATH);
+    disk.rename(
+        FileDownloader.getTemporaryPath(StoreLayout.MANIFEST_PATH), StoreLayout.MANIFEST_PATH);
+    disk.syncDirectory(StoreLayout.DIRECTORY);
     disk.delete(TOKEN_FILE.path());
     return manifest;
   }
@@ -124,9 +124,9 @@ public record BackupRestorer(ClusterStorage storage, BackupRepository repository
     for (String path : manifest.listPaths()) {
       keptPaths.addAll(List.of(path, FileDownloader.getTemporaryPath(path)));
     }
-    for (String name : disk.list(StoreDirectory.PATH)) {
-      if (!keptPaths.contains(StoreDirectory.getPath(name))) {
-        disk.delete(StoreDirectory.getPath(name));
+    for (String name : disk.list(StoreLayout.DIRECTORY)) {
+      if (!keptPaths.contains(StoreLayout.getPath(name))) {
+        disk.delete(StoreLayout.getPath(name));
       }
     }
   }

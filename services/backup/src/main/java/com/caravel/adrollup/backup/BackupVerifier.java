@@ -1,6 +1,6 @@
 package com.caravel.adrollup.backup;
 
-import com.caravel.adrollup.store.archive.ArchiveId;
+import com.caravel.adrollup.store.ArchiveId;
 import com.caravel.adrollup.store.archive.ArchiveRepository;
 import com.caravel.adrollup.store.archive.PartScheduler;
 import com.caravel.adrollup.transport.ObjectStorage;

@@ -3,14 +3,12 @@ package com.caravel.adrollup.backup;
 import com.caravel.adrollup.backup.BackupManifest.StoredFile;
 import com.caravel.adrollup.metadata.DocumentId;
 import com.caravel.adrollup.metadata.DocumentStore;
+import com.caravel.adrollup.store.ArchiveId;
 import com.caravel.adrollup.store.FileSnapshot;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
-import com.caravel.adrollup.store.archive.ArchiveId;
+import com.caravel.adrollup.store.access.StoreLayout;
 import com.caravel.adrollup.store.archive.ArchiveRepository;
 import com.caravel.adrollup.store.archive.FileObjects;
-import com.caravel.adrollup.store.dictionary.DictionaryFile;
-import com.caravel.adrollup.store.file.StoreDirectory;
-import com.caravel.adrollup.store.version.Manifest;
 import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.ObjectStorage.ListedObject;
@@ -80,7 +78,7 @@ final class BackupWriter {
   void addDocuments(DocumentStore documents, List<DocumentId> ids) throws IOException {
     Set<String> keys = ids.stream().map(DocumentId::getKey).collect(Collectors.toSet());
     for (String path : previousFilesByPath.keySet()) {
-      if (!Disk.getParent(path).equals(StoreDirectory.PATH)
+      if (!Disk.getParent(path).equals(StoreLayout.DIRECTORY)
           && !keys.contains(DocumentId.parse(path.substring(path.lastIndexOf('/') + 1)).getKey())) {
         throw new IOException(
             "The cluster lacks %s of the previous backup; restore that first".formatted(path));
@@ -110,7 +108,8 @@ final class BackupWriter {
     List<StoredFile> files = new ArrayList<>(filesByPath.values());
     files.add(
         uploadSmallFile(
-            Manifest.FILE.path(), Base64.getDecoder().decode(snapshot.getDescriptor().manifest())));
+            StoreLayout.MANIFEST_PATH,
+            Base64.getDecoder().decode(snapshot.getDescriptor().manifest())));
     Map<String, ListedObject> chunks = repository.listChunks(author);
     files.replaceAll(
         file ->
@@ -141,7 +140,7 @@ final class BackupWriter {
   }
 
   private void addStoreFile(FileSnapshot snapshot, Disk disk, FileEntry entry) throws IOException {
-    String path = StoreDirectory.getPath(entry.name());
+    String path = StoreLayout.getPath(entry.name());
     FileObjects.LocalCopy copy =
         (offset, length) -> snapshot.readFile(entry.name(), offset, length).array();
     if (entry.contentHash() != null) {
@@ -155,11 +154,11 @@ final class BackupWriter {
       return;
     }
     // Dictionaries grow, so their paths do not identify their contents.
-    if (!path.endsWith(DictionaryFile.EXTENSION) && reuseFile(path)) {
+    if (!StoreLayout.isAppendable(path) && reuseFile(path)) {
       return;
     }
     try {
-      Manifest.verifyFile(disk, entry);
+      StoreLayout.verifyFile(disk, entry);
     } catch (NoSuchFileException e) {
       LOGGER.debug("Compaction has read and deleted {}; uploading its mapping", path, e);
     }

@@ -3,10 +3,10 @@ package com.caravel.adrollup.backup;
 import com.caravel.adrollup.backup.BackupManifest.StoredFile;
 import com.caravel.adrollup.metadata.DocumentId;
 import com.caravel.adrollup.model.Checksums;
-import com.caravel.adrollup.store.archive.ArchiveId;
+import com.caravel.adrollup.store.ArchiveId;
+import com.caravel.adrollup.store.access.StoreLayout;
 import com.caravel.adrollup.store.archive.FileObjects;
 import com.caravel.adrollup.store.archive.PartScheduler;
-import com.caravel.adrollup.store.dictionary.DictionaryFile;
 import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.DiskFile;
@@ -30,7 +30,7 @@ record FileDownloader(
   void restoreFile(StoredFile file) throws IOException {
     if (disk.exists(file.path())) {
       // Dictionaries grow, so another backup can have other contents at the same path.
-      if (!file.path().endsWith(DictionaryFile.EXTENSION) && hasExpectedSize(file)) {
+      if (!StoreLayout.isAppendable(file.path()) && hasExpectedSize(file)) {
         return;
       }
       disk.rename(file.path(), getTemporaryPath(file.path()));

@@ -7,7 +7,7 @@ import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.model.settings.LineageSettings;
 import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.model.topology.Topology;
-import com.caravel.adrollup.store.archive.ArchiveId;
+import com.caravel.adrollup.store.ArchiveId;
 import com.caravel.adrollup.store.archive.ArchiveRepository;
 import com.caravel.adrollup.store.archive.ArchiveRepository.Use;
 import com.caravel.adrollup.store.archive.PartScheduler;

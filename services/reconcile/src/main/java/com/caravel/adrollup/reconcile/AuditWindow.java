@@ -9,7 +9,7 @@ import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.store.BodyProbes;
-import com.caravel.adrollup.store.RowHashes;
+import com.caravel.adrollup.store.access.ProbeHashes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -56,7 +56,7 @@ final class AuditWindow {
       advertisers = batch.getAdvertisers();
       timesMs = batch.getEventTimesMs();
       routingHashes = BatchSplitter.getRoutingHashes(batch);
-      bodyHashes = RowHashes.computeProbeHashes(batch);
+      bodyHashes = ProbeHashes.computeProbeHashes(batch);
     }
   }
 

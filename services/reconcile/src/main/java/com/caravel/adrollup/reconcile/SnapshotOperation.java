@@ -1,11 +1,11 @@
 package com.caravel.adrollup.reconcile;
 
+import com.caravel.adrollup.query.admission.ShardTask;
 import com.caravel.adrollup.query.result.SnapshotWatermarks;
 import com.caravel.adrollup.query.session.ClusterSession;
 import com.caravel.adrollup.query.session.Codec;
 import com.caravel.adrollup.query.session.ShardOperation;
 import com.caravel.adrollup.query.session.ShardRequest;
-import com.caravel.adrollup.query.session.ShardTask;
 import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.Futures;

@@ -1,7 +1,7 @@
 package com.caravel.adrollup.reconcile;
 
 import com.caravel.adrollup.model.batch.EventBatch;
-import com.caravel.adrollup.store.RowHashes;
+import com.caravel.adrollup.store.access.ProbeHashes;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -24,7 +24,7 @@ final class SortedHashes {
 
   /** Returns the rows of batch whose body hashes are in this set. */
   EventBatch selectRows(EventBatch batch) {
-    long[] bodyHashes = RowHashes.computeProbeHashes(batch);
+    long[] bodyHashes = ProbeHashes.computeProbeHashes(batch);
     int[] rows =
         IntStream.range(0, bodyHashes.length).filter(row -> contains(bodyHashes[row])).toArray();
     return batch.selectRows(rows, rows.length);

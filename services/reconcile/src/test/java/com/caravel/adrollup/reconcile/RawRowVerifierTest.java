@@ -11,6 +11,7 @@ import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.store.StoreSnapshot;
+import com.caravel.adrollup.store.access.ShardStores;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +23,7 @@ class RawRowVerifierTest {
     Simulation simulation =
         new Simulation(1, Simulation.createTopology(List.of("east"), 1, Settings.DEFAULTS));
     ShardStore store =
-        simulation.await(ShardStore.open(simulation.getMachine("central-1").start()));
+        simulation.await(ShardStores.openStore(simulation.getMachine("central-1").start()));
     List<List<HourDigest>> digests = new ArrayList<>();
     for (long costMicros : new long[] {11, 10}) {
       Event event =

@@ -1,7 +1,6 @@
 package com.caravel.adrollup.fuzzing;
 
 import com.caravel.adrollup.model.event.DimensionGroup;
-import com.caravel.adrollup.store.CorruptStoreException;
 import com.caravel.adrollup.store.Measure;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Scan;
@@ -10,6 +9,7 @@ import com.caravel.adrollup.store.column.Table;
 import com.caravel.adrollup.store.column.TableLocation;
 import com.caravel.adrollup.store.cube.CubeFile;
 import com.caravel.adrollup.store.dictionary.Dictionary;
+import com.caravel.adrollup.store.error.CorruptStoreException;
 import com.caravel.adrollup.store.file.CorruptionListener;
 import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.file.StoreDirectory;

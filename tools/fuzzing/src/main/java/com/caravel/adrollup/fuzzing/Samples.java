@@ -11,6 +11,7 @@ import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.store.StoreSettings;
+import com.caravel.adrollup.store.access.ShardStores;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -53,7 +54,7 @@ final class Samples {
             TOPOLOGY.withSettings(
                 TOPOLOGY.settings().with(StoreSettings.ROLLUP_MIN_ROWS.key(), "2")));
     NodeEnvironment environment = simulation.getMachine("central-1").start();
-    ShardStore store = simulation.await(ShardStore.open(environment));
+    ShardStore store = simulation.await(ShardStores.openStore(environment));
     simulation.await(
         store.fold(List.of(createBatch(600)), Coverage.of(STREAM, 0, 1), Map.of("east", 1L)));
     simulation.await(store.compact());

@@ -9,7 +9,7 @@ import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.server.health.NodeStatus;
 import com.caravel.adrollup.server.setup.ClusterDirectory;
-import com.caravel.adrollup.store.row.Grain;
+import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.system.LocalDisk;
 import java.io.IOException;

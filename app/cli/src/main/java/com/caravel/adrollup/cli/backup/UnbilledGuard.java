@@ -12,7 +12,7 @@ import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.settings.Setting;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.query.result.Timestamp;
-import com.caravel.adrollup.store.row.Grain;
+import com.caravel.adrollup.store.Grain;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;

@@ -12,7 +12,7 @@ import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.replica.ReplicaStatus;
 import com.caravel.adrollup.server.health.NodeStatus;
-import com.caravel.adrollup.store.archive.ArchiveStatus;
+import com.caravel.adrollup.store.ArchiveStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -9,7 +9,7 @@ import com.caravel.adrollup.server.health.NodeStatus;
 import com.caravel.adrollup.server.replica.ReplicaFeature;
 import com.caravel.adrollup.server.sitelog.SiteLogFeature;
 import com.caravel.adrollup.server.topology.TopologyFeature;
-import com.caravel.adrollup.store.archive.ArchiveStatus;
+import com.caravel.adrollup.store.ArchiveStatus;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 

@@ -7,7 +7,7 @@ import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.server.metrics.MetricSink;
 import com.caravel.adrollup.server.node.Feature;
 import com.caravel.adrollup.server.node.NodeContext;
-import com.caravel.adrollup.store.archive.ArchiveStatus;
+import com.caravel.adrollup.store.ArchiveStatus;
 
 /** Cleans the archive up, and publishes each central node's use of it. */
 public final class ArchiveFeature implements Feature {

@@ -28,7 +28,7 @@ import com.caravel.adrollup.server.setup.ClusterDirectory;
 import com.caravel.adrollup.server.setup.ClusterInitializer;
 import com.caravel.adrollup.server.setup.DrillLayout;
 import com.caravel.adrollup.server.setup.HostList;
-import com.caravel.adrollup.store.archive.ArchiveId;
+import com.caravel.adrollup.store.ArchiveId;
 import com.caravel.adrollup.store.archive.ArchiveRepository;
 import com.caravel.adrollup.store.archive.ArchiveRepository.Use;
 import java.nio.file.Path;

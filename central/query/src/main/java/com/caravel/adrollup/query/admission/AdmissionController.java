@@ -1,7 +1,7 @@
 package com.caravel.adrollup.query.admission;
 
 import com.caravel.adrollup.engine.schedule.Priority;
-import com.caravel.adrollup.query.QuerySettings;
+import com.caravel.adrollup.query.settings.QuerySettings;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.util.EnumMap;

@@ -2,7 +2,7 @@ package com.caravel.adrollup.query.admission;
 
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
-import com.caravel.adrollup.query.session.SessionErrors;
+import com.caravel.adrollup.transport.Futures;
 
 /** The errors of a query that costs more than it may. No other replica would decide otherwise. */
 public final class AdmissionErrors {
@@ -50,7 +50,9 @@ public final class AdmissionErrors {
   }
 
   public static boolean isStripingRequest(Throwable failure) {
-    return SessionErrors.hasCode(failure, STRIPING_REQUESTED);
+
+    return Futures.unwrap(failure) instanceof ServiceException error
+        && error.getCode().equals(STRIPING_REQUESTED);
   }
 
   static ServiceException createNotSmallError() {

@@ -2,13 +2,13 @@ package com.caravel.adrollup.query.coordinator;
 
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.ReportQueryWriter;
-import com.caravel.adrollup.query.QuerySettings;
 import com.caravel.adrollup.query.admission.AdmissionController;
 import com.caravel.adrollup.query.admission.AdmissionQueue;
 import com.caravel.adrollup.query.admission.FlowKeys;
+import com.caravel.adrollup.query.admission.SessionOptions;
 import com.caravel.adrollup.query.session.SessionErrors;
 import com.caravel.adrollup.query.session.SessionManager;
-import com.caravel.adrollup.query.session.SessionOptions;
+import com.caravel.adrollup.query.settings.QuerySettings;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.ArrayList;
 import java.util.EnumMap;

@@ -1,7 +1,6 @@
 package com.caravel.adrollup.query.coordinator;
 
 import com.caravel.adrollup.model.query.ReportQuery;
-import com.caravel.adrollup.query.report.ReportComposer;
 
 /** How a query uses its session. */
 public enum QueryKind {
@@ -20,7 +19,9 @@ public enum QueryKind {
   BACKGROUND_REPORT;
 
   boolean hasMultipleCalls(ReportQuery query) {
-    return this == REPORT ? ReportComposer.needsMultipleCalls(query) : this != SINGLE_CALL;
+    return this == REPORT
+        ? (query.options().totals() || query.options().comparisonRange() != null)
+        : this != SINGLE_CALL;
   }
 
   boolean isBackground() {

@@ -2,14 +2,14 @@ package com.caravel.adrollup.query.coordinator;
 
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.query.ReportQuery;
-import com.caravel.adrollup.query.QuerySettings;
 import com.caravel.adrollup.query.admission.AdmissionErrors;
 import com.caravel.adrollup.query.admission.FlowKeys;
+import com.caravel.adrollup.query.admission.SessionOptions;
+import com.caravel.adrollup.query.admission.Striping;
 import com.caravel.adrollup.query.session.ClusterSession;
 import com.caravel.adrollup.query.session.SessionErrors;
 import com.caravel.adrollup.query.session.SessionManager;
-import com.caravel.adrollup.query.session.SessionOptions;
-import com.caravel.adrollup.query.session.Striping;
+import com.caravel.adrollup.query.settings.QuerySettings;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.Timer;

@@ -20,10 +20,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** Computes a report's rows, totals and comparison on the snapshots of one session. */
 public record ReportComposer(ShardEngine engine, GroupOperation operation) {
-  /** Returns whether the report of {@code query} consists of several aggregations. */
-  public static boolean needsMultipleCalls(ReportQuery query) {
-    return query.options().totals() || query.options().comparisonRange() != null;
-  }
 
   public CompletableFuture<Report> composeReport(ReportQuery query, QueryAttempt attempt) {
     return computeRows(query.includeSkippedRows(), attempt.getSession())

@@ -4,6 +4,8 @@ import com.caravel.adrollup.engine.gather.MergeProgress;
 import com.caravel.adrollup.engine.schedule.Cancellation;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.query.admission.SessionOptions;
+import com.caravel.adrollup.query.admission.Striping;
 import com.caravel.adrollup.query.result.SnapshotWatermarks;
 import com.caravel.adrollup.query.session.ShardProtocol.PeerSession;
 import com.caravel.adrollup.transport.Futures;

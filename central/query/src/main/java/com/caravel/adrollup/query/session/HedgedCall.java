@@ -3,6 +3,8 @@ package com.caravel.adrollup.query.session;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.query.admission.AdmissionErrors;
+import com.caravel.adrollup.query.admission.SessionOptions;
+import com.caravel.adrollup.query.admission.Striping;
 import com.caravel.adrollup.transport.Timer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.query.session;
 
 import com.caravel.adrollup.query.admission.SessionAdmission;
+import com.caravel.adrollup.query.admission.ShardTask;
 import com.caravel.adrollup.query.admission.WorkProgress;
 import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.transport.Empty;

@@ -3,6 +3,7 @@ package com.caravel.adrollup.query.session;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.query.admission.FlowKeys;
+import com.caravel.adrollup.query.admission.SessionOptions;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.ArrayList;
 import java.util.Collections;

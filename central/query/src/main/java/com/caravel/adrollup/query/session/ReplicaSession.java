@@ -3,6 +3,7 @@ package com.caravel.adrollup.query.session;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.query.admission.FlowKeys;
+import com.caravel.adrollup.query.admission.SessionOptions;
 import com.caravel.adrollup.query.result.SnapshotWatermarks;
 import com.caravel.adrollup.query.session.ShardProtocol.Activity;
 import com.caravel.adrollup.query.session.ShardProtocol.CallRequest;

@@ -2,6 +2,7 @@ package com.caravel.adrollup.query.session;
 
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.query.admission.SessionOptions;
 import com.caravel.adrollup.query.result.SnapshotWatermarks;
 import com.caravel.adrollup.query.session.ShardProtocol.PeerSession;
 import java.util.List;

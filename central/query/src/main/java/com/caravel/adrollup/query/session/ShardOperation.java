@@ -1,6 +1,7 @@
 package com.caravel.adrollup.query.session;
 
 import com.caravel.adrollup.query.admission.SessionAdmission;
+import com.caravel.adrollup.query.admission.ShardTask;
 import com.caravel.adrollup.store.StoreSnapshot;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.query.session;
 
 import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.query.admission.SessionOptions;
 import com.caravel.adrollup.query.result.SnapshotWatermarks;
 import com.caravel.adrollup.transport.Access;
 import com.caravel.adrollup.transport.Empty;

@@ -2,6 +2,8 @@ package com.caravel.adrollup.store.archive;
 
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.settings.LineageSettings;
+import com.caravel.adrollup.store.ArchiveId;
+import com.caravel.adrollup.store.ArchiveStatus;
 import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.Futures;

@@ -1,8 +1,9 @@
 package com.caravel.adrollup.store.archive;
 
 import com.caravel.adrollup.model.Checksums;
-import com.caravel.adrollup.store.archive.ArchiveId.RowBlocks;
-import com.caravel.adrollup.store.archive.ArchiveId.WholeFile;
+import com.caravel.adrollup.store.ArchiveId;
+import com.caravel.adrollup.store.ArchiveId.RowBlocks;
+import com.caravel.adrollup.store.ArchiveId.WholeFile;
 import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.transport.ObjectStorage;
 import java.io.IOException;

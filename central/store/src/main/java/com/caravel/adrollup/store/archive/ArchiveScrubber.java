@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.archive;
 
+import com.caravel.adrollup.store.ArchiveId;
 import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.StateFile;

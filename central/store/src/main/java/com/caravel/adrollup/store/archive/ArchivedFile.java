@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.archive;
 
+import com.caravel.adrollup.store.ArchiveId;
 import java.util.function.IntUnaryOperator;
 
 /**

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.store.archive;
 
 import com.caravel.adrollup.model.Checksums;
+import com.caravel.adrollup.store.ArchiveId;
 import com.caravel.adrollup.store.archive.PartScheduler.PartConsumer;
 import com.caravel.adrollup.store.archive.PartScheduler.PartTask;
 import com.caravel.adrollup.transport.CorruptFileException;

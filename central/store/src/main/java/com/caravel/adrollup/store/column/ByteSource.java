@@ -1,7 +1,7 @@
 package com.caravel.adrollup.store.column;
 
 import com.caravel.adrollup.model.Checksums;
-import com.caravel.adrollup.store.CorruptStoreException;
+import com.caravel.adrollup.store.error.CorruptStoreException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.function.Consumer;

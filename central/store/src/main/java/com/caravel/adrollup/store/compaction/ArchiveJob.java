@@ -1,16 +1,16 @@
 package com.caravel.adrollup.store.compaction;
 
 import com.caravel.adrollup.model.Checksums;
+import com.caravel.adrollup.store.ArchiveId;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
-import com.caravel.adrollup.store.archive.ArchiveId;
 import com.caravel.adrollup.store.archive.ArchivedFile;
 import com.caravel.adrollup.store.cube.CubeFile;
 import com.caravel.adrollup.store.file.ByteRange;
 import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.file.Stub;
-import com.caravel.adrollup.store.file.SummaryFile;
 import com.caravel.adrollup.store.segment.Segment;
+import com.caravel.adrollup.store.segment.SummaryFile;
 import com.caravel.adrollup.store.version.Partition;
 import java.io.IOException;
 import java.security.MessageDigest;

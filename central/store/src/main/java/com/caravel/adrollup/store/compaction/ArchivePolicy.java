@@ -1,9 +1,9 @@
 package com.caravel.adrollup.store.compaction;
 
+import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.cube.CubeFile;
 import com.caravel.adrollup.store.file.DataFile;
-import com.caravel.adrollup.store.row.Grain;
 import com.caravel.adrollup.store.segment.Segment;
 import com.caravel.adrollup.store.version.Partition;
 import java.util.List;

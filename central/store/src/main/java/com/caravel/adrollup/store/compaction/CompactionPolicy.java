@@ -1,6 +1,6 @@
 package com.caravel.adrollup.store.compaction;
 
-import com.caravel.adrollup.store.row.Grain;
+import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.segment.Segment;
 import com.caravel.adrollup.store.version.Partition;
 import java.time.Duration;

@@ -1,17 +1,17 @@
 package com.caravel.adrollup.store.compaction;
 
-import com.caravel.adrollup.store.CorruptStoreException;
+import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.cube.CubeFactory;
 import com.caravel.adrollup.store.dictionary.Dictionary;
+import com.caravel.adrollup.store.error.CorruptStoreException;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.rollup.CellGrid;
 import com.caravel.adrollup.store.rollup.RollupInput;
 import com.caravel.adrollup.store.rollup.RollupWriter;
 import com.caravel.adrollup.store.row.DigestAccumulator;
-import com.caravel.adrollup.store.row.Grain;
 import com.caravel.adrollup.store.row.RowRun;
 import com.caravel.adrollup.store.row.Sections;
 import com.caravel.adrollup.store.segment.Segment;

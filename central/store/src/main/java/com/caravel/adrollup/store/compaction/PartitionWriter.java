@@ -1,15 +1,15 @@
 package com.caravel.adrollup.store.compaction;
 
+import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.file.StoreDirectory;
-import com.caravel.adrollup.store.file.SummaryFile;
 import com.caravel.adrollup.store.row.DigestAccumulator;
-import com.caravel.adrollup.store.row.Grain;
 import com.caravel.adrollup.store.row.RowRun;
 import com.caravel.adrollup.store.segment.Segment;
 import com.caravel.adrollup.store.segment.SegmentWriter;
+import com.caravel.adrollup.store.segment.SummaryFile;
 import com.caravel.adrollup.store.version.Partition;
 import java.io.IOException;
 import java.util.ArrayList;

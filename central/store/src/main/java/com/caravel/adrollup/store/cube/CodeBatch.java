@@ -1,10 +1,10 @@
 package com.caravel.adrollup.store.cube;
 
 import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.Measure;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Scan;
-import com.caravel.adrollup.store.row.Grain;
 import java.util.Arrays;
 
 /** Up to 1,024 rows on their way into a table, in columns. Not thread-safe. */

@@ -11,7 +11,7 @@ import com.caravel.adrollup.store.dictionary.Translation;
 import com.caravel.adrollup.store.file.ByteRange;
 import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.file.StoreDirectory;
-import com.caravel.adrollup.store.file.SummaryFile;
+import com.caravel.adrollup.store.segment.SummaryFile;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;

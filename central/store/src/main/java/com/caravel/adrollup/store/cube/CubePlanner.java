@@ -7,7 +7,7 @@ import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.RowCondition;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.ScanRequest;
-import com.caravel.adrollup.store.rollup.DimensionMask;
+import com.caravel.adrollup.store.row.DimensionMask;
 import com.caravel.adrollup.store.row.Measures;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -185,7 +185,7 @@ final class CubeScan implements Scan {
 
   @Override
   public int skipRows(ReadBuffers buffers, int startRow, int endRow) {
-    LeafReader leaf = buffers.getLeafReader();
+    LeafReader leaf = LeafReader.of(buffers);
     int row = startRow;
     for (; row < endRow; row = leaf.getEndRow()) {
       leaf.seekRow(this, row);
@@ -199,14 +199,14 @@ final class CubeScan implements Scan {
 
   @Override
   public int countBatchRows(ReadBuffers buffers, int startRow) {
-    LeafReader leaf = buffers.getLeafReader();
+    LeafReader leaf = LeafReader.of(buffers);
     leaf.seekRow(this, startRow);
     return leaf.getEndRow() - startRow;
   }
 
   @Override
   public int selectRows(ReadBuffers buffers, int startRow, int rowCount, int[] positions) {
-    LeafReader leaf = buffers.getLeafReader();
+    LeafReader leaf = LeafReader.of(buffers);
     return leaf.selectRows(leaf.seekRow(this, startRow), rowCount, positions);
   }
 
@@ -245,25 +245,25 @@ final class CubeScan implements Scan {
 
   @Override
   public void readTimesMs(ReadBuffers buffers, int startRow, int rowCount, long[] target) {
-    int[] cells = buffers.getLeafReader().acquireScratch();
+    int[] cells = LeafReader.of(buffers).acquireScratch();
     readTimeCells(buffers, startRow, rowCount, cells);
     long[] startsMs = getCellStartsMs();
     for (int row = 0; row < rowCount; row++) {
       target[row] = startsMs[cells[row]];
     }
-    buffers.getLeafReader().releaseScratch(cells);
+    LeafReader.of(buffers).releaseScratch(cells);
   }
 
   @Override
   public void readTimeCells(ReadBuffers buffers, int startRow, int rowCount, int[] target) {
-    LeafReader leaf = buffers.getLeafReader();
+    LeafReader leaf = LeafReader.of(buffers);
     leaf.readCodes(Cuboid.TIME_AXIS, leaf.seekRow(this, startRow), rowCount, target);
   }
 
   @Override
   public int @Nullable [] readTupleIndexes(
       ReadBuffers buffers, DimensionGroup group, int startRow, int rowCount, int[] target) {
-    LeafReader leaf = buffers.getLeafReader();
+    LeafReader leaf = LeafReader.of(buffers);
     leaf.readCodes(group.getIndex(), leaf.seekRow(this, startRow), rowCount, target);
     Level level = table.getLevel(group.getIndex());
     int[] tuples = level.findTuples(0);
@@ -307,7 +307,7 @@ final class CubeScan implements Scan {
       Arrays.fill(target, 0, rowCount, 0);
       return 0;
     }
-    LeafReader leaf = buffers.getLeafReader();
+    LeafReader leaf = LeafReader.of(buffers);
     int column =
         countedType >= 0
             ? CodeBatch.COUNT
@@ -317,7 +317,7 @@ final class CubeScan implements Scan {
 
   @Override
   public boolean mayHaveRevenue(ReadBuffers buffers, int row) {
-    LeafReader leaf = buffers.getLeafReader();
+    LeafReader leaf = LeafReader.of(buffers);
     leaf.seekRow(this, row);
     return !leaf.isZero(CodeBatch.REVENUE);
   }

@@ -2,7 +2,7 @@ package com.caravel.adrollup.store.cube;
 
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
-import com.caravel.adrollup.store.rollup.DimensionMask;
+import com.caravel.adrollup.store.row.DimensionMask;
 import java.util.List;
 import java.util.stream.IntStream;
 

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.cube;
 
+import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.column.ByteSource;
 import com.caravel.adrollup.store.column.CacheSampler;
 import com.caravel.adrollup.store.column.PackedColumn;
@@ -11,7 +12,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One thread's position in a {@link CubeScan}, with the columns that it has verified there. */
-public final class LeafReader {
+final class LeafReader {
   private static final int COLUMN_COUNT = Cuboid.AXIS_COUNT + IndexPage.MEASURE_COUNT;
 
   private final IndexPage page = new IndexPage();
@@ -40,7 +41,11 @@ public final class LeafReader {
   private int selectionStart;
   private int selectionCount;
 
-  public LeafReader() {
+  static LeafReader of(ReadBuffers buffers) {
+    return buffers.getAttachment(LeafReader.class, LeafReader::new);
+  }
+
+  private LeafReader() {
     Arrays.setAll(columns, _ -> new PackedColumn());
   }
 

@@ -1,7 +1,7 @@
 package com.caravel.adrollup.store.cube;
 
 import com.caravel.adrollup.model.event.DimensionGroup;
-import com.caravel.adrollup.store.rollup.DimensionMask;
+import com.caravel.adrollup.store.row.DimensionMask;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;

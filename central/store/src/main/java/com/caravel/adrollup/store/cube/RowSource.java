@@ -1,10 +1,10 @@
 package com.caravel.adrollup.store.cube;
 
+import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.column.ByteSource;
 import com.caravel.adrollup.store.column.PackedColumn;
-import com.caravel.adrollup.store.row.Grain;
 import com.caravel.adrollup.store.segment.TableScan;
 import java.util.IntSummaryStatistics;
 import java.util.List;

@@ -1,6 +1,6 @@
 package com.caravel.adrollup.store.cube;
 
-import com.caravel.adrollup.store.row.Grain;
+import com.caravel.adrollup.store.Grain;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;

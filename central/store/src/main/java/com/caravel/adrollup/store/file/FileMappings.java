@@ -1,9 +1,9 @@
 package com.caravel.adrollup.store.file;
 
-import com.caravel.adrollup.store.CorruptStoreException;
 import com.caravel.adrollup.store.StoreSettings;
 import com.caravel.adrollup.store.column.Mapping;
 import com.caravel.adrollup.store.column.PageAdvice;
+import com.caravel.adrollup.store.error.CorruptStoreException;
 import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.transport.MappedFile;
 import com.caravel.adrollup.transport.NodeEnvironment;

@@ -1,9 +1,9 @@
 package com.caravel.adrollup.store.file;
 
 import com.caravel.adrollup.model.Checksums;
+import com.caravel.adrollup.store.ArchiveId;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.archive.Archive;
-import com.caravel.adrollup.store.archive.ArchiveId;
 import com.caravel.adrollup.store.archive.ArchivedFile;
 import com.caravel.adrollup.store.column.BlockCache;
 import com.caravel.adrollup.store.column.ByteSource;

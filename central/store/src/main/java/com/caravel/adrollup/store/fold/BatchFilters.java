@@ -1,8 +1,8 @@
 package com.caravel.adrollup.store.fold;
 
 import com.caravel.adrollup.model.batch.EventBatch;
+import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.Retention;
-import com.caravel.adrollup.store.row.Grain;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;

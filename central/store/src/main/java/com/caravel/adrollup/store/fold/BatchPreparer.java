@@ -1,9 +1,9 @@
 package com.caravel.adrollup.store.fold;
 
 import com.caravel.adrollup.model.batch.EventBatch;
+import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.memtable.Memtable;
 import com.caravel.adrollup.store.memtable.MemtableView;
-import com.caravel.adrollup.store.row.Grain;
 import com.caravel.adrollup.store.row.RowBuffer;
 import com.caravel.adrollup.store.segment.IdentityFilter;
 import com.caravel.adrollup.store.segment.Segment;

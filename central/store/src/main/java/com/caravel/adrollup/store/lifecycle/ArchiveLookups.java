@@ -1,9 +1,9 @@
 package com.caravel.adrollup.store.lifecycle;
 
 import com.caravel.adrollup.model.batch.EventBatch;
+import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.fold.ArchivedCopies;
 import com.caravel.adrollup.store.fold.BatchFilters;
-import com.caravel.adrollup.store.row.Grain;
 import com.caravel.adrollup.store.segment.Segment;
 import com.caravel.adrollup.store.version.Progress;
 import com.caravel.adrollup.store.version.StoreView;

@@ -1,6 +1,6 @@
 package com.caravel.adrollup.store.lifecycle;
 
-import com.caravel.adrollup.store.archive.ArchiveId;
+import com.caravel.adrollup.store.ArchiveId;
 import com.caravel.adrollup.store.version.Partition;
 import com.caravel.adrollup.transport.Access;
 import com.caravel.adrollup.transport.Endpoint;

@@ -1,13 +1,13 @@
 package com.caravel.adrollup.store.lifecycle;
 
 import com.caravel.adrollup.model.settings.CommonSettings;
+import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.archive.ArchiveSettings;
 import com.caravel.adrollup.store.compaction.CompactionJob;
 import com.caravel.adrollup.store.compaction.CompactionPolicy;
 import com.caravel.adrollup.store.compaction.DayAge;
 import com.caravel.adrollup.store.compaction.RetentionPolicy;
-import com.caravel.adrollup.store.row.Grain;
 import com.caravel.adrollup.store.version.Partition;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.Collection;

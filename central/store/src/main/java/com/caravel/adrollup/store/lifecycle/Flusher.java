@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.lifecycle;
 
+import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.compaction.PartitionWriter;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.dictionary.DictionaryFile;
@@ -7,7 +8,6 @@ import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.memtable.Memtable;
 import com.caravel.adrollup.store.memtable.MemtableView;
 import com.caravel.adrollup.store.row.DigestAccumulator;
-import com.caravel.adrollup.store.row.Grain;
 import com.caravel.adrollup.store.row.RowRun;
 import com.caravel.adrollup.store.segment.SegmentBoundaries;
 import com.caravel.adrollup.store.version.Partition;

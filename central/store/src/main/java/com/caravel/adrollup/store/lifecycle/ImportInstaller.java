@@ -1,11 +1,11 @@
 package com.caravel.adrollup.store.lifecycle;
 
 import com.caravel.adrollup.model.coverage.Coverage;
-import com.caravel.adrollup.store.CorruptStoreException;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.SnapshotImport.Outcome;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.dictionary.DictionaryFile;
+import com.caravel.adrollup.store.error.CorruptStoreException;
 import com.caravel.adrollup.store.memtable.Memtable;
 import com.caravel.adrollup.store.transfer.ImportPlan;
 import com.caravel.adrollup.store.transfer.ImportPlan.Effect;

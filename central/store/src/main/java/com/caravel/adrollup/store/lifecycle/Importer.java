@@ -1,10 +1,10 @@
 package com.caravel.adrollup.store.lifecycle;
 
 import com.caravel.adrollup.model.settings.CommonSettings;
+import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.ImportScope;
 import com.caravel.adrollup.store.SnapshotImport.Outcome;
 import com.caravel.adrollup.store.lifecycle.ImportInstaller.Request;
-import com.caravel.adrollup.store.row.Grain;
 import com.caravel.adrollup.store.transfer.ImportPlan;
 import com.caravel.adrollup.store.transfer.StagedFiles;
 import com.caravel.adrollup.store.version.Manifest;

@@ -3,25 +3,25 @@ package com.caravel.adrollup.store.lifecycle;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.store.AdvertiserZones;
+import com.caravel.adrollup.store.ArchiveId;
+import com.caravel.adrollup.store.ArchiveStatus;
 import com.caravel.adrollup.store.DamagedDay;
 import com.caravel.adrollup.store.DaySalvage;
 import com.caravel.adrollup.store.DaySealer;
 import com.caravel.adrollup.store.FileSnapshot;
 import com.caravel.adrollup.store.FoldResult;
+import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.ImportScope;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.store.SnapshotImport;
 import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.store.StoreStatus;
-import com.caravel.adrollup.store.archive.ArchiveId;
-import com.caravel.adrollup.store.archive.ArchiveStatus;
 import com.caravel.adrollup.store.compaction.CompactionJob;
 import com.caravel.adrollup.store.fold.BatchFilters;
 import com.caravel.adrollup.store.memtable.MemtableView;
 import com.caravel.adrollup.store.read.PinnedSnapshot;
 import com.caravel.adrollup.store.read.SegmentSalvage;
-import com.caravel.adrollup.store.row.Grain;
 import com.caravel.adrollup.store.transfer.PinnedFiles;
 import com.caravel.adrollup.store.version.Contents;
 import com.caravel.adrollup.store.version.Manifest;
@@ -83,7 +83,7 @@ public final class LogStructuredStore implements ShardStore {
         .scheduleStep();
   }
 
-  /** Implements {@link ShardStore#open}. */
+  /** Implements {@code ShardStores.openStore}. */
   public static CompletableFuture<ShardStore> open(
       NodeEnvironment environment, ObjectStorage.Factory storageFactory) {
     StoreState state = new StoreState(environment, storageFactory);

@@ -1,10 +1,10 @@
 package com.caravel.adrollup.store.lifecycle;
 
 import com.caravel.adrollup.model.coverage.Coverage;
-import com.caravel.adrollup.store.CorruptStoreException;
 import com.caravel.adrollup.store.DamagedDay;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.dictionary.DictionaryFile;
+import com.caravel.adrollup.store.error.CorruptStoreException;
 import com.caravel.adrollup.store.file.CorruptionListener;
 import com.caravel.adrollup.store.version.CorruptionMarker;
 import com.caravel.adrollup.store.version.Manifest;

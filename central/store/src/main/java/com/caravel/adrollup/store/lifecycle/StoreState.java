@@ -2,10 +2,10 @@ package com.caravel.adrollup.store.lifecycle;
 
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.store.AdvertiserZones;
-import com.caravel.adrollup.store.CorruptStoreException;
 import com.caravel.adrollup.store.archive.Archive;
 import com.caravel.adrollup.store.cube.CubeFactory;
 import com.caravel.adrollup.store.cube.CubeLimits;
+import com.caravel.adrollup.store.error.CorruptStoreException;
 import com.caravel.adrollup.store.file.ParallelTasks;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.version.Contents;

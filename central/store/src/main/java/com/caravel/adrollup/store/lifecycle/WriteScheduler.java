@@ -1,7 +1,7 @@
 package com.caravel.adrollup.store.lifecycle;
 
 import com.caravel.adrollup.model.coverage.Coverage;
-import com.caravel.adrollup.store.CorruptStoreException;
+import com.caravel.adrollup.store.error.CorruptStoreException;
 import com.caravel.adrollup.store.memtable.MemtableView;
 import com.caravel.adrollup.store.version.StoreView;
 import com.caravel.adrollup.transport.Futures;

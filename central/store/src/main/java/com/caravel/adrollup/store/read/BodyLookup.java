@@ -3,7 +3,6 @@ package com.caravel.adrollup.store.read;
 import com.caravel.adrollup.store.BodyProbes;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Retention;
-import com.caravel.adrollup.store.RowHashes;
 import com.caravel.adrollup.store.column.Table;
 import com.caravel.adrollup.store.memtable.MemtableView;
 import com.caravel.adrollup.store.row.RowBuffer;
@@ -21,7 +20,7 @@ import java.util.List;
 final class BodyLookup {
   private final StoreView view;
   private final ReadBuffers buffers = new ReadBuffers();
-  private final RowHashes hashes = new RowHashes();
+  private final BlockHashes hashes = new BlockHashes();
   private RowBuffer block = new RowBuffer(0, 0);
 
   private BodyLookup(StoreView view) {

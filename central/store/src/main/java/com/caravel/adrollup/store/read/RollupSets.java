@@ -1,14 +1,14 @@
 package com.caravel.adrollup.store.read;
 
 import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.RollupSet;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.cube.CubeFile;
 import com.caravel.adrollup.store.cube.CubeSection;
-import com.caravel.adrollup.store.rollup.DimensionMask;
 import com.caravel.adrollup.store.rollup.Rollup;
-import com.caravel.adrollup.store.row.Grain;
+import com.caravel.adrollup.store.row.DimensionMask;
 import com.caravel.adrollup.store.row.Sections;
 import com.caravel.adrollup.store.segment.Segment;
 import com.caravel.adrollup.store.version.Partition;

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.read;
 
+import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.RowDigest;
@@ -8,7 +9,6 @@ import com.caravel.adrollup.store.RowSummary.Buckets;
 import com.caravel.adrollup.store.column.Table;
 import com.caravel.adrollup.store.memtable.MemtableView;
 import com.caravel.adrollup.store.row.BodyHasher;
-import com.caravel.adrollup.store.row.Grain;
 import com.caravel.adrollup.store.row.RowBuffer;
 import com.caravel.adrollup.store.row.RowRun;
 import com.caravel.adrollup.store.row.Sections;

@@ -1,13 +1,13 @@
 package com.caravel.adrollup.store.read;
 
-import com.caravel.adrollup.store.CorruptStoreException;
 import com.caravel.adrollup.store.DaySalvage;
+import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.RowDigest;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.dictionary.DictionaryFile;
+import com.caravel.adrollup.store.error.CorruptStoreException;
 import com.caravel.adrollup.store.file.StoreDirectory;
-import com.caravel.adrollup.store.row.Grain;
 import com.caravel.adrollup.store.row.RowBuffer;
 import com.caravel.adrollup.store.row.RowRun;
 import com.caravel.adrollup.store.segment.Segment;

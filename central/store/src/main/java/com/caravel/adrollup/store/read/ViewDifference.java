@@ -2,13 +2,13 @@ package com.caravel.adrollup.store.read;
 
 import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.store.DifferenceExport;
+import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.RowDigest;
 import com.caravel.adrollup.store.RowExport;
 import com.caravel.adrollup.store.RowSummary;
 import com.caravel.adrollup.store.RowSummary.Buckets;
 import com.caravel.adrollup.store.column.Table;
-import com.caravel.adrollup.store.row.Grain;
 import com.caravel.adrollup.store.row.RowBuffer;
 import com.caravel.adrollup.store.row.RowCodec;
 import com.caravel.adrollup.store.row.RowRun;

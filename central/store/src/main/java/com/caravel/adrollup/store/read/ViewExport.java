@@ -3,13 +3,13 @@ package com.caravel.adrollup.store.read;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.batch.EventBatchBuilder;
 import com.caravel.adrollup.store.ExportRequest;
+import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.RowExport;
 import com.caravel.adrollup.store.RowFilter;
 import com.caravel.adrollup.store.RowHashes;
 import com.caravel.adrollup.store.column.Table;
 import com.caravel.adrollup.store.dictionary.Dictionary;
-import com.caravel.adrollup.store.row.Grain;
 import com.caravel.adrollup.store.row.RowBuffer;
 import com.caravel.adrollup.store.row.RowCodec;
 import com.caravel.adrollup.store.row.RowDifference;
@@ -108,7 +108,7 @@ final class ViewExport implements RowExport {
   static void visitHashes(
       StoreView view, ExportRequest request, BodySelection selection, Consumer<RowHashes> visitor) {
     ViewExport export = new ViewExport(view, request, selection, null, new LinkedHashMap<>());
-    RowHashes hashes = new RowHashes();
+    BlockHashes hashes = new BlockHashes();
     for (AdvertiserRows source = export.readBlock(Table.BLOCK_ROW_COUNT);
         source != null;
         source = export.readBlock(Table.BLOCK_ROW_COUNT)) {

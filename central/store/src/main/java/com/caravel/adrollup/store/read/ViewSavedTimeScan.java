@@ -1,12 +1,12 @@
 package com.caravel.adrollup.store.read;
 
+import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.SavedTimeScan;
 import com.caravel.adrollup.store.column.Table;
 import com.caravel.adrollup.store.memtable.MemtableView;
 import com.caravel.adrollup.store.row.DigestAccumulator;
-import com.caravel.adrollup.store.row.Grain;
 import com.caravel.adrollup.store.row.RowRun;
 import com.caravel.adrollup.store.row.Sections;
 import com.caravel.adrollup.store.segment.Segment;

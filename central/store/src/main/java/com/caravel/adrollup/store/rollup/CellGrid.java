@@ -1,7 +1,7 @@
 package com.caravel.adrollup.store.rollup;
 
 import com.caravel.adrollup.store.AdvertiserZones;
-import com.caravel.adrollup.store.row.Grain;
+import com.caravel.adrollup.store.Grain;
 
 /**
  * The time cells of a rollup: those of grain, and each UTC day also cut at the advertiser's

@@ -3,6 +3,7 @@ package com.caravel.adrollup.store.rollup;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.dictionary.Dictionary;
+import com.caravel.adrollup.store.row.DimensionMask;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

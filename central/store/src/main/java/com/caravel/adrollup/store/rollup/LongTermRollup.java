@@ -2,7 +2,8 @@ package com.caravel.adrollup.store.rollup;
 
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
-import com.caravel.adrollup.store.row.Grain;
+import com.caravel.adrollup.store.Grain;
+import com.caravel.adrollup.store.row.DimensionMask;
 import java.util.List;
 import java.util.stream.Stream;
 

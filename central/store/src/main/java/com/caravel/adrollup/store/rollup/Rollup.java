@@ -1,6 +1,7 @@
 package com.caravel.adrollup.store.rollup;
 
-import com.caravel.adrollup.store.row.Grain;
+import com.caravel.adrollup.store.Grain;
+import com.caravel.adrollup.store.row.DimensionMask;
 import com.caravel.adrollup.store.segment.TableScan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.rollup;
 
+import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.column.Table;
@@ -7,11 +8,11 @@ import com.caravel.adrollup.store.column.TableLocation;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.file.StoreDirectory;
-import com.caravel.adrollup.store.file.SummaryFile;
-import com.caravel.adrollup.store.row.Grain;
+import com.caravel.adrollup.store.row.DimensionMask;
 import com.caravel.adrollup.store.row.Sections;
 import com.caravel.adrollup.store.segment.Columns;
 import com.caravel.adrollup.store.segment.EventTable;
+import com.caravel.adrollup.store.segment.SummaryFile;
 import com.caravel.adrollup.store.segment.TableScan;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.store.rollup;
 
 import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.column.Table;
 import com.caravel.adrollup.store.column.TableLocation;
@@ -8,7 +9,6 @@ import com.caravel.adrollup.store.column.TableWriter;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.file.DataFileWriter;
 import com.caravel.adrollup.store.file.StoreDirectory;
-import com.caravel.adrollup.store.row.Grain;
 import com.caravel.adrollup.store.segment.Columns;
 import com.caravel.adrollup.store.segment.TableScan;
 import java.io.Closeable;

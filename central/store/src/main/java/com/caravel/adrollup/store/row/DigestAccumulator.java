@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.row;
 
+import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.column.Table;
 import com.caravel.adrollup.store.dictionary.Dictionary;

@@ -1,8 +1,6 @@
 package com.caravel.adrollup.store.seal;
 
 import com.caravel.adrollup.model.event.DimensionGroup;
-import com.caravel.adrollup.store.CorruptStoreException;
-import com.caravel.adrollup.store.InvalidSealException;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.RollupSet;
 import com.caravel.adrollup.store.RollupVerifier;
@@ -12,6 +10,8 @@ import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.cube.CubeFile;
 import com.caravel.adrollup.store.cube.CubeVerifier;
 import com.caravel.adrollup.store.dictionary.Dictionary;
+import com.caravel.adrollup.store.error.CorruptStoreException;
+import com.caravel.adrollup.store.error.InvalidSealException;
 import com.caravel.adrollup.store.file.CorruptionListener;
 import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.file.ParallelTasks;

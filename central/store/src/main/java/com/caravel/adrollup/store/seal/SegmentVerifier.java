@@ -2,9 +2,9 @@ package com.caravel.adrollup.store.seal;
 
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
+import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.column.Table;
 import com.caravel.adrollup.store.row.DigestAccumulator;
-import com.caravel.adrollup.store.row.Grain;
 import com.caravel.adrollup.store.row.RowBuffer;
 import com.caravel.adrollup.store.row.RowRun;
 import com.caravel.adrollup.store.row.Sections;

@@ -1,8 +1,8 @@
 package com.caravel.adrollup.store.version;
 
+import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.archive.ArchivedFile;
 import com.caravel.adrollup.store.file.DataFile;
-import com.caravel.adrollup.store.row.Grain;
 import com.caravel.adrollup.store.segment.Segment;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;

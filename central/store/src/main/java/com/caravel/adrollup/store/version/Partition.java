@@ -1,16 +1,16 @@
 package com.caravel.adrollup.store.version;
 
+import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.cube.CubeFile;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.file.DataFile;
-import com.caravel.adrollup.store.file.SummaryFile;
 import com.caravel.adrollup.store.rollup.Rollup;
 import com.caravel.adrollup.store.rollup.RollupFile;
-import com.caravel.adrollup.store.row.Grain;
 import com.caravel.adrollup.store.row.Sections;
 import com.caravel.adrollup.store.segment.Segment;
 import com.caravel.adrollup.store.segment.SegmentMetadata;
+import com.caravel.adrollup.store.segment.SummaryFile;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

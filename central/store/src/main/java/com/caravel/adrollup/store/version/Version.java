@@ -1,10 +1,10 @@
 package com.caravel.adrollup.store.version;
 
-import com.caravel.adrollup.store.CorruptStoreException;
+import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.archive.ArchivedFile;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.dictionary.DictionaryFile;
-import com.caravel.adrollup.store.row.Grain;
+import com.caravel.adrollup.store.error.CorruptStoreException;
 import com.caravel.adrollup.store.segment.Segment;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -3,7 +3,7 @@ package com.caravel.adrollup.store.column;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.caravel.adrollup.store.CorruptStoreException;
+import com.caravel.adrollup.store.error.CorruptStoreException;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;

@@ -9,7 +9,6 @@ import com.caravel.adrollup.reconcile.Reconciler;
 import com.caravel.adrollup.reconcile.SnapshotOperation;
 import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.StoreSnapshot;
-import com.caravel.adrollup.store.row.DigestAccumulator;
 import com.caravel.adrollup.transport.EventLoop;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -47,9 +46,8 @@ final class RepeatOperations implements AutoCloseable {
       implements SnapshotOperation.Read<Digests> {
     @Override
     public Digests mergeResults(List<Digests> results) {
-      DigestAccumulator sum = new DigestAccumulator();
-      results.forEach(result -> sum.addDigests(result.hours()));
-      return new Digests(sum.getDigests());
+      return new Digests(
+          HourDigest.sumDigests(results.stream().flatMap(result -> result.hours().stream())));
     }
   }
 

@@ -7,6 +7,7 @@ import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.query.QueryService;
 import com.caravel.adrollup.store.ShardStore;
+import com.caravel.adrollup.store.access.ShardStores;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
@@ -101,7 +102,8 @@ final class InProcessCluster implements AutoCloseable {
               .createEnvironment(0, loop, Files.createTempDirectory(directory, "store-"));
       stores.add(
           new OpenStore(
-              loop, Futures.await(Futures.composeOn(loop, () -> ShardStore.open(environment)))));
+              loop,
+              Futures.await(Futures.composeOn(loop, () -> ShardStores.openStore(environment)))));
     }
     openStores.addAll(stores);
     return stores;

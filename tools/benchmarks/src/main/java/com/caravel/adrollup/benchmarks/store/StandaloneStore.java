@@ -6,6 +6,7 @@ import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.store.ShardStore;
+import com.caravel.adrollup.store.access.ShardStores;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.system.ThreadEventLoop;
@@ -31,7 +32,7 @@ public record StandaloneStore(ThreadEventLoop loop, ShardStore store) {
     NodeEnvironment environment =
         new InMemoryNetwork(1, settings).createEnvironment(0, loop, directory);
     return new StandaloneStore(
-        loop, Futures.composeOn(loop, () -> ShardStore.open(environment)).join());
+        loop, Futures.composeOn(loop, () -> ShardStores.openStore(environment)).join());
   }
 
   /** Runs operation on the store's loop, and returns its result. */

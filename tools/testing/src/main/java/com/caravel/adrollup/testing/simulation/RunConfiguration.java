@@ -7,7 +7,7 @@ import com.caravel.adrollup.model.settings.Setting;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.model.topology.Topology;
-import com.caravel.adrollup.query.QuerySettings;
+import com.caravel.adrollup.query.settings.QuerySettings;
 import com.caravel.adrollup.replica.ReplicaSettings;
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.store.StoreSettings;

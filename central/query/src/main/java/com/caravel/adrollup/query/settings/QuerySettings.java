@@ -1,4 +1,4 @@
-package com.caravel.adrollup.query;
+package com.caravel.adrollup.query.settings;
 
 import com.caravel.adrollup.model.settings.Setting;
 import java.time.Duration;

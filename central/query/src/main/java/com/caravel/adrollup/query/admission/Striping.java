@@ -1,4 +1,4 @@
-package com.caravel.adrollup.query.session;
+package com.caravel.adrollup.query.admission;
 
 /** Whether a session divides each shard's days among its replicas; see {@link DayStripe}. */
 public enum Striping {

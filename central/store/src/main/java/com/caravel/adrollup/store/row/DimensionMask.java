@@ -1,4 +1,4 @@
-package com.caravel.adrollup.store.rollup;
+package com.caravel.adrollup.store.row;
 
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
@@ -7,7 +7,7 @@ import java.util.List;
 
 /** Sets of dimensions as 16-bit masks, which rollup files store. ADVERTISER is never a member. */
 public final class DimensionMask {
-  static final int BIT_COUNT = 16;
+  public static final int BIT_COUNT = 16;
 
   private static final int BITS_PER_GROUP = 4;
 
@@ -26,7 +26,7 @@ public final class DimensionMask {
   }
 
   /** Returns the members of mask that belong to group. */
-  static List<Dimension> listDimensions(int mask, DimensionGroup group) {
+  public static List<Dimension> listDimensions(int mask, DimensionGroup group) {
     return group.getDimensions().stream()
         .filter(dimension -> (mask & getBit(dimension)) != 0)
         .toList();

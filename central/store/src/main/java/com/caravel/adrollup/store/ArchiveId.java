@@ -1,4 +1,4 @@
-package com.caravel.adrollup.store.archive;
+package com.caravel.adrollup.store;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;

@@ -1,4 +1,4 @@
-package com.caravel.adrollup.query.session;
+package com.caravel.adrollup.query.admission;
 
 import com.caravel.adrollup.engine.schedule.Cancellation;
 import com.caravel.adrollup.engine.schedule.JobControl;

@@ -1,4 +1,4 @@
-package com.caravel.adrollup.store;
+package com.caravel.adrollup.store.error;
 
 /** A file of the store is corrupt or missing, so another replica must answer for its days. */
 public final class CorruptStoreException extends RuntimeException {

@@ -1,4 +1,4 @@
-package com.caravel.adrollup.store.archive;
+package com.caravel.adrollup.store;
 
 import org.jspecify.annotations.Nullable;
 

@@ -1,4 +1,4 @@
-package com.caravel.adrollup.store.row;
+package com.caravel.adrollup.store;
 
 import java.time.Duration;
 import java.util.List;

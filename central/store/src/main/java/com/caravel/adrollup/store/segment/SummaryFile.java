@@ -1,6 +1,8 @@
-package com.caravel.adrollup.store.file;
+package com.caravel.adrollup.store.segment;
 
 import com.caravel.adrollup.store.dictionary.Dictionary;
+import com.caravel.adrollup.store.file.DataFile;
+import com.caravel.adrollup.store.file.StoreDirectory;
 import java.io.IOException;
 
 /** A file with sums of a partition's rows: a cube, or rollups. */

@@ -1,4 +1,4 @@
-package com.caravel.adrollup.store;
+package com.caravel.adrollup.store.error;
 
 /**
  * The files of a sealed day have the right hashes, but do not hold the rows that they stand for.

@@ -1,0 +1,26 @@
+package com.caravel.adrollup.store.access;
+
+import com.caravel.adrollup.store.ShardStore;
+import com.caravel.adrollup.store.lifecycle.LogStructuredStore;
+import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.ObjectStorage;
+import java.util.concurrent.CompletableFuture;
+
+/** Opens stores. */
+public final class ShardStores {
+  private ShardStores() {}
+
+  /**
+   * Opens or creates the store in the directory {@code store}. A corrupt or missing file does not
+   * fail the result: the store opens with {@link ShardStore#getCorruption} set.
+   */
+  public static CompletableFuture<ShardStore> openStore(
+      NodeEnvironment environment, ObjectStorage.Factory storageFactory) {
+    return LogStructuredStore.open(environment, storageFactory);
+  }
+
+  /** Opens a store that cannot reach an archive. */
+  public static CompletableFuture<ShardStore> openStore(NodeEnvironment environment) {
+    return openStore(environment, ObjectStorage.Factory.NONE);
+  }
+}
