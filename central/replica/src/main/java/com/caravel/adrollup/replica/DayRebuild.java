@@ -134,7 +134,7 @@ final class DayRebuild extends Repair {
         .callPeer(
             ReplicaProtocol.OPEN_SALVAGE, new OpenSalvageRequest(session.getId(), day.dayStartMs()))
         .thenCompose(_ -> session.keepOpenDuring(foldRows(session.createPageReader(0), union)))
-        .whenComplete((_, _) -> session.close(List.of()));
+        .whenComplete((_, _) -> session.close());
   }
 
   private CompletableFuture<Report> foldRows(

@@ -96,7 +96,11 @@ final class FileRepair extends Repair {
 
     CompletableFuture<Outcome> importFiles() {
       return Futures.repeatWhile(context.getLoop(), this::copyRound)
-          .whenComplete((_, _) -> session.close(target.listRejectedFiles()))
+          .whenComplete(
+              (_, _) -> {
+                session.close();
+                context.requestVerification(source.getNodeName(), target.listRejectedFiles());
+              })
           .thenCompose(_ -> target.installFiles());
     }
 

@@ -1,14 +1,12 @@
 package com.caravel.adrollup.replica;
 
 import com.caravel.adrollup.model.error.ServiceException;
-import com.caravel.adrollup.replica.ReplicaProtocol.CloseRequest;
 import com.caravel.adrollup.replica.ReplicaProtocol.ReadRowsRequest;
 import com.caravel.adrollup.replica.ReplicaProtocol.RowPage;
 import com.caravel.adrollup.transport.Endpoint;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Lane;
 import com.caravel.adrollup.transport.Message;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -68,14 +66,14 @@ final class PeerSession {
     return task;
   }
 
-  /** Unpins the snapshot, and makes the peer verify its rejectedFiles. */
-  void close(List<String> rejectedFiles) {
+  /** Unpins the snapshot. */
+  void close() {
     // If this request is lost, the session expires.
     context.sendRequest(
         peer.getNodeName(),
         Lane.BACKLOG,
         ReplicaProtocol.CLOSE_SESSION,
-        new CloseRequest(id, rejectedFiles),
+        new ReplicaProtocol.SessionRequest(id),
         INITIAL_TIMEOUT_MS,
         _ -> {});
   }

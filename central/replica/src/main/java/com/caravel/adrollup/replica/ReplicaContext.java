@@ -17,6 +17,7 @@ import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.Lane;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -111,6 +112,22 @@ record ReplicaContext(NodeEnvironment environment, int shardId, HashRange range,
         "replica_corrupt",
         "node=%s awaits repair from a peer: %s".formatted(environment.nodeName(), corruption),
         RETRY_AFTER_MS);
+  }
+
+  /**
+   * Tells a peer that copies of some of its files were corrupt. If that is lost, its scrub finds
+   * them.
+   */
+  void requestVerification(String nodeName, List<String> fileNames) {
+    if (!fileNames.isEmpty()) {
+      sendRequest(
+          nodeName,
+          Lane.CONTROL,
+          ReplicaProtocol.VERIFY_FILES,
+          new ReplicaProtocol.VerifyRequest(fileNames),
+          RETRY_AFTER_MS,
+          _ -> {});
+    }
   }
 
   /** Calls endpoint, and passes the response, or null after a failure, to callback. */

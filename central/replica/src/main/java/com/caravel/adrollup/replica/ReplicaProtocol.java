@@ -62,8 +62,12 @@ public final class ReplicaProtocol {
   static final Endpoint<SessionRequest, Empty> EXTEND_SESSION =
       new Endpoint<>("replica.extend_session", SessionRequest.class, Empty.class, Access.CENTRAL);
 
-  static final Endpoint<CloseRequest, Empty> CLOSE_SESSION =
-      new Endpoint<>("replica.close_session", CloseRequest.class, Empty.class, Access.CENTRAL);
+  static final Endpoint<SessionRequest, Empty> CLOSE_SESSION =
+      new Endpoint<>("replica.close_session", SessionRequest.class, Empty.class, Access.CENTRAL);
+
+  /** Makes a replica verify files whose copy had a wrong checksum. Does not wait for the result. */
+  static final Endpoint<VerifyRequest, Empty> VERIFY_FILES =
+      new Endpoint<>("replica.verify_files", VerifyRequest.class, Empty.class, Access.CENTRAL);
 
   /** A session ends after this time without a request. */
   static final long SESSION_TIMEOUT_MS = 60_000;
@@ -103,8 +107,7 @@ public final class ReplicaProtocol {
    */
   record PollResponse(StateResponse state, boolean corrupt, List<Long> damagedDays) {}
 
-  /** Names the session's files whose checksum the caller found wrong. */
-  record CloseRequest(long sessionId, List<String> rejectedFiles) {}
+  record VerifyRequest(List<String> names) {}
 
   /** Identifies a pinned snapshot by a random number that the caller chose. */
   record SessionRequest(long sessionId) {}

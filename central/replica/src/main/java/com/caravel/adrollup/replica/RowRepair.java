@@ -54,7 +54,7 @@ final class RowRepair extends Repair {
                     ReplicaProtocol.OPEN_ROWS,
                     new OpenRowsRequest(session.getId(), context.range(), summary)))
         .thenCompose(response -> copyRows(response.body()))
-        .whenComplete((_, _) -> session.close(List.of()));
+        .whenComplete((_, _) -> session.close());
   }
 
   /**

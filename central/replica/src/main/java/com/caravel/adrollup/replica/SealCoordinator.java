@@ -10,6 +10,7 @@ import com.caravel.adrollup.store.SealedDay;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.StoreSettings;
 import com.caravel.adrollup.store.error.InvalidSealException;
+import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.transport.Empty;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Lane;
@@ -263,14 +264,23 @@ final class SealCoordinator {
               if (!new Build(day.rows(), day.computeBuildId()).equals(task.adopted())) {
                 throw new IllegalStateException("node=%s has replaced its build".formatted(source));
               }
-              return sealer.adoptDay(
-                  day,
-                  (files, target) ->
-                      new FileCopier(
-                              context.getLoop(),
-                              (name, offset) -> readBlock(source, day, name, offset),
-                              target)
-                          .copyFiles(files));
+              return sealer
+                  .adoptDay(
+                      day,
+                      (files, target) ->
+                          new FileCopier(
+                                  context.getLoop(),
+                                  (name, offset) -> readBlock(source, day, name, offset),
+                                  target)
+                              .copyFiles(files))
+                  .whenComplete(
+                      (_, failure) -> {
+                        if (failure != null
+                            && Futures.unwrap(failure) instanceof CorruptFileException) {
+                          context.requestVerification(
+                              source, day.listFiles().stream().map(FileEntry::name).toList());
+                        }
+                      });
             });
   }
 

@@ -106,9 +106,12 @@ final class SnapshotServer {
         ReplicaProtocol.CLOSE_SESSION,
         request -> {
           closeSession(request.sessionId());
-          if (!request.rejectedFiles().isEmpty()) {
-            var _ = context.store().verifyFiles(request.rejectedFiles());
-          }
+          return CompletableFuture.completedFuture(Empty.MESSAGE);
+        });
+    registerHandler(
+        ReplicaProtocol.VERIFY_FILES,
+        request -> {
+          var _ = context.store().verifyFiles(request.names());
           return CompletableFuture.completedFuture(Empty.MESSAGE);
         });
   }

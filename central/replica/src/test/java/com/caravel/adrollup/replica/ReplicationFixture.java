@@ -11,6 +11,7 @@ import com.caravel.adrollup.mirror.MirrorStatus;
 import com.caravel.adrollup.mirror.Stripe;
 import com.caravel.adrollup.model.batch.BatchCodec;
 import com.caravel.adrollup.model.batch.EventBatch;
+import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
@@ -19,6 +20,7 @@ import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.simulation.Simulation;
+import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -55,6 +57,7 @@ final class ReplicationFixture {
   private long savedEventCount;
   private long savedBytes;
   private long refusalCount;
+  private long maxLatenessMs = 1;
 
   /** Starts a cluster with a round trip of 250 ms between its one site and the central nodes. */
   ReplicationFixture(long seed, int shardCount, Settings settings) {
@@ -202,6 +205,23 @@ final class ReplicationFixture {
     assertThat(totalCount).isEqualTo(savedEventCount);
   }
 
+  /** Spreads the event times of later writes over the given time before their saving. */
+  void setMaxLatenessMs(long latenessMs) {
+    maxLatenessMs = latenessMs;
+  }
+
+  /** Gives each replica of the one shard events that the site has deleted from its log long ago. */
+  void addHistory(List<Event> events, Coverage coverage) {
+    for (String name : centralNodes) {
+      ShardStore store = getReplica(name).getStore();
+      simulation.await(
+          store
+              .fold(List.of(EventBatch.of(events)), coverage, Map.of())
+              .thenCompose(_ -> store.compact()));
+    }
+    savedEventCount += events.size();
+  }
+
   void writeBurst(int batchCount) {
     for (int index = 0; index < batchCount; index++) {
       writeBatch(getLog(siteNodes.getFirst()));
@@ -223,9 +243,11 @@ final class ReplicationFixture {
                 () ->
                     Event.builder(
                             Long.toString(random.nextLong()),
-                            simulation.getTimeMs(),
+                            simulation.getTimeMs()
+                                - (maxLatenessMs > 1 ? random.nextLong(maxLatenessMs) : 0),
                             EventType.IMPRESSION,
                             random.nextInt(5))
+                        .setSavedAtMs(simulation.getTimeMs())
                         .setPlacement(
                             random
                                 .longs(25)

@@ -40,6 +40,7 @@ public final class SimulatedDisk implements Disk {
   private final Set<String> directories = new TreeSet<>(List.of(""));
   private final List<EntryChange> unsyncedChanges = new ArrayList<>();
   private long totalBytes = DEFAULT_TOTAL_BYTES;
+  private long readBytes;
   private boolean failNextSync;
   private @Nullable Runnable crashAction;
   private int operationsBeforeCrash;
@@ -123,6 +124,11 @@ public final class SimulatedDisk implements Disk {
         .filter(entry -> entry.getValue().hasFlippedBit())
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  /** Returns the bytes that have been read, other than through mappings. */
+  public synchronized long getReadBytes() {
+    return readBytes;
   }
 
   /** Returns the size of every file, by path in ascending order. */
@@ -277,6 +283,7 @@ public final class SimulatedDisk implements Disk {
         if (file.isUnreadable()) {
           throw new UnreadableFileException(path, new InjectedDiskException("Input/output error"));
         }
+        readBytes += target.remaining();
         file.read(position, target);
       }
     }

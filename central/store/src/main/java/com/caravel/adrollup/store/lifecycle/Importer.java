@@ -7,7 +7,6 @@ import com.caravel.adrollup.store.SnapshotImport.Outcome;
 import com.caravel.adrollup.store.lifecycle.ImportInstaller.Request;
 import com.caravel.adrollup.store.transfer.ImportPlan;
 import com.caravel.adrollup.store.transfer.StagedFiles;
-import com.caravel.adrollup.store.version.Manifest;
 import com.caravel.adrollup.store.version.OpenedFiles;
 import com.caravel.adrollup.store.version.Recovery;
 import com.caravel.adrollup.transport.NodeEnvironment;
@@ -76,8 +75,8 @@ final class Importer {
   }
 
   /**
-   * Flushes, so that the manifest describes all rows. If it is corrupt instead, deletes the files,
-   * which nothing can read, to make room for the copy.
+   * Flushes, so that the manifest describes all rows. If it is corrupt instead, deletes the files
+   * that it alone named, to make room for the copy.
    */
   CompletableFuture<?> prepareImport() {
     return cleanup.thenCompose(
@@ -90,7 +89,8 @@ final class Importer {
                         WorkerPool.DISK,
                         () -> {
                           Recovery.deleteUnusedFiles(
-                              state.getDirectory().getDisk(), Manifest.EMPTY);
+                              state.getDirectory().getDisk(),
+                              state.getQuarantine().describeManifest());
                           return true;
                         }));
   }

@@ -6,13 +6,15 @@ import com.caravel.adrollup.store.version.Manifest.PartitionEntry;
 import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.StateFile;
+import com.caravel.adrollup.transport.UnreadableFileException;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Stores a {@link Manifest} in two parts, so that a commit does not write years of days again. The
@@ -26,6 +28,8 @@ public final class ManifestFile {
 
   private static final StateFile<Part> MAIN_FILE =
       new StateFile<>(Manifest.FILE.path(), Manifest.FILE.formatVersion(), Part.class);
+
+  private static final Logger LOG = LoggerFactory.getLogger(ManifestFile.class);
 
   private final Disk disk;
   private long historyNumber;
@@ -56,9 +60,12 @@ public final class ManifestFile {
     this.disk = disk;
   }
 
-  /** Returns the stored manifest, or an empty one if there is none. */
+  /** Returns the stored manifest, or {@link #salvageSealedDays} if there is none. */
   public Manifest readManifest() throws IOException {
-    Part main = Objects.requireNonNullElse(MAIN_FILE.read(disk), Part.of(Manifest.EMPTY, 0));
+    Part main = MAIN_FILE.read(disk);
+    if (main == null) {
+      return salvageSealedDays();
+    }
     Manifest older = main.historyNumber() == 0 ? Manifest.EMPTY : readHistory(main.historyNumber());
     historyNumber = main.historyNumber();
     historyNames = older.listFileNames();
@@ -94,6 +101,36 @@ public final class ManifestFile {
     mainNames = main.listFileNames();
     unusedNames.removeIf(name -> mainNames.contains(name) || historyNames.contains(name));
     return unusedNames;
+  }
+
+  /**
+   * Returns, without any coverage, the sealed partitions of the newest readable history whose files
+   * exist. Each is a set of saved events by itself, so the repair of a lost manifest need not copy
+   * it.
+   */
+  Manifest salvageSealedDays() throws IOException {
+    Part newest = Part.of(Manifest.EMPTY, 0);
+    for (int number = 0; number < 2; number++) {
+      try {
+        Part part = getHistoryFile(number).read(disk);
+        newest = part != null && part.historyNumber() > newest.historyNumber() ? part : newest;
+      } catch (CorruptFileException | UnreadableFileException e) {
+        LOG.warn("Ignoring a history of the manifest: {}", e.getMessage());
+      }
+    }
+    Set<String> names = Set.copyOf(disk.list(StoreDirectory.PATH));
+    Manifest older = new Manifest(Progress.EMPTY, newest.dictionaries(), newest.partitions());
+    Manifest sealed =
+        older.selectPartitions(
+            partition ->
+                partition.sealed()
+                    && !partition.segments().isEmpty()
+                    && names.contains(older.dictionaries().get(partition.dictionaryIndex()).name())
+                    && partition.listFiles().stream()
+                        .allMatch(file -> names.contains(file.name())));
+    historyNumber = newest.historyNumber();
+    historyNames = sealed.listFileNames();
+    return sealed;
   }
 
   private Manifest readHistory(long number) throws IOException {

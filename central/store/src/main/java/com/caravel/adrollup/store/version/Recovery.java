@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a store finds on its disk at startup.
  *
- * @param manifestProblem why the manifest cannot be read, in which case there are no files
+ * @param manifestProblem why the manifest cannot be read, in which case files has only sealed days
  * @param findings the corrupt files, and the days with wrong rows
  * @param storedMarker what the disk had recorded of them
  */
@@ -52,16 +52,26 @@ public record Recovery(
     disk.syncDirectory(StoreDirectory.PATH);
     CorruptionMarker marker = CorruptionMarker.read(disk);
     Manifest manifest;
+    String manifestProblem = null;
     try {
       manifest = manifestFile.readManifest();
     } catch (IOException e) {
-      return new Recovery(
-          new OpenedFiles(Contents.createEmpty(Progress.EMPTY), Manifest.EMPTY, Map.of()),
-          describeCorruption(e),
-          CorruptionMarker.NONE,
-          marker);
+      manifestProblem = describeCorruption(e);
+      manifest = manifestFile.salvageSealedDays();
     }
-    deleteUnusedFiles(disk, manifest);
+    if (manifestProblem == null) {
+      deleteUnusedFiles(disk, manifest);
+    }
+    return openFiles(directory, manifest, manifestProblem, marker);
+  }
+
+  private static Recovery openFiles(
+      StoreDirectory directory,
+      Manifest manifest,
+      @Nullable String manifestProblem,
+      CorruptionMarker marker)
+      throws IOException {
+    Disk disk = directory.getDisk();
     Map<String, String> problemsByFile = new TreeMap<>(marker.problemsByFile());
     Map<Long, String> problemsByDay = new TreeMap<>(marker.problemsByDay());
     String problem = marker.description();
@@ -83,7 +93,7 @@ public record Recovery(
         OpenedFiles.openIntact(directory, manifest, problemsByFile.keySet(), List.of());
     problemsByFile.putAll(files.problemsByFile());
     return new Recovery(
-        files, null, new CorruptionMarker(null, problemsByFile, problemsByDay), marker);
+        files, manifestProblem, new CorruptionMarker(null, problemsByFile, problemsByDay), marker);
   }
 
   /**

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.StringJoiner;
@@ -26,6 +27,7 @@ final class FaultScenarios {
   private static final double MEAN_LOAD_SHARE = 1 / 3.3;
   private static final double LINK_HEADROOM = 1.5;
 
+  private static final long PARENT_REMOVAL_MS = 3_000;
   private static final Pattern REPAIR_PATTERN =
       Pattern.compile("Finished a repair in (\\d+) ms.*unit=bytes, completedCount=(\\d+)");
 
@@ -117,6 +119,31 @@ final class FaultScenarios {
     return () ->
         "ready %.1f s after its start; its lag in each further second: %s s; %s"
             .formatted((readyMs - startMs) / 1e3, lags, load.getLatencies(window));
+  }
+
+  /** Splits the first shard onto six new nodes. */
+  static Supplier<String> splitShard(ScenarioLoad load) throws IOException, InterruptedException {
+    List<ClusterFile.Node> oldNodes = load.cluster.readClusterFile().nodes();
+    long startMs = System.currentTimeMillis();
+    load.changeTopology("split-shard", "0");
+    long endMs = System.currentTimeMillis();
+    load.avoidNodes(List.of());
+    List<String> copies = new ArrayList<>();
+    for (ClusterFile.Node node : load.cluster.readClusterFile().nodes()) {
+      if (!oldNodes.contains(node)) {
+        copies.add(describeCopy(load.cluster.getProcess(node.name()).getLogFile()));
+      }
+    }
+    TimeWindow afterwards = load.runPhase();
+    // The clients use the parent's nodes, which stop in the command's last step.
+    TimeWindow split = new TimeWindow(startMs, endMs - PARENT_REMOVAL_MS);
+    return () ->
+        "done after %.1f s; %s%n  copied and filtered: %s%n  in the next phase: %s"
+            .formatted(
+                (endMs - startMs) / 1e3,
+                load.getLatencies(split),
+                String.join("; ", copies),
+                load.getLatencies(afterwards));
   }
 
   /** Sends signal to one site node and one central node, while clients use the others. */

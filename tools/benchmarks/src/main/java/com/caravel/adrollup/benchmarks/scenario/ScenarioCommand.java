@@ -51,6 +51,7 @@ public final class ScenarioCommand implements Callable<Integer> {
               Map.entry("narrow-link", (load, _) -> FaultScenarios.replayOverNarrowLink(load)),
               Map.entry("rebuild", (load, _) -> FaultScenarios.rebuildReplica(load)),
               Map.entry("restart", (load, _) -> FaultScenarios.restartReplica(load)),
+              Map.entry("split", (load, _) -> FaultScenarios.splitShard(load)),
               Map.entry("kill", (load, _) -> FaultScenarios.loseNodes(load, "KILL")),
               Map.entry("pause", (load, _) -> FaultScenarios.loseNodes(load, "STOP")),
               Map.entry("pushback", (load, _) -> FaultScenarios.triggerPushback(load)),
@@ -90,7 +91,7 @@ public final class ScenarioCommand implements Callable<Integer> {
       paramLabel = "SCENARIO",
       arity = "1..*",
       description =
-          "replay, narrow-link, rebuild, restart, kill, pause, pushback, reconcile, hot-advertiser, query-flood, query-results, late-burst, query-overload, ingest-overload or slow-clients.")
+          "replay, narrow-link, rebuild, restart, split, kill, pause, pushback, reconcile, hot-advertiser, query-flood, query-results, late-burst, query-overload, ingest-overload or slow-clients.")
   private List<String> names;
 
   @Override

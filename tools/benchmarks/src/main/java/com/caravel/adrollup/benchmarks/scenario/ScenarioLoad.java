@@ -91,10 +91,14 @@ final class ScenarioLoad implements AutoCloseable {
   }
 
   void changeSetting(String assignment) throws IOException {
+    changeTopology("set", assignment);
+  }
+
+  void changeTopology(String command, String argument) throws IOException {
     if (Main.runCommand(
-            "topology", "set", assignment, "--data-dir", cluster.getDirectory().root().toString())
+            "topology", command, argument, "--data-dir", cluster.getDirectory().root().toString())
         != 0) {
-      throw new IOException("Cannot set " + assignment);
+      throw new IOException("The command 'topology %s %s' failed".formatted(command, argument));
     }
   }
 

@@ -47,11 +47,7 @@ public final class SealRun {
       long seed, List<FaultType> faults, Consumer<SimulationRun> clientFactory) {
     RunConfiguration configuration = RunConfiguration.draw(seed, faults);
     Topology topology = configuration.topology();
-    Settings settings =
-        topology
-            .settings()
-            .with(CommonSettings.MAX_LATENESS.key(), "1s")
-            .with(StoreSettings.FLUSH_INTERVAL.key(), "60ms");
+    Settings settings = enableSealing(topology.settings());
     SimulationRun run =
         new SimulationRun(
             seed,
@@ -72,6 +68,13 @@ public final class SealRun {
           waitForEqualBuilds(run.getCluster());
           run.awaitConvergence();
         });
+  }
+
+  /** Returns settings under which earlier days close at once, and are sealed within seconds. */
+  static Settings enableSealing(Settings settings) {
+    return settings
+        .with(CommonSettings.MAX_LATENESS.key(), "1s")
+        .with(StoreSettings.FLUSH_INTERVAL.key(), "60ms");
   }
 
   private static void runBurst(SimulationRun run) {

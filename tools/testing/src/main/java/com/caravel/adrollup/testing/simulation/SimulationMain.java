@@ -57,6 +57,11 @@ public final class SimulationMain implements Callable<Integer> {
       description = "Writes in bursts, between which closed days are sealed. Overrides --tiers.")
   boolean sealsDays;
 
+  @Option(
+      names = "--damage",
+      description = "Corrupts files on all replicas of a shard at once. Overrides --sealing.")
+  boolean damagesFiles;
+
   private final AtomicLong startedCount = new AtomicLong();
   private final AtomicLong failureCount = new AtomicLong();
   private long passedCount;
@@ -105,6 +110,8 @@ public final class SimulationMain implements Callable<Integer> {
   private Result runSeed(long seed) {
     if (losesSite) {
       return SiteLossRun.runSeed(seed);
+    } else if (damagesFiles) {
+      return DamageRun.runSeed(seed);
     } else if (sealsDays) {
       return SealRun.runSeed(seed);
     } else if (usesTiers) {

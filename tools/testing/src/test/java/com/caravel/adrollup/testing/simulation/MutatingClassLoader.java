@@ -47,6 +47,8 @@ final class MutatingClassLoader extends ClassLoader {
     private static void runScenario(Mutation mutation, long seed) {
       if (mutation.needsClockJump()) {
         ClockJumpTest.runSeed(seed);
+      } else if (mutation.needsDamage()) {
+        DamageRun.runSeed(seed);
       } else if (mutation.needsSealing()) {
         SealRun.runSeed(seed, FAULTS);
       } else if (mutation.needsSiteLoss()) {

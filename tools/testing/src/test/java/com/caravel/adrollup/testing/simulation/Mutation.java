@@ -71,6 +71,25 @@ enum Mutation {
       "claimFirstCall",
       (code, _) -> code.pop().iconst_1()),
 
+  /** A query reads what is left of a damaged day. */
+  DAMAGED_READ(
+      "store.lifecycle.LogStructuredStore", "pinSnapshot", "excludeDays", (code, _) -> code.pop()),
+  /** A replica folds rows into a damaged day. */
+  DAMAGED_FOLD(
+      "store.fold.BatchFilters", "hasRowsIn", "anyMatch", (code, _) -> code.pop2().iconst_0()),
+  /** A peer with a corrupt file counts toward a release. */
+  DAMAGED_RELEASE(
+      "replica.ReleaseReporter",
+      "lambda$requestDurableCoverage",
+      "corrupt",
+      (code, _) -> code.pop().iconst_0()),
+  /** A damaged day is replaced by that of a peer which lacks some of its batches. */
+  DAMAGED_COVERAGE(
+      "store.lifecycle.Quarantine", "getDayCoverage", "intersection", Mutation::subtractFromItself),
+  /** A rebuilt day claims the batches of rows that could not be read. */
+  DAMAGED_SALVAGE(
+      "replica.SalvageProof", "selectComplete", "losses", (code, _) -> pushEmptyList(code.pop())),
+  IMPORT_FSYNC("store.transfer.StagedFiles", "syncFile", "sync", (code, _) -> code.pop()),
   /** A mirror counts the inventory of any disk. */
   DISK_TRUST(
       "mirror.InventoryPoller", "isTrusted", "isTrusted", (code, _) -> code.pop2().iconst_1()),
@@ -117,6 +136,11 @@ enum Mutation {
   boolean needsSiteLoss() {
     return Set.of(DISK_TRUST, DISK_HISTORY_FILE, DISK_HISTORY_MERGE, RETIREMENT_RECORD, HEARTBEAT)
         .contains(this);
+  }
+
+  /** Returns whether the rule matters only while a replica has a corrupt file. */
+  boolean needsDamage() {
+    return name().startsWith("DAMAGED_");
   }
 
   boolean needsSealing() {
@@ -174,6 +198,10 @@ enum Mutation {
         .iconst_0()
         .iconst_1()
         .invokeinterface(CD_List, "subList", MethodTypeDesc.of(CD_List, CD_int, CD_int));
+  }
+
+  private static void subtractFromItself(CodeBuilder code, InvokeInstruction call) {
+    code.pop().dup().invokevirtual(call.owner().asSymbol(), "difference", call.typeSymbol());
   }
 
   private static void pushEmptyList(CodeBuilder code) {

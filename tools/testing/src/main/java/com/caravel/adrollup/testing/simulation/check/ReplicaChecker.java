@@ -18,6 +18,7 @@ import com.caravel.adrollup.testing.simulation.cluster.SimulatedCluster;
 import com.caravel.adrollup.testing.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -85,6 +86,17 @@ public final class ReplicaChecker {
             && ++foldCount % FOLDS_PER_CONTENT_CHECK == 0)) {
       checkContents(node, store);
     }
+  }
+
+  /** Checks that a running node has no corrupt file, and all rows of its coverage. */
+  public void checkRepaired(SimulatedNode node) {
+    List<String> corruptFiles = node.getMachine().getDisk().listCorruptFiles();
+    if (!corruptFiles.isEmpty()) {
+      throw new InvariantViolation(
+          Invariant.CONVERGENCE,
+          "node=%s keeps the corrupt files %s".formatted(node.getName(), corruptFiles));
+    }
+    checkContents(node, Objects.requireNonNull(node.getStore()));
   }
 
   /** Checks batches that a site is about to treat as released. */
