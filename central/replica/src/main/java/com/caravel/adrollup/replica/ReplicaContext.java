@@ -2,12 +2,12 @@ package com.caravel.adrollup.replica;
 
 import com.caravel.adrollup.mirror.MirrorSettings;
 import com.caravel.adrollup.model.coverage.Coverage;
-import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.ShardState;
 import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.store.CorruptStoreException;
 import com.caravel.adrollup.store.ImportScope;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.ShardStore;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What the parts of one replica share. */
 record ReplicaContext(NodeEnvironment environment, int shardId, HashRange range, ShardStore store) {
-  private static final long RETRY_AFTER_MS = 1_000;
+  private static final long NOTIFICATION_TIMEOUT_MS = 1_000;
   private static final long MAX_TIMEOUT_DELAY_MS = 5_000;
 
   EventLoop getLoop() {
@@ -48,6 +48,12 @@ record ReplicaContext(NodeEnvironment environment, int shardId, HashRange range,
   boolean isRetired() {
     Shard shard = environment.topology().findShard(shardId);
     return shard == null || shard.state() == ShardState.RETIRING;
+  }
+
+  /** Returns whether this is a replica of a child shard that answers no queries yet. */
+  boolean isJoining() {
+    Shard shard = environment.topology().findShard(shardId);
+    return shard != null && shard.state() == ShardState.JOINING;
   }
 
   /** Returns the batches that no watermark waits for: the folded ones and those declared lost. */
@@ -96,7 +102,8 @@ record ReplicaContext(NodeEnvironment environment, int shardId, HashRange range,
   void checkIntact() {
     String corruption = store.getCorruption();
     if (corruption != null) {
-      throw createCorruptionError(corruption);
+      throw new CorruptStoreException(
+          "node=%s awaits repair from a peer: %s".formatted(environment.nodeName(), corruption));
     }
   }
 
@@ -105,13 +112,6 @@ record ReplicaContext(NodeEnvironment environment, int shardId, HashRange range,
     if (!store.isReadable()) {
       checkIntact();
     }
-  }
-
-  ServiceException createCorruptionError(String corruption) {
-    return ServiceException.unavailable(
-        "replica_corrupt",
-        "node=%s awaits repair from a peer: %s".formatted(environment.nodeName(), corruption),
-        RETRY_AFTER_MS);
   }
 
   /**
@@ -125,7 +125,7 @@ record ReplicaContext(NodeEnvironment environment, int shardId, HashRange range,
           Lane.CONTROL,
           ReplicaProtocol.VERIFY_FILES,
           new ReplicaProtocol.VerifyRequest(fileNames),
-          RETRY_AFTER_MS,
+          NOTIFICATION_TIMEOUT_MS,
           _ -> {});
     }
   }

@@ -49,7 +49,8 @@ final class ReplicaNode {
     snapshotServer = new SnapshotServer(context);
     releaseReporter = new ReleaseReporter(context, peersByNode.values());
     retentionEnforcer = new RetentionEnforcer(context);
-    sealCoordinator = new SealCoordinator(context, catchUp::isReady);
+    // A child seals and archives days during its copy, because they may not all fit on its disk.
+    sealCoordinator = new SealCoordinator(context, () -> catchUp.isReady() || context.isJoining());
     encoder = new CoverageDelta.Encoder(context.environment());
   }
 

@@ -21,7 +21,6 @@ import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.store.error.CorruptStoreException;
 import com.caravel.adrollup.transport.Empty;
 import com.caravel.adrollup.transport.Endpoint;
-import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.util.List;
@@ -130,20 +129,7 @@ final class SnapshotServer {
 
   private <Q, R> void registerHandler(
       Endpoint<Q, R> endpoint, Function<Q, CompletableFuture<Message<R>>> handler) {
-    context
-        .environment()
-        .rpc()
-        .register(
-            endpoint,
-            (_, request) ->
-                Futures.invokeSafely(() -> handler.apply(request.body()))
-                    .exceptionallyCompose(
-                        failure ->
-                            CompletableFuture.failedFuture(
-                                Futures.unwrap(failure) instanceof CorruptStoreException cause
-                                    ? context.createCorruptionError(
-                                        String.valueOf(cause.getMessage()))
-                                    : failure)));
+    context.environment().rpc().register(endpoint, (_, request) -> handler.apply(request.body()));
   }
 
   private CompletableFuture<Message<OpenRowsResponse>> openRows(OpenRowsRequest request) {

@@ -229,8 +229,8 @@ class RecoveryCostTest {
           History history = new History(1, 3 * scale * EVENTS_PER_DAY, false);
           history.fixture.setMaxLatenessMs(2 * DAY_MS);
           history.simulation.getMachine(history.nodeName).kill();
-          history.fixture.writeFor(4_000);
-          history.simulation.runFor(2_000);
+          history.fixture.writeFor(1_000);
+          history.simulation.runFor(5_000);
           history.fixture.startNode(history.nodeName);
           return history;
         });

@@ -1,6 +1,5 @@
 package com.caravel.adrollup.backup;
 
-import com.caravel.adrollup.log.LogProtocol;
 import com.caravel.adrollup.metadata.DocumentId;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.coverage.Coverage;
@@ -8,7 +7,6 @@ import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.topology.Shard;
-import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.replica.ReplicaProtocol;
@@ -18,7 +16,6 @@ import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.archive.ArchiveSettings;
 import com.caravel.adrollup.transport.Clock;
 import com.caravel.adrollup.transport.Futures;
-import com.caravel.adrollup.transport.Lane;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.ObjectStorage.ListedObject;
@@ -46,13 +43,14 @@ public final class BackupService implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackupService.class);
   // Keeps a series of statements from displacing all older backups.
   private static final int MAX_BACKUPS_PER_INTERVAL = 12;
-  private static final long REPORT_TIMEOUT_MS = 10_000;
+
   private static final long CHANGE_POLL_INTERVAL_MS = 2_000;
 
   private final NodeEnvironment environment;
   private final Replica replica;
   private final DocumentStore documents;
   private final Shard shard;
+  private final CoverageReporter reporter;
   private final ChangeDemand demand;
   private final BackupActivity activity;
   private final NewestManifestCache manifestCache = new NewestManifestCache();
@@ -94,6 +92,7 @@ public final class BackupService implements AutoCloseable {
     this.replica = replica;
     this.documents = documents;
     shard = environment.topology().getShardOfNode(environment.nodeName());
+    reporter = new CoverageReporter(environment, shard.id());
     demand = new ChangeDemand(shard);
     activity = new BackupActivity(environment);
     startMonotonicMs = environment.clock().getMonotonicMs();
@@ -207,7 +206,7 @@ public final class BackupService implements AutoCloseable {
     }
     // Sites delete what is reported, so a later lineage's restore must be able to see this backup.
     storage.checkOwnership();
-    reportCoverage(manifest.coverage());
+    reporter.reportCoverage(url, manifest.coverage());
     // The backup of a cancelled split's child can be older than the sites' logs.
     restorable =
         manifest.coverage().containsAll(demand.readInherited(environment.topology(), repository))
@@ -375,21 +374,6 @@ public final class BackupService implements AutoCloseable {
     } finally {
       pinnedFiles = List.of();
       activity.recordEnd();
-    }
-  }
-
-  /** Sites keep reports in memory only, so every round repeats them. */
-  private void reportCoverage(Coverage coverage) {
-    for (SiteGroup group : environment.topology().groups()) {
-      var report =
-          Message.of(
-              new LogProtocol.BackupReport(url, shard.id(), coverage.filterByGroup(group.name())));
-      for (String nodeName : group.nodes()) {
-        var _ =
-            environment
-                .rpc()
-                .call(nodeName, Lane.CONTROL, LogProtocol.REPORT_BACKUP, report, REPORT_TIMEOUT_MS);
-      }
     }
   }
 

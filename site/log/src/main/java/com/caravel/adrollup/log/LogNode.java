@@ -120,7 +120,7 @@ final class LogNode {
           writer.incrementEpoch(caller.nodeName());
           return serveInventory(request.body());
         });
-    backups.start();
+    backups.start(store::getStored);
     synchronizers.forEach(PeerSynchronizer::startRound);
     new LogScrubber(environment, store, reader).start();
     return runMaintenance();

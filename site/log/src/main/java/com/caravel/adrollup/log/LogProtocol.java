@@ -5,6 +5,7 @@ import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.transport.Access;
 import com.caravel.adrollup.transport.Empty;
 import com.caravel.adrollup.transport.Endpoint;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,8 +33,8 @@ public final class LogProtocol {
   public static final Endpoint<ReleaseRequest, Empty> RELEASE =
       new Endpoint<>("log.release", ReleaseRequest.class, Empty.class, Access.CENTRAL);
 
-  public static final Endpoint<BackupReport, Empty> REPORT_BACKUP =
-      new Endpoint<>("log.report_backup", BackupReport.class, Empty.class, Access.CENTRAL);
+  public static final Endpoint<BackupReport, StoredStreams> REPORT_BACKUP =
+      new Endpoint<>("log.report_backup", BackupReport.class, StoredStreams.class, Access.CENTRAL);
 
   /**
    * Served by central nodes. Like every response, its own brings the caller's topology up to date.
@@ -53,6 +54,11 @@ public final class LogProtocol {
 
   /** States which of the group's batches are in the newest backup of a shard at url. */
   public record BackupReport(String url, int shardId, Coverage coverage) {}
+
+  /**
+   * The streams that the next {@link BackupReport} needs. Null means all, as release 0.1.0 needs.
+   */
+  public record StoredStreams(@Nullable List<StreamId> streams) {}
 
   /**
    * Asks for a node's inventory.

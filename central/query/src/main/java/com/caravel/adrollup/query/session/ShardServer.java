@@ -200,7 +200,7 @@ final class ShardServer {
           admission.estimateLoadMs(),
           activities,
           busyFlows.listFlows());
-    } catch (ServiceException | CorruptStoreException e) {
+    } catch (ServiceException e) {
       return new ProbeResponse(null, admission.estimateLoadMs(), activities, List.of());
     }
   }

@@ -236,6 +236,7 @@ final class Quarantine implements CorruptionListener {
     NavigableMap<Long, String> days = new TreeMap<>(wrongRowsByDay);
     addDays(manifest, lostFiles, days);
     addDays(unopened, problemsByFile, days);
+    unopened.listDays().forEach(day -> days.putIfAbsent(day, "A file of the day is not open"));
     repairedDayCount +=
         problemsByDay.keySet().stream().filter(day -> !days.containsKey(day)).count();
     coveragesByDay.keySet().retainAll(days.keySet());

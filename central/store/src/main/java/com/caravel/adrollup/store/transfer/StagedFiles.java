@@ -41,6 +41,10 @@ import org.jspecify.annotations.Nullable;
 public final class StagedFiles implements FileReceiver {
   private static final String PARTIAL_SUFFIX = ".partial";
   private static final int NAME_HASH_BYTES = 12;
+
+  /** A child needs room to filter a day, and to seal the earlier ones. */
+  private static final int SPLIT_SPACE_FACTOR = 4;
+
   private static final List<String> EXTENSIONS =
       List.of(
           DictionaryFile.EXTENSION,
@@ -101,10 +105,11 @@ public final class StagedFiles implements FileReceiver {
         incomplete.stream()
             .mapToLong(file -> file.sizeBytes() - getReceivedBytes(file.name()))
             .sum();
-    if (missingBytes > Math.max(0, disk.getUsableBytes())) {
+    long requiredBytes = range == null ? missingBytes : SPLIT_SPACE_FACTOR * missingBytes;
+    if (requiredBytes > Math.max(0, disk.getUsableBytes())) {
       throw new IOException(
           "No space left for the copy: it needs %d bytes, but the disk has %d"
-              .formatted(missingBytes, disk.getUsableBytes()));
+              .formatted(requiredBytes, disk.getUsableBytes()));
     }
     incomplete.sort(Comparator.comparingLong(FileEntry::sizeBytes).reversed());
     return incomplete;

@@ -4,6 +4,7 @@ import com.caravel.adrollup.log.LogSettings;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.simulation.SimulatedDisk;
+import com.caravel.adrollup.simulation.SimulatedNetwork;
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
@@ -14,6 +15,7 @@ import com.caravel.adrollup.store.version.ManifestFile;
 import com.caravel.adrollup.testing.simulation.cluster.SimulatedCluster;
 import com.caravel.adrollup.testing.simulation.cluster.SimulatedNode;
 import com.caravel.adrollup.testing.simulation.fault.Fault;
+import com.caravel.adrollup.testing.simulation.fault.FaultInjector;
 import com.caravel.adrollup.testing.simulation.fault.FaultType;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -33,19 +35,29 @@ public final class DamageRun {
   private static final int DAMAGE_COUNT = 4;
   private static final int MAX_TICKS_PER_DAMAGE = 40;
   private static final int SCRUB_WAIT_MS = 8_000;
-  private static final List<FaultType> FAULTS =
+  private static final List<Fault> FAULTS =
       List.of(
           FaultType.CRASH,
           FaultType.CRASH_DURING_WRITE,
           FaultType.POWER_OUTAGE,
           FaultType.PAUSE,
           FaultType.FSYNC_ERROR,
-          FaultType.FULL_DISK,
+          new FullCentralDisk(),
           FaultType.STALLED_DISK,
           FaultType.ONE_WAY_PARTITION,
           FaultType.ISOLATED_NODE,
           FaultType.LINK_CUT,
           FaultType.UNRELIABLE_MESSAGES);
+
+  /** A full disk of a site node would make it delete released batches. */
+  private record FullCentralDisk() implements Fault {
+    @Override
+    public void inject(FaultInjector injector, SimulatedNode target) {
+      if (target.getRole() == NodeRole.CENTRAL) {
+        FaultType.FULL_DISK.inject(injector, target);
+      }
+    }
+  }
 
   private DamageRun() {}
 
@@ -61,26 +73,18 @@ public final class DamageRun {
                 List.of("east"), 1, seed % 2 == 0 ? settings : SealRun.enableSealing(settings)));
     SimulatedCluster cluster = run.getCluster();
     RandomGenerator random = cluster.getSimulation().getRandom();
-    // A full disk would make a site delete released batches.
-    List<Fault> faults =
-        configuration.faults().stream()
-            .<Fault>map(
-                fault ->
-                    (injector, target) ->
-                        fault.inject(
-                            injector,
-                            fault == FaultType.FULL_DISK
-                                ? cluster.pickRandom(cluster.getNodes(NodeRole.CENTRAL))
-                                : target))
-            .toList();
+
     return run.runScenario(
         seed,
         () -> {
-          run.getInjector().start(faults, configuration.meanFaultIntervalMs());
+          run.getInjector().start(configuration.faults(), configuration.meanFaultIntervalMs());
           for (int index = 0; index < DAMAGE_COUNT; index++) {
             run.runTraffic(1 + random.nextInt(MAX_TICKS_PER_DAMAGE));
             cluster.getSimulation().runFor(seed % 2 == 0 ? 0 : random.nextInt(3_000));
             damageReplicas(cluster);
+          }
+          if (seed % 3 == 2) {
+            damageOnlyCopy(run);
           }
           run.runTraffic(random.nextInt(MAX_TICKS_PER_DAMAGE));
           run.getInjector().stop();
@@ -89,6 +93,27 @@ public final class DamageRun {
           run.awaitConvergence();
           cluster.getNodes(NodeRole.CENTRAL).forEach(run.getReplicaChecker()::checkRepaired);
         });
+  }
+
+  /** Damages replicas while only one has the latest batches, and the site is cut off. */
+  private static void damageOnlyCopy(SimulationRun run) {
+    SimulatedCluster cluster = run.getCluster();
+    SimulatedNetwork network = cluster.getSimulation().getNetwork();
+    List<String> siteNames =
+        cluster.getNodes(NodeRole.SITE).stream().map(SimulatedNode::getName).toList();
+    List<String> others = new ArrayList<>(cluster.getTopology().shards().getFirst().replicas());
+    List<String> advanced =
+        List.of(others.remove(cluster.getSimulation().getRandom().nextInt(others.size())));
+    network.setPartitioned(others, siteNames, true);
+    network.setPartitioned(others, advanced, true);
+    run.runTraffic(2 * MAX_TICKS_PER_DAMAGE);
+    network.setPartitioned(advanced, siteNames, true);
+    damageReplicas(cluster);
+    damageReplicas(cluster);
+    cluster.getSimulation().runFor(SCRUB_WAIT_MS);
+    network.setPartitioned(others, advanced, false);
+    cluster.getSimulation().runFor(2L * SCRUB_WAIT_MS);
+    network.setPartitioned(cluster.getTopology().shards().getFirst().replicas(), siteNames, false);
   }
 
   private static void damageReplicas(SimulatedCluster cluster) {
