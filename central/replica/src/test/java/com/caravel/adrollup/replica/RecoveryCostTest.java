@@ -3,6 +3,7 @@ package com.caravel.adrollup.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.model.event.Event;
@@ -13,6 +14,7 @@ import com.caravel.adrollup.simulation.SimulatedMachine;
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.store.CorruptStoreException;
 import com.caravel.adrollup.store.HourDigest;
+import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.store.StoreSettings;
 import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.store.version.ManifestFile;
@@ -22,6 +24,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -219,6 +223,46 @@ class RecoveryCostTest {
     assertThat(history.fixture.centralNodes)
         .flatMap(name -> history.getDisk(name).listCorruptFiles())
         .hasSizeLessThan(2);
+  }
+
+  /** No peer and no site has the batch, so only the replica's own readable rows can keep it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsABatchThatOnlyItHasUnlessItsRowsAreUnreadable(boolean corruptsBatch)
+      throws IOException {
+    History history = new History(1, 0, false);
+    ShardStore store = history.fixture.getReplica(history.nodeName).getStore();
+    SimulatedDisk disk = history.getDisk(history.nodeName);
+    Set<String> oldPaths = disk.getFileSizes().keySet();
+    Coverage batch = Coverage.of(new StreamId(ReplicationFixture.SITE, "east-1", 1), 0, 1);
+    Event event = Event.builder("only", FIRST_CLOSED_DAY_MS, EventType.CLICK, 9).build();
+    history.simulation.await(
+        store
+            .fold(List.of(EventBatch.of(List.of(event))), batch, Map.of())
+            .thenCompose(_ -> store.flush()));
+    if (corruptsBatch) {
+      disk.flipBit(
+          disk.getFileSizes().keySet().stream()
+              .filter(path -> path.endsWith(".segment") && !oldPaths.contains(path))
+              .findFirst()
+              .orElseThrow(),
+          8);
+    } else {
+      history.flipSegmentBit(history.nodeName, FIRST_CLOSED_DAY_MS, 0.01);
+    }
+    assertThat(history.simulation.await(store.scrub())).isFalse();
+
+    history.simulation.runFor(20_000);
+
+    for (String name : history.fixture.centralNodes) {
+      Replica replica = history.fixture.getReplica(name);
+      assertThat(replica.getStatus().ready()).isTrue();
+      assertThat(replica.getStore().getCoverage().containsAll(batch)).isEqualTo(!corruptsBatch);
+      assertThat(replica.getStatus().getStoredEventCount())
+          .isEqualTo(history.fixture.getSavedEventCount() + (corruptsBatch ? 0 : 1));
+      assertThat(history.fixture.getWatermarkMs(name))
+          .isGreaterThan(history.simulation.getTimeMs() - 5_000);
+    }
   }
 
   @Test

@@ -101,19 +101,19 @@ public final class DamageRun {
     SimulatedNetwork network = cluster.getSimulation().getNetwork();
     List<String> siteNames =
         cluster.getNodes(NodeRole.SITE).stream().map(SimulatedNode::getName).toList();
-    List<String> others = new ArrayList<>(cluster.getTopology().shards().getFirst().replicas());
-    List<String> advanced =
-        List.of(others.remove(cluster.getSimulation().getRandom().nextInt(others.size())));
-    network.setPartitioned(others, siteNames, true);
-    network.setPartitioned(others, advanced, true);
-    run.runTraffic(2 * MAX_TICKS_PER_DAMAGE);
-    network.setPartitioned(advanced, siteNames, true);
-    damageReplicas(cluster);
-    damageReplicas(cluster);
+    List<String> replicaNames = cluster.getTopology().shards().getFirst().replicas();
+    List<SimulatedNode> lagging = new ArrayList<>(cluster.getNodes(NodeRole.CENTRAL));
+    lagging.remove(cluster.pickRandom(lagging));
+    lagging.forEach(node -> node.getMachine().kill());
+    run.runTraffic(MAX_TICKS_PER_DAMAGE);
+    network.setPartitioned(replicaNames, siteNames, true);
+    for (int index = 0; index < DAMAGE_COUNT; index++) {
+      damageReplicas(cluster);
+    }
     cluster.getSimulation().runFor(SCRUB_WAIT_MS);
-    network.setPartitioned(others, advanced, false);
+    lagging.forEach(SimulatedNode::start);
     cluster.getSimulation().runFor(2L * SCRUB_WAIT_MS);
-    network.setPartitioned(cluster.getTopology().shards().getFirst().replicas(), siteNames, false);
+    network.setPartitioned(replicaNames, siteNames, false);
   }
 
   private static void damageReplicas(SimulatedCluster cluster) {
