@@ -18,7 +18,6 @@ import com.caravel.adrollup.store.ImportScope;
 import com.caravel.adrollup.store.RowSummary;
 import com.caravel.adrollup.store.SnapshotDescriptor;
 import com.caravel.adrollup.store.StoreSnapshot;
-import com.caravel.adrollup.store.error.CorruptStoreException;
 import com.caravel.adrollup.transport.Empty;
 import com.caravel.adrollup.transport.Endpoint;
 import com.caravel.adrollup.transport.Message;

@@ -14,7 +14,6 @@ import com.caravel.adrollup.query.session.ShardProtocol.ChunkRequest;
 import com.caravel.adrollup.query.session.ShardProtocol.ProbeRequest;
 import com.caravel.adrollup.query.session.ShardProtocol.ProbeResponse;
 import com.caravel.adrollup.store.StoreSnapshot;
-import com.caravel.adrollup.store.error.CorruptStoreException;
 import com.caravel.adrollup.transport.Empty;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Message;
