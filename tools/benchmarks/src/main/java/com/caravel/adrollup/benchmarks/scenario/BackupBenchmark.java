@@ -1,5 +1,7 @@
 package com.caravel.adrollup.benchmarks.scenario;
 
+import java.util.function.Supplier;
+
 import com.caravel.adrollup.backup.BackupManifest;
 import com.caravel.adrollup.backup.BackupRestorer;
 import com.caravel.adrollup.backup.BackupStatus;
@@ -80,9 +82,10 @@ public final class BackupBenchmark implements Callable<Integer> {
         startLoad(load);
         Thread.sleep(Duration.ofSeconds(workload.warmupSeconds));
         System.out.println(workload);
-        for (String url : urls) {
-          measureLocation(load, author, url);
-        }
+        List<Supplier<String>> latencies = new ArrayList<>();
+for (String url : urls) { latencies.add(measureLocation(load, author, url)); }
+load.drainDrivers();
+latencies.forEach(description -> System.out.println(description.get()));
       }
     } finally {
       cluster.stopAll();
@@ -96,8 +99,8 @@ public final class BackupBenchmark implements Callable<Integer> {
     load.reports.setRate(workload.queryRate);
   }
 
-  private void measureLocation(ScenarioLoad load, ApiClient author, String url)
-      throws IOException, InterruptedException, TimeoutException {
+  /** The result describes the reports meanwhile, once the drivers have been drained. */
+private Supplier<String> measureLocation(ScenarioLoad load, ApiClient author, String url) throws IOException, InterruptedException {
     List<TimeWindow> withoutBackup = new ArrayList<>();
     List<TimeWindow> withBackup = new ArrayList<>();
     for (int round = 0; round < roundCount; round++) {
@@ -119,13 +122,7 @@ public final class BackupBenchmark implements Callable<Integer> {
         DataDirectories.deleteRecursively(Path.of(roundUrl));
       }
     }
-    load.drainDrivers();
-    System.out.printf(
-        "%s%n  reports without a backup: %s%n  reports during full backups: %s%n",
-        url,
-        ReconciliationScenario.describeReports(load, withoutBackup),
-        ReconciliationScenario.describeReports(load, withBackup));
-    startLoad(load);
+    return () -> "%s%n  reports without a backup: %s%n  reports during full backups: %s".formatted(url, ReconciliationScenario.describeReports(load, withoutBackup), ReconciliationScenario.describeReports(load, withBackup));
   }
 
   private static TimeWindow waitForBackup(String name, ApiClient author, BackupStatus previous)
