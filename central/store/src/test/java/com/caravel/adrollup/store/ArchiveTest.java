@@ -14,6 +14,7 @@ import com.caravel.adrollup.store.archive.Archive;
 import com.caravel.adrollup.store.archive.ArchiveSettings;
 import com.caravel.adrollup.store.archive.ArchivedFile;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import com.caravel.adrollup.transport.ObjectStorage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -170,6 +172,35 @@ class ArchiveTest {
       archive.readRange(file, offset, actual, actual.length);
       assertThat(actual).isEqualTo(Arrays.copyOfRange(contents, offset, offset + actual.length));
     }
+  }
+
+  @Test
+  void throttlingFailsOnlyItsOwnRequest() {
+    settings = Settings.DEFAULTS.with(ArchiveSettings.URL.key(), "/archive");
+    NodeEnvironment environment =
+        new Simulation(1, Simulation.createTopology(List.of("east"), 1, settings))
+            .getMachine("central-1")
+            .start();
+    AtomicBoolean isThrottled = new AtomicBoolean(true);
+    Archive archive =
+        new Archive(
+            environment,
+            _ -> {
+              if (isThrottled.getAndSet(false)) {
+                throw new ObjectStorage.ThrottledException("SlowDown", new IOException());
+              }
+              return storage;
+            });
+    byte[] contents = {1};
+    Runnable upload =
+        () ->
+            archive.storeFile(
+                FileObjectsTest.computeId(contents),
+                FileObjectsTest.createCopy(contents),
+                () -> {});
+    assertUnavailable(upload);
+    upload.run();
+    assertThat(archive.verifyUpload(FileObjectsTest.computeId(contents))).isTrue();
   }
 
   @Test

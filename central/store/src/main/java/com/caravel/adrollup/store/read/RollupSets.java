@@ -5,8 +5,11 @@ import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.RollupSet;
 import com.caravel.adrollup.store.Scan;
+import com.caravel.adrollup.store.archive.ArchiveId;
+import com.caravel.adrollup.store.archive.ArchivedFile;
 import com.caravel.adrollup.store.cube.CubeFile;
 import com.caravel.adrollup.store.cube.CubeSection;
+import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.rollup.Rollup;
 import com.caravel.adrollup.store.row.DimensionMask;
 import com.caravel.adrollup.store.row.Sections;
@@ -98,8 +101,15 @@ public final class RollupSets {
                 .toList());
   }
 
+  /** A sealed cube keeps this name when it is archived, or its recount would download the day. */
   private static String getFileName(Partition partition) {
-    return Objects.requireNonNull(partition.rollups()).getFile().getEntry().name();
+    DataFile file = Objects.requireNonNull(partition.rollups()).getFile();
+    ArchivedFile archived = file.getArchivedFile();
+    String contentHash =
+        archived != null && archived.id() instanceof ArchiveId.WholeFile original
+            ? original.contentHash()
+            : file.getEntry().contentHash();
+    return contentHash == null ? file.getEntry().name() : contentHash + CubeFile.EXTENSION;
   }
 
   private static RollupSet.Cells describeRollup(Rollup rollup) {

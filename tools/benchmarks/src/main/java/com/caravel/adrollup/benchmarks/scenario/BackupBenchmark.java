@@ -1,7 +1,5 @@
 package com.caravel.adrollup.benchmarks.scenario;
 
-import java.util.function.Supplier;
-
 import com.caravel.adrollup.backup.BackupManifest;
 import com.caravel.adrollup.backup.BackupRestorer;
 import com.caravel.adrollup.backup.BackupStatus;
@@ -27,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -83,9 +82,11 @@ public final class BackupBenchmark implements Callable<Integer> {
         Thread.sleep(Duration.ofSeconds(workload.warmupSeconds));
         System.out.println(workload);
         List<Supplier<String>> latencies = new ArrayList<>();
-for (String url : urls) { latencies.add(measureLocation(load, author, url)); }
-load.drainDrivers();
-latencies.forEach(description -> System.out.println(description.get()));
+        for (String url : urls) {
+          latencies.add(measureLocation(load, author, url));
+        }
+        load.drainDrivers();
+        latencies.forEach(description -> System.out.println(description.get()));
       }
     } finally {
       cluster.stopAll();
@@ -100,7 +101,8 @@ latencies.forEach(description -> System.out.println(description.get()));
   }
 
   /** The result describes the reports meanwhile, once the drivers have been drained. */
-private Supplier<String> measureLocation(ScenarioLoad load, ApiClient author, String url) throws IOException, InterruptedException {
+  private Supplier<String> measureLocation(ScenarioLoad load, ApiClient author, String url)
+      throws IOException, InterruptedException {
     List<TimeWindow> withoutBackup = new ArrayList<>();
     List<TimeWindow> withBackup = new ArrayList<>();
     for (int round = 0; round < roundCount; round++) {
@@ -122,7 +124,12 @@ private Supplier<String> measureLocation(ScenarioLoad load, ApiClient author, St
         DataDirectories.deleteRecursively(Path.of(roundUrl));
       }
     }
-    return () -> "%s%n  reports without a backup: %s%n  reports during full backups: %s".formatted(url, ReconciliationScenario.describeReports(load, withoutBackup), ReconciliationScenario.describeReports(load, withBackup));
+    return () ->
+        "%s%n  reports without a backup: %s%n  reports during full backups: %s"
+            .formatted(
+                url,
+                ReconciliationScenario.describeReports(load, withoutBackup),
+                ReconciliationScenario.describeReports(load, withBackup));
   }
 
   private static TimeWindow waitForBackup(String name, ApiClient author, BackupStatus previous)

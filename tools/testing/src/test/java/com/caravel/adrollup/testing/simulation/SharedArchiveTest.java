@@ -20,6 +20,7 @@ import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.store.ArchiveId;
 import com.caravel.adrollup.store.FileSnapshot;
 import com.caravel.adrollup.store.ShardStore;
+import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.store.StoreStatus;
 import com.caravel.adrollup.store.archive.ArchiveRepository;
 import com.caravel.adrollup.store.archive.PartScheduler;
@@ -30,6 +31,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -83,6 +85,7 @@ class SharedArchiveTest {
     archive.setReachable(false);
     saveEvents();
     simulation.runFor(20_000);
+    Set<String> cubeNames = listCubeNames();
     replicas.get(1).getMachine().cutPower();
     replicas.get(2).getMachine().cutPower();
     archive.setReachable(true);
@@ -92,6 +95,8 @@ class SharedArchiveTest {
 
     replicas.get(1).start();
     waitUntilArchived(replicas.subList(0, 2));
+    // Reconciliation recounts a cube with a new name.
+    assertThat(listCubeNames()).hasSize(1).isEqualTo(cubeNames);
     List<String> partKeys =
         archive.getObjects().keySet().stream().filter(key -> key.endsWith("/0")).toList();
     archive.getObjects().remove(partKeys.get(0));
@@ -140,6 +145,12 @@ class SharedArchiveTest {
   private static int countArchivedFiles(ShardStore store) {
     try (FileSnapshot files = store.pinFiles()) {
       return files.getDescriptor().archiveIds().size();
+    }
+  }
+
+  private Set<String> listCubeNames() {
+    try (StoreSnapshot snapshot = replicas.getFirst().getStore().pinSnapshot()) {
+      return snapshot.listRollupFiles(DAY_START_MS, DAY_START_MS + DAY_MS);
     }
   }
 
