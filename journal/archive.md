@@ -2,7 +2,8 @@
 
 Raw rows are about 85% of a replica's bytes, on three disks, and old ones are rarely read. Expiring them
 ends corrections and exact recounts. They should move to cheap storage and stay readable. The options
-were compared by reasoning, and only the chosen ones were built.
+were compared by reasoning, and only the chosen ones were built. [Shared objects](shared-objects.md) later replaced
+the layout and the scrub.
 
 ## What moves
 

@@ -2,7 +2,7 @@
 
 Three replicas in one site do not survive the loss of that site, and disks fill without retention.
 Neither is a hot path. The options below were compared by reasoning; only the chosen ones were built,
-and backup throughput at scale is not measured.
+and backup throughput at scale was not measured. [Shared objects](shared-objects.md) later changed the client and the layout.
 
 ## What to copy
 
@@ -37,6 +37,21 @@ Central, with signature checks. The [archive's drill](archive.md#drill) used Sea
 An age such as `400d` lets one node with a wrong year delete everything. Floors are dates that the
 operator publishes, checked against the operator's clock and every site's watermark. The cost is a
 scheduled command for a rolling window.
+
+That command first computed its dates with `date`, so one bad time source for the whole cluster passed both checks. A window
+needs a time that no wall clock can advance:
+
+| Option | Verdict |
+|---|---|
+| Nodes raise the floors | They cannot sign a topology. A second, unsigned path to the sites would let one node delete history. |
+| Keep the newest N days that have events | Needs no clock, but a sparse or stopped cluster keeps its data for ever. |
+| End the window at the last statement | Not every cluster has statements, and scripts create them by the same clocks. It is only a second bound. |
+| Each node persists its accumulated monotonic time | Needs a rule for new disks, and state on every node. |
+| The command stores a time and the nodes' uptimes, and adds the second largest increase | Chosen. An increase of uptime is a lower bound even across an unnoticed restart. The first run trusts the clocks. |
+
+Long-term rollups cut each UTC day at the advertiser's midnight, which at most doubles their rows and answers in both zones. Quarter hours would serve
+every zone, at up to 96 times the rows. Cubes take the offset at noon, where an error costs only speed; here it would lose the day of a
+clock change, so the writer searches for the quarter hour in which the date changes.
 
 The first plan applied a floor as soon as a replica saw it. That is wrong: a replica that was down
 drops the old events that it has yet to fold, and keeps smaller rollups forever. Now sites reject old

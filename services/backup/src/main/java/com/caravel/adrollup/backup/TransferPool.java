@@ -27,7 +27,9 @@ final class TransferPool implements PartScheduler, AutoCloseable {
   private static final int MAX_NODE_STREAM_COUNT = 12;
 
   private static final int MAX_COMMAND_STREAM_COUNT = 32;
-  private static final long HEAP_BYTES_PER_STREAM = 128 << 20;
+
+  /** The parts in memory take at most a sixteenth of the heap. */
+  private static final long HEAP_BYTES_PER_STREAM = 16L * BackupWriter.CHUNK_BYTES;
 
   private static final ThreadFactory THREADS =
       Thread.ofPlatform().daemon().name("transfer-", 0).factory();

@@ -1,11 +1,11 @@
 package com.caravel.adrollup.store.read;
 
 import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.store.ArchiveId;
 import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.RollupSet;
 import com.caravel.adrollup.store.Scan;
-import com.caravel.adrollup.store.archive.ArchiveId;
 import com.caravel.adrollup.store.archive.ArchivedFile;
 import com.caravel.adrollup.store.cube.CubeFile;
 import com.caravel.adrollup.store.cube.CubeSection;
