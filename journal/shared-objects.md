@@ -1,0 +1,44 @@
+# Shared objects
+
+At 3.7 TB a replica, backups and the archive did not scale. Backup and restore used one stream, and a restore could not resume.
+Peers became due during a long first backup. Every replica downloaded the newest manifest every 30 s, archived its own copy of each
+row, and read all of it again every week. Filters and cubes, a third of the bytes, never left the disks. These were read from the code.
+Against SeaweedFS behind a proxy, one truncated body, one 504 or four SlowDown answers each failed a read, and two failed a range read.
+
+## The client
+
+The AWS SDK brings the credential chain. With its Apache client and STS, and without Netty, it adds 11.5 MB of jars. Its retry strategies count
+attempts, and its call timeout hides the last failure, so that throttling would look like an outage. So `RetryPolicy` has its own loop, bounded by time.
+The SDK's trailing checksums are off, because not every compatible server has them; uploads carry Content-MD5.
+
+## The layout
+
+| Option | Verdict |
+|---|---|
+| One object per file, by multipart upload | Fewest objects. But a 30 GB cube resumes only through its upload's id, abandoned uploads need a bucket rule, and directories need other code. |
+| Chunks named by their own hashes | 460,000 names in every manifest and in the sweeper, for each shard. |
+| A directory per file hash, with numbered parts of 8 MiB | Chosen. A manifest has one line per file, and one listing shows a file's state. |
+
+A corrupt object should be noticed without a download. The first sketch kept the ETags in the backup manifest and in the stub. Then stubs
+differ between replicas, and a copied bucket never matches again. Kept on each node, they are lost with a rebuild. So they are in the
+storage: a *receipt* is an object whose name has a hash of the parts' ETags and its signer. The same receipts record that two nodes have read a file.
+
+An upload reads the local file twice, first only to check its hash. With one pass, a node with a bad disk could write wrong parts and crash
+before it noticed, and the node that resumes would trust them. So a backup runs at no more than half of the disk's read speed.
+
+`backup_url` and `archive_url` may name one location in two ways. Comparing the URLs, or probing with an object, deletes archived rows if it errs once.
+Instead each use writes its own marker, and the backups' sweeper leaves alone what has an archive marker beside it.
+
+Random names were never reused, but hashes can be. Nodes therefore report their local sealed files to the sweeper. One race remains: a
+file that nobody has had for a day is built again with equal bytes, and uploaded and verified, all while a sweeper pauses between its last check and its deletion.
+
+## Stubs
+
+Cubes have absolute offsets, so the negative offsets of archived row blocks did not extend to them. A stub instead serves any ranges of the original at their own offsets.
+
+- With only a cube's directory on the disk, a report of a year would make two or three requests for each of 330 days. So each advertiser's smallest tables stay.
+- A filter in the archive is not probed. That would cost a random page per event, while the rows of a correction or a replay lie close together.
+- An archived day cannot be adopted. In a backfill, the builder would archive it at once, and each peer would build and archive its own. So a replica asks its peers first.
+- Reconciliation knew cubes by their file names, so each stub would have caused a download of its day. It now knows sealed cubes by their hashes.
+
+Archiving itself uses one stream per replica, which suffices for 110 GB a day.
