@@ -1,11 +1,13 @@
 package com.caravel.adrollup.export.raw;
 
+import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.model.event.EventIdentity;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.query.Filter;
 import com.caravel.adrollup.store.RowFilter;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ScanPrefilter implements RowFilter {
   private final Map<DimensionGroup, Filter> filtersByGroup = new EnumMap<>(DimensionGroup.class);
+  private final List<Filter.IdIn> advertiserFilters = new ArrayList<>();
   private final Predicate<ByteBuffer> idMatcher;
   private final @Nullable Map<Long, long[]> timesByAdvertiser;
   private final @Nullable EventType type;
@@ -30,6 +33,11 @@ final class ScanPrefilter implements RowFilter {
     type = selector.type();
     idMatcher = selector.createIdMatcher();
     timesByAdvertiser = selector.identities() == null ? null : groupTimes(selector.identities());
+    for (Filter conjunct : filter.getConjuncts()) {
+      if (conjunct instanceof Filter.IdIn ids && ids.dimension() == Dimension.ADVERTISER) {
+        advertiserFilters.add(ids);
+      }
+    }
     for (DimensionGroup group : DimensionGroup.ALL) {
       filtersByGroup.put(
           group,
@@ -55,7 +63,9 @@ final class ScanPrefilter implements RowFilter {
 
   @Override
   public long getStartTimeMs(long advertiser) {
-    return demand.getStartTimeMs(advertiser);
+    return advertiserFilters.stream().allMatch(ids -> ids.matchesId(advertiser))
+        ? demand.getStartTimeMs(advertiser)
+        : Long.MAX_VALUE;
   }
 
   @Override

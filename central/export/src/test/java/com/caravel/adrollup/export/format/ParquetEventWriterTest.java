@@ -37,7 +37,7 @@ class ParquetEventWriterTest {
     cluster.simulation.await(cluster.foldEvents(List.of(voided)));
     Path file = directory.resolve("events.parquet");
 
-    writeFile(cluster, openExport(cluster, service, "'advertiser': 1"), file);
+    writeFile(cluster, openExport(cluster, service, "'advertiser': [1, 9]"), file);
     assertThat(
             ParquetRowWriterTest.queryFile(
                 "SELECT concat_ws(',', event_id, epoch_ms(event_time), type, creative, publisher, device, cost_micros, revenue_micros, reason, saved_at) FROM read_parquet(?)",
