@@ -35,9 +35,29 @@ and three shared ones for an older hour. Digests are in the segments' footers an
 - **Pages read different snapshots.** Each page checks the first page's sketch again, and invalidates the hours that differ.
 - **A purge removes digests that nobody can recompute,** so it hides any other difference in those hours, and they are listed for all
   advertisers. Skipping the check would be cheap and almost always right. Avoiding both needs digests by advertiser, or a record of the purged ones.
+- **The first fault test could not fail.** It passed with the sketch disabled, because the simulated nodes' fixed skews put no row before
+  a cutoff. With a quarter of the batches stamped up to a minute early, that mutation fails on the first seed.
+- **An old cursor can fall inside a sealed day.** At the rate below, hashing half of a production shard's day would take minutes, so
+  every retry would time out. Such a segment is now listed whole.
 
 ## Bulk export
 
 Pages of JSON reopen the scan for every 10,000 events. The export keeps one cursor per shard in a pinned session, moves columnar
 batches, and encodes row groups in parallel. It is not an asynchronous report: a production hour is far above `max_report_storage`.
 The price is that a lost node restarts the file.
+
+## Measurements
+
+Single runs on a busy 2-core machine. Nothing was measured at production volume. CPU times of one thread, on 500,000 generated events:
+
+| Operation | CPU time |
+|---|---|
+| The feed's scan, nothing changed | 0.1 to 0.6 ms |
+| The same, every segment new | 3 to 7 ms |
+| The same, both cutoffs inside every segment | 50 to 70 ms |
+| Export of everything | 0.9 to 1.2 µs per event to read, and 2.0 to 2.4 µs to encode |
+| The same without Parquet's column statistics | No gain, so they stay. |
+| Export of two advertisers' 341 events | 98 to 110 ms, because it read every row; 13 to 19 ms after skipping other advertisers' sections |
+
+On a real cluster with 2M events and 2,000 events/s, at a load average above 20, listings of 1,400 to 4,000 pairs took 0.09 to 0.51 s.
+Exports of 327 and 1.78M events took 0.3 s and 63 s. The latter used 10 s of CPU time to read and encode 114 MB.

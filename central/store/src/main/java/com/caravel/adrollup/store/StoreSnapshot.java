@@ -83,8 +83,13 @@ public interface StoreSnapshot extends ScanSource, AutoCloseable {
    */
   RowExport exportHistories(ExportRequest request, @Nullable RowFilter filter);
 
-  /** Plans a scan of the times of saving of all raw rows. Reads no file. */
-  SavedTimeScan scanSavedTimes(long previousCutoffMs, long nextCutoffMs);
+  /**
+   * Plans a scan of the times of saving of all raw rows. Reads no file.
+   *
+   * @param maxComparedRows a larger segment that spans only the previous cutoff counts as saved
+   *     after it
+   */
+  SavedTimeScan scanSavedTimes(long previousCutoffMs, long nextCutoffMs, long maxComparedRows);
 
   /**
    * Returns a superset of the advertisers that have raw rows in [fromMs, toMs). It reads no

@@ -49,7 +49,7 @@ public final class ChangeFeed {
   public ChangeFeed(NodeEnvironment environment, QueryService queries) {
     this.environment = environment;
     this.queries = queries;
-    operations = new ChangeOperations(environment.loop(), queries);
+    operations = new ChangeOperations(environment, queries);
   }
 
   /** Returns one page. Throws {@code invalid_query} or {@code cursor_expired} for a bad cursor. */

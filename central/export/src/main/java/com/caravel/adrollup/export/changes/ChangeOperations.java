@@ -10,8 +10,10 @@ import com.caravel.adrollup.query.session.ShardOperation;
 import com.caravel.adrollup.query.session.ShardRequest;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.SavedTimeScan;
+import com.caravel.adrollup.store.StoreSettings;
 import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.transport.EventLoop;
+import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -86,11 +88,13 @@ final class ChangeOperations {
   final ShardOperation<Boolean, StoreProgress> progress;
   final ShardOperation<Cutoffs, ScannedHours> savedTimes;
   final ShardOperation<AdvertiserRequest, Advertisers> advertisers;
+  private final NodeEnvironment environment;
   private final EventLoop loop;
   private final QueryService queries;
 
-  ChangeOperations(EventLoop loop, QueryService queries) {
-    this.loop = loop;
+  ChangeOperations(NodeEnvironment environment, QueryService queries) {
+    this.environment = environment;
+    loop = environment.loop();
     this.queries = queries;
     progress =
         registerOperation(
@@ -156,7 +160,11 @@ final class ChangeOperations {
   }
 
   private ShardTask<ScannedHours> planScan(Cutoffs cutoffs, StoreSnapshot snapshot) {
-    SavedTimeScan scan = snapshot.scanSavedTimes(cutoffs.previousMs(), cutoffs.nextMs());
+    SavedTimeScan scan =
+        snapshot.scanSavedTimes(
+            cutoffs.previousMs(),
+            cutoffs.nextMs(),
+            environment.settings().get(StoreSettings.SEGMENT_ROWS));
     WorkerPool pool = scan.readsArchive() ? WorkerPool.ARCHIVE : WorkerPool.QUERY;
     return new ShardTask<>(
         MIN_COST_MICROS + scan.estimateRowCount() / ROWS_PER_MICROSECOND,

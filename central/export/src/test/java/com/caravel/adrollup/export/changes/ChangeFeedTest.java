@@ -13,7 +13,9 @@ import com.caravel.adrollup.model.query.CompletenessRequirement;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.store.Retention;
+import com.caravel.adrollup.store.SavedTimeScan;
 import com.caravel.adrollup.store.ShardStore;
+import com.caravel.adrollup.store.StoreSnapshot;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -93,6 +95,21 @@ class ChangeFeedTest {
   }
 
   @Test
+  void listsALargeSegmentWholeWithoutChangingTheNextCursor() {
+    long cutoffMs = START_MS + 12 * HOUR_MS;
+    Map<Long, SavedTimeScan.Hour> compared = scanHours(cutoffMs, Long.MAX_VALUE);
+    Map<Long, SavedTimeScan.Hour> whole = scanHours(cutoffMs, 0);
+
+    assertThat(whole).containsOnlyKeys(compared.keySet());
+    compared.forEach(
+        (startMs, hour) -> {
+          assertThat(hour.advertisers().isEmpty()).isEqualTo(startMs < cutoffMs);
+          assertThat(whole.get(startMs).advertisers()).isNotEmpty().containsAll(hour.advertisers());
+          assertThat(whole.get(startMs).nextDigest()).isEqualTo(hour.nextDigest());
+        });
+  }
+
+  @Test
   void listsEveryHourOfARepairedDayOnce() {
     repairTokens.put(START_MS + DAY_MS, 12_345L);
 
@@ -146,6 +163,16 @@ class ChangeFeedTest {
 
   private static List<Pair> selectPairs(Predicate<Event> condition) {
     return EVENTS.stream().filter(condition).map(Pair::of).toList();
+  }
+
+  private Map<Long, SavedTimeScan.Hour> scanHours(long previousCutoffMs, long maxComparedRows) {
+    try (StoreSnapshot snapshot = cluster.getNode("central-1").store().pinSnapshot()) {
+      SavedTimeScan scan =
+          snapshot.scanSavedTimes(
+              previousCutoffMs, cluster.simulation.getTimeMs(), maxComparedRows);
+      while (scan.scanNextRows()) {}
+      return scan.getHours();
+    }
   }
 
   private void saveEvents(List<Event> events, long savedAtMs) {

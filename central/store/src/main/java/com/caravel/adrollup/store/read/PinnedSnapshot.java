@@ -123,8 +123,9 @@ public final class PinnedSnapshot implements StoreSnapshot {
   }
 
   @Override
-  public SavedTimeScan scanSavedTimes(long previousCutoffMs, long nextCutoffMs) {
-    return new ViewSavedTimeScan(view, previousCutoffMs, nextCutoffMs);
+  public SavedTimeScan scanSavedTimes(
+      long previousCutoffMs, long nextCutoffMs, long maxComparedRows) {
+    return new ViewSavedTimeScan(view, previousCutoffMs, nextCutoffMs, maxComparedRows);
   }
 
   @Override

@@ -42,6 +42,7 @@ final class ViewSavedTimeScan implements SavedTimeScan {
   private final Retention retention;
   private final long previousCutoffMs;
   private final long nextCutoffMs;
+  private final long maxComparedRows;
   private final Deque<Runnable> pendingSources = new ArrayDeque<>();
   private final Deque<PendingRun> pendingRuns = new ArrayDeque<>();
   private final Map<Long, HourSums> sumsByHour = new HashMap<>();
@@ -50,10 +51,12 @@ final class ViewSavedTimeScan implements SavedTimeScan {
   private long estimatedRowCount;
   private boolean readsArchive;
 
-  ViewSavedTimeScan(StoreView view, long previousCutoffMs, long nextCutoffMs) {
+  ViewSavedTimeScan(
+      StoreView view, long previousCutoffMs, long nextCutoffMs, long maxComparedRows) {
     retention = view.progress().retention();
     this.previousCutoffMs = previousCutoffMs;
     this.nextCutoffMs = nextCutoffMs;
+    this.maxComparedRows = maxComparedRows;
     for (List<Partition> day :
         view.version().getDays(retention.rawFloorMs(), Long.MAX_VALUE).values()) {
       for (Partition partition : day) {
@@ -103,15 +106,20 @@ final class ViewSavedTimeScan implements SavedTimeScan {
 
   private void planSegment(Segment segment, boolean mayHavePurgedRows) {
     SegmentMetadata metadata = segment.getMetadata();
+    // Dividing a large sealed day at an old cursor's cutoff would exceed the query timeout.
+    long minSavedAtMs =
+        metadata.rows().rowCount() > maxComparedRows && metadata.maxSavedAtMs() < nextCutoffMs
+            ? metadata.maxSavedAtMs()
+            : metadata.minSavedAtMs();
     boolean spansCutoff =
-        roundDownToCutoff(metadata.minSavedAtMs()) != roundDownToCutoff(metadata.maxSavedAtMs());
+        roundDownToCutoff(minSavedAtMs) != roundDownToCutoff(metadata.maxSavedAtMs());
     boolean readsRows = spansCutoff || metadata.maxSavedAtMs() >= previousCutoffMs;
     estimatedRowCount += spansCutoff ? metadata.rows().rowCount() : 0;
     readsArchive |= segment.isArchived() && (readsRows || mayHavePurgedRows);
     // Most events are saved right after their event time.
     long assumedSavedAtMs =
         Math.max(
-            metadata.minSavedAtMs(),
+            minSavedAtMs,
             Math.min(metadata.maxSavedAtMs(), (metadata.minTimeMs() + metadata.maxTimeMs()) / 2));
     pendingSources.add(
         () -> {
