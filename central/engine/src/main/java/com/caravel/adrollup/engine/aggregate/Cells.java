@@ -10,7 +10,9 @@ import java.util.stream.IntStream;
  * some cells sees all rows of their groups and no others. Immutable.
  */
 final class Cells {
-  /** 1 for each member. The length is a power of two, at least 2. */
+  private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+ /** 1 for each member. The length is a power of two, at least 2. */
   private final byte[] flags;
 
   private final int memberCount;
@@ -31,7 +33,18 @@ final class Cells {
   static void computeCells(long[] keys, int count, int cellCount, int[] cells) {
     int shift = Long.SIZE - Integer.numberOfTrailingZeros(cellCount);
     for (int row = 0; row < count; row++) {
-      cells[row] = (int) ((keys[row] * 0x9E3779B97F4A7C15L) >>> shift);
+      cells[row] = (int) ((keys[row] * MULTIPLIER) >>> shift);
+    }
+  }
+
+  /** Adds to {@code target} the cells of all keys that are at {@code keyDistances} from one in {@code cell}. */
+  static void addShiftedCells(int cell, long[] keyDistances, int cellCount, BitSet target) {
+    int shift = Long.SIZE - Integer.numberOfTrailingZeros(cellCount);
+    for (long distance : keyDistances) {
+      // The hash is linear, except for a carry from its lower bits.
+      int shifted = cell + (int) ((distance * MULTIPLIER) >>> shift);
+      target.set(shifted & (cellCount - 1));
+      target.set((shifted + (distance == 0 ? 0 : 1)) & (cellCount - 1));
     }
   }
 

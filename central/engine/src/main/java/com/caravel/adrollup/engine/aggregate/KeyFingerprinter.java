@@ -1,5 +1,8 @@
 package com.caravel.adrollup.engine.aggregate;
 
+import java.util.function.IntUnaryOperator;
+import com.caravel.adrollup.engine.scan.ScanSet;
+
 import com.caravel.adrollup.engine.result.Fingerprints;
 import com.caravel.adrollup.engine.result.GroupHash;
 import com.caravel.adrollup.engine.scan.KeyEncoder;
@@ -15,20 +18,20 @@ final class KeyFingerprinter {
   /** With more codes per group, clearing a cache takes longer than hashing each group's value. */
   private static final int MAX_CODES_PER_GROUP = 32;
 
-  private final KeyEncoder encoder;
+  private final KeyEncoder encoder; private final List<IntUnaryOperator> hashers;
 
   /**
-   * For each key and each of its lowest codes: the 64-bit hash, or 0 if unknown, and the term of
-   * {@link GroupHash}.
+   * For each key, slots of two words: the 64-bit hash, or 0 if unknown; and the code plus 1 above the
+   * term of {@link GroupHash}. A slot keeps the first code that takes it.
    */
   private final List<AtomicLongArray> caches;
 
-  KeyFingerprinter(KeyEncoder encoder, long groupCount) {
+  KeyFingerprinter(KeyEncoder encoder, ScanSet scans, long groupCount) { hashers = encoder.getFields().stream().map(field -> field.createHasher(scans)).toList();
     this.encoder = encoder;
     int maxCodeCount = (int) Math.min(MAX_CACHED_CODE_COUNT, groupCount * MAX_CODES_PER_GROUP);
     caches =
         encoder.getFields().stream()
-            .map(field -> new AtomicLongArray(2 * Math.min(field.getCodeCount(), maxCodeCount)))
+            .map(field -> new AtomicLongArray(2 * Integer.highestOneBit(2 * Math.clamp(field.getCodeCount(), 1, Math.max(1, maxCodeCount)) - 1)))
             .toList();
   }
 
@@ -39,21 +42,20 @@ final class KeyFingerprinter {
     for (int keyIndex = 0; keyIndex < caches.size(); keyIndex++) {
       KeyField field = encoder.getFields().get(keyIndex);
       AtomicLongArray cache = caches.get(keyIndex);
-      int cachedCodeCount = cache.length() / 2;
+      int slotMask = cache.length() - 1;
       int multiplier = GroupHash.getMultiplier(keyIndex);
       int[] codes = encoder.decodeFields(groups.keys, groups.size, keyIndex);
       for (int row = 0; row < codes.length; row++) {
         int code = codes[row];
-        long valueHash = code < cachedCodeCount ? cache.getAcquire(2 * code) : 0;
-        int term;
-        if (valueHash != 0) {
-          term = (int) cache.getOpaque(2 * code + 1);
-        } else {
+        int slot = (2 * code) & slotMask;
+        long valueHash = cache.getAcquire(slot);
+        long entry = cache.getOpaque(slot + 1);
+        int term = (int) entry;
+        if (valueHash == 0 || entry >>> Integer.SIZE != code + 1L) {
           valueHash = field.fingerprintValue(code);
-          term = field.hashValue(code);
-          if (code < cachedCodeCount) {
-            cache.setOpaque(2 * code + 1, term);
-            cache.setRelease(2 * code, valueHash);
+          term = hashers.get(keyIndex).applyAsInt(code);
+          if (entry == 0 && cache.compareAndSet(slot + 1, 0, ((code + 1L) << Integer.SIZE) | Integer.toUnsignedLong(term))) {
+            cache.setRelease(slot, valueHash);
           }
         }
         groupHashes[offset + row] += term * multiplier;

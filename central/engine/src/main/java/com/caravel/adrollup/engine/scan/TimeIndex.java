@@ -50,6 +50,10 @@ public final class TimeIndex {
     return maxTimeMs < getNextStartMs(bucket) ? bucketCodes[bucket] : -1;
   }
 
+  int[] listCodes(long minTimeMs, long maxTimeMs) {
+    return Arrays.stream(bucketCodes, findBucketIndex(minTimeMs), findBucketIndex(maxTimeMs) + 1).sorted().distinct().toArray();
+  }
+
   /** Returns a time whose key has {@code code}. */
   long getSomeTimeMs(int code) {
     return timesByCodeMs[code];
