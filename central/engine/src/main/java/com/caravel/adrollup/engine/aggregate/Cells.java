@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 final class Cells {
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
- /** 1 for each member. The length is a power of two, at least 2. */
+  /** 1 for each member. The length is a power of two, at least 2. */
   private final byte[] flags;
 
   private final int memberCount;
@@ -37,7 +37,10 @@ final class Cells {
     }
   }
 
-  /** Adds to {@code target} the cells of all keys that are at {@code keyDistances} from one in {@code cell}. */
+  /**
+   * Adds to {@code target} the cells of all keys that are at {@code keyDistances} from one in
+   * {@code cell}.
+   */
   static void addShiftedCells(int cell, long[] keyDistances, int cellCount, BitSet target) {
     int shift = Long.SIZE - Integer.numberOfTrailingZeros(cellCount);
     for (long distance : keyDistances) {

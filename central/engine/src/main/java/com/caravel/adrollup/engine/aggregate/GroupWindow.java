@@ -35,7 +35,8 @@ final class GroupWindow {
     this.context = context;
     blocks = new Block[Math.ceilDiv(chunks.size(), CHUNKS_PER_BLOCK)];
     fingerprinter =
-        new KeyFingerprinter(context.encoder, context.scans, chunks.stream().mapToLong(chunk -> chunk.size).sum());
+        new KeyFingerprinter(
+            context.encoder, context.scans, chunks.stream().mapToLong(chunk -> chunk.size).sum());
   }
 
   /** Indexes the groups that {@code context} has collected, unless they were too many. */

@@ -1,14 +1,13 @@
 package com.caravel.adrollup.engine.aggregate;
 
-import java.util.function.IntUnaryOperator;
-import com.caravel.adrollup.engine.scan.ScanSet;
-
 import com.caravel.adrollup.engine.result.Fingerprints;
 import com.caravel.adrollup.engine.result.GroupHash;
 import com.caravel.adrollup.engine.scan.KeyEncoder;
 import com.caravel.adrollup.engine.scan.KeyField;
+import com.caravel.adrollup.engine.scan.ScanSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.IntUnaryOperator;
 
 /** Computes both hashes of {@link Fingerprints} from packed keys. Thread-safe. */
 final class KeyFingerprinter {
@@ -18,20 +17,28 @@ final class KeyFingerprinter {
   /** With more codes per group, clearing a cache takes longer than hashing each group's value. */
   private static final int MAX_CODES_PER_GROUP = 32;
 
-  private final KeyEncoder encoder; private final List<IntUnaryOperator> hashers;
+  private final KeyEncoder encoder;
+  private final List<IntUnaryOperator> hashers;
 
   /**
-   * For each key, slots of two words: the 64-bit hash, or 0 if unknown; and the code plus 1 above the
-   * term of {@link GroupHash}. A slot keeps the first code that takes it.
+   * For each key, slots of two words: the 64-bit hash, or 0 if unknown; and the code plus 1 above
+   * the term of {@link GroupHash}. A slot keeps the first code that takes it.
    */
   private final List<AtomicLongArray> caches;
 
-  KeyFingerprinter(KeyEncoder encoder, ScanSet scans, long groupCount) { hashers = encoder.getFields().stream().map(field -> field.createHasher(scans)).toList();
+  KeyFingerprinter(KeyEncoder encoder, ScanSet scans, long groupCount) {
+    hashers = encoder.getFields().stream().map(field -> field.createHasher(scans)).toList();
     this.encoder = encoder;
     int maxCodeCount = (int) Math.min(MAX_CACHED_CODE_COUNT, groupCount * MAX_CODES_PER_GROUP);
     caches =
         encoder.getFields().stream()
-            .map(field -> new AtomicLongArray(2 * Integer.highestOneBit(2 * Math.clamp(field.getCodeCount(), 1, Math.max(1, maxCodeCount)) - 1)))
+            .map(
+                field ->
+                    new AtomicLongArray(
+                        2
+                            * Integer.highestOneBit(
+                                2 * Math.clamp(field.getCodeCount(), 1, Math.max(1, maxCodeCount))
+                                    - 1)))
             .toList();
   }
 
@@ -54,7 +61,9 @@ final class KeyFingerprinter {
         if (valueHash == 0 || entry >>> Integer.SIZE != code + 1L) {
           valueHash = field.fingerprintValue(code);
           term = hashers.get(keyIndex).applyAsInt(code);
-          if (entry == 0 && cache.compareAndSet(slot + 1, 0, ((code + 1L) << Integer.SIZE) | Integer.toUnsignedLong(term))) {
+          if (entry == 0
+              && cache.compareAndSet(
+                  slot + 1, 0, ((code + 1L) << Integer.SIZE) | Integer.toUnsignedLong(term))) {
             cache.setRelease(slot, valueHash);
           }
         }

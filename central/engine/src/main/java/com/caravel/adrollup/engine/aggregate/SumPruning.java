@@ -1,16 +1,15 @@
 package com.caravel.adrollup.engine.aggregate;
 
-import java.util.BitSet;
-import java.util.stream.LongStream;
-
 import com.caravel.adrollup.engine.result.CompiledCondition;
 import com.caravel.adrollup.engine.scan.ScanSet;
 import com.caravel.adrollup.model.query.ComparisonOperator;
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.MetricCondition;
 import com.caravel.adrollup.model.query.SortKey;
+import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,9 +47,9 @@ final class SumPruning {
   private static final double SAMPLE_DAY_MARGIN = 2;
 
   /** Limits the time that nominating cells takes. */
- private static final int MAX_NOMINATIONS_PER_CELL = 4;
+  private static final int MAX_NOMINATIONS_PER_CELL = 4;
 
- private final QueryContext context;
+  private final QueryContext context;
 
   SumPruning(QueryContext context) {
     this.context = context;
@@ -101,7 +100,8 @@ final class SumPruning {
    */
   CompletableFuture<?> collectTopGroups(Metric metric) {
     if (context.scans.isMostlyRollups()) {
-      ScanSet day = context.scans.getTimeKeyCount() == 1 ? findSampleDay() : null; return (day != null
+      ScanSet day = context.scans.getTimeKeyCount() == 1 ? findSampleDay() : null;
+      return (day != null
               ? collectSampledCandidates(metric, computeBounds(metric, day))
               : collectExactCandidates(metric))
           .thenCompose(this::collectCells);
@@ -121,7 +121,8 @@ final class SumPruning {
   private @Nullable ScanSet findSampleDay() {
     ScanSet day = context.scans.selectMiddleDay();
     return context.scans.isMostlyRollups()
-            && (context.scans.getTimeKeyCount() == 1 || !context.encoder.isWide()) && day.getRowCount() <= context.scans.getRowCount() / 3
+            && (context.scans.getTimeKeyCount() == 1 || !context.encoder.isWide())
+            && day.getRowCount() <= context.scans.getRowCount() / 3
         ? day
         : null;
   }
@@ -195,30 +196,49 @@ final class SumPruning {
   CompletableFuture<?> collectGroupsAboveMinimum(MetricCondition condition) {
     CompiledCondition minimum = new CompiledCondition(condition);
     ScanSet day = findSampleDay();
-    CompletableFuture<Cells> likelyCells = day == null
-        ? CompletableFuture.completedFuture(new Cells(context.cellCount, _ -> false))
-        : computeBounds(condition.metric(), day).thenApply(sample -> nominateCells(minimum, day, sample));
+    CompletableFuture<Cells> likelyCells =
+        day == null
+            ? CompletableFuture.completedFuture(new Cells(context.cellCount, _ -> false))
+            : computeBounds(condition.metric(), day)
+                .thenApply(sample -> nominateCells(minimum, day, sample));
     // The likely cells are aggregated by the pass that bounds all cells.
-    return likelyCells.thenCompose(candidates -> {
-      CellBounds bounds = createBounds(condition.metric(), context.cellCount);
-      ScanPass pass = new ScanPass(context, context.predicates).computeBounds(bounds);
-      if (candidates.getMemberCount() > 0) {
-        pass.aggregateCells(candidates, context.createAggregator(estimateShare(candidates)));
-      }
-      return context.runWithinMemory(pass).thenCompose(fitted -> collectCells(new Cells(context.cellCount,
-          cell -> !fitted || (minimum.acceptsSum(bounds.getBound(cell)) && !candidates.contains(cell)))));
-    });
+    return likelyCells.thenCompose(
+        candidates -> {
+          CellBounds bounds = createBounds(condition.metric(), context.cellCount);
+          ScanPass pass = new ScanPass(context, context.predicates).computeBounds(bounds);
+          if (candidates.getMemberCount() > 0) {
+            pass.aggregateCells(candidates, context.createAggregator(estimateShare(candidates)));
+          }
+          return context
+              .runWithinMemory(pass)
+              .thenCompose(
+                  fitted ->
+                      collectCells(
+                          new Cells(
+                              context.cellCount,
+                              cell ->
+                                  !fitted
+                                      || (minimum.acceptsSum(bounds.getBound(cell))
+                                          && !candidates.contains(cell)))));
+        });
   }
 
-  /** Returns the cells that reach {@code minimum} if all days resemble {@code day}, or none if they are many. */
+  /**
+   * Returns the cells that reach {@code minimum} if all days resemble {@code day}, or none if they
+   * are many.
+   */
   private Cells nominateCells(CompiledCondition minimum, ScanSet day, CellBounds sample) {
     int[] timeCodes = day.listTimeCodes();
     int timeKeyCount = context.scans.getTimeKeyCount();
-    double dayCount = (double) (context.query.toMs() - context.query.fromMs()) / TimeUnit.DAYS.toMillis(1);
+    double dayCount =
+        (double) (context.query.toMs() - context.query.fromMs()) / TimeUnit.DAYS.toMillis(1);
     double scale = SAMPLE_DAY_MARGIN * dayCount * timeCodes.length / timeKeyCount;
     // The same group in another time bucket has a key at a multiple of this distance.
     long keyStep = context.encoder.getKeysPerTimeCode();
-    long[] keyDistances = LongStream.range(-timeCodes[timeCodes.length - 1], timeKeyCount - timeCodes[0]).map(steps -> steps * keyStep).toArray();
+    long[] keyDistances =
+        LongStream.range(-timeCodes[timeCodes.length - 1], timeKeyCount - timeCodes[0])
+            .map(steps -> steps * keyStep)
+            .toArray();
     BitSet cells = new BitSet();
     long remainingCount = (long) MAX_NOMINATIONS_PER_CELL * context.cellCount;
     for (int cell = 0; cell < context.cellCount && remainingCount >= 0; cell++) {
@@ -227,7 +247,8 @@ final class SumPruning {
         remainingCount -= keyDistances.length;
       }
     }
-    boolean areFew = remainingCount >= 0 && cells.cardinality() <= MAX_CANDIDATE_SHARE * context.cellCount;
+    boolean areFew =
+        remainingCount >= 0 && cells.cardinality() <= MAX_CANDIDATE_SHARE * context.cellCount;
     return new Cells(context.cellCount, cell -> areFew && cells.get(cell));
   }
 

@@ -98,9 +98,14 @@ final class KeyCutoff {
   private CompletableFuture<Boolean> findPrefixes(
       ScanSet rows, long sampleRowCount, int previousGroupCount) {
     long divisor = rows.getRowCount() / sampleRowCount;
-    // Where the last cutoff skipped few further rows, the next one is unlikely to repay a large sample.
-    boolean hasStalled = !prefixes.isEmpty()
-        && rows.getRowCount() > (prefixes.size() == 1 ? allRows : prefixes.get(prefixes.size() - 2)).getRowCount() * 3 / 4;
+    // Where the last cutoff skipped few further rows, the next one is unlikely to repay a large
+    // sample.
+    boolean hasStalled =
+        !prefixes.isEmpty()
+            && rows.getRowCount()
+                > (prefixes.size() == 1 ? allRows : prefixes.get(prefixes.size() - 2)).getRowCount()
+                    * 3
+                    / 4;
     if (divisor < MIN_SAMPLE_DIVISOR * (hasStalled ? 3L : 1L)) {
       return CompletableFuture.completedFuture(true);
     }

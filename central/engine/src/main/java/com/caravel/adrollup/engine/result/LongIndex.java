@@ -13,14 +13,16 @@ public final class LongIndex {
 
   private static final int SLOTS_PER_KEY = 4;
   private static final int INITIAL_CAPACITY = 16;
-  private static final int BATCH_SIZE = 1024; private static final int MIN_ROWS_PER_RARE_NEW_KEY = 12;
+  private static final int BATCH_SIZE = 1024;
+  private static final int MIN_ROWS_PER_RARE_NEW_KEY = 12;
 
   private long[] keys = new long[INITIAL_CAPACITY];
 
   /** A key's index plus one, or 0 if the slot is empty. */
   private int[] slots = new int[INITIAL_CAPACITY * SLOTS_PER_KEY];
 
-  private int size; private boolean hadFewNewKeys;
+  private int size;
+  private boolean hadFewNewKeys;
 
   /**
    * Writes the index of each of {@code keys} to {@code indexes}, in batches whose cache misses
@@ -69,14 +71,17 @@ public final class LongIndex {
     long[] storedKeys = keys;
     for (int row = 0; row < count; row++) {
       int index = table[indexes[row]] - 1;
-      indexes[row] = index >= 0 && storedKeys[index] == batchKeys[row] ? index : probeKey(batchKeys[row]);
+      indexes[row] =
+          index >= 0 && storedKeys[index] == batchKeys[row] ? index : probeKey(batchKeys[row]);
     }
   }
 
   /** Works like {@link #findKeys}, at a speed that does not depend on the share of new keys. */
   private void insertKeys(long[] batchKeys, int count, int[] indexes) {
     int mask = slots.length - 1;
-    int[] table = slots; long[] storedKeys = keys; int keyCount = size;
+    int[] table = slots;
+    long[] storedKeys = keys;
+    int keyCount = size;
     for (int row = 0; row < count; row++) {
       // Whether a key is new is unpredictable, so that case has no branch: a new key is stored in
       // advance, and an empty slot then finds it.

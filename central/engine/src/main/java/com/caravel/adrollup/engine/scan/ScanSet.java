@@ -131,7 +131,9 @@ public final class ScanSet {
 
   /** Returns the ascending codes of the time keys between the first and the last row. */
   public int[] listTimeCodes() {
-    return timeIndex.listCodes(scans.stream().mapToLong(Scan::getMinTimeMs).min().orElseThrow(), scans.stream().mapToLong(Scan::getMaxTimeMs).max().orElseThrow());
+    return timeIndex.listCodes(
+        scans.stream().mapToLong(Scan::getMinTimeMs).min().orElseThrow(),
+        scans.stream().mapToLong(Scan::getMaxTimeMs).max().orElseThrow());
   }
 
   TimeIndex getTimeIndex() {

@@ -51,7 +51,10 @@ public final class TimeIndex {
   }
 
   int[] listCodes(long minTimeMs, long maxTimeMs) {
-    return Arrays.stream(bucketCodes, findBucketIndex(minTimeMs), findBucketIndex(maxTimeMs) + 1).sorted().distinct().toArray();
+    return Arrays.stream(bucketCodes, findBucketIndex(minTimeMs), findBucketIndex(maxTimeMs) + 1)
+        .sorted()
+        .distinct()
+        .toArray();
   }
 
   /** Returns a time whose key has {@code code}. */

@@ -3,9 +3,12 @@ package com.caravel.adrollup.benchmarks.shardday;
 import com.caravel.adrollup.benchmarks.scale.InMemoryNetwork;
 import com.caravel.adrollup.benchmarks.store.CpuMeter;
 import com.caravel.adrollup.benchmarks.store.StandaloneStore;
+import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.store.RollupSet;
+import com.caravel.adrollup.store.Scan;
+import com.caravel.adrollup.store.ScanRequest;
 import com.caravel.adrollup.store.ScanSource;
 import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.store.StoreSettings;
@@ -30,7 +33,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Predicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
@@ -121,7 +124,8 @@ final class ShardDayStores implements AutoCloseable {
       meter.printCpuTime(sample.name() + " load", events.count());
     }
     if (options.keepsDayOpen) {
-      waitUntil(shard, status -> status.runningJobCount() == 0);
+      waitUntil(
+          () -> shard.store().getStatus().runningJobCount() == 0 && hasCommonCodes(shard.store()));
       return shard.store();
     }
     if (options.rebuildsCubes) {
@@ -195,14 +199,32 @@ final class ShardDayStores implements AutoCloseable {
           (long) (events.count() * percent / 100),
           index -> change.apply(events.factory().apply((long) (index * 100 / percent))));
       shard.runOperation(ShardStore::flush);
-      waitUntil(shard, status -> status.pendingDayCount() == 0);
+      waitUntil(
+          () -> shard.store().getStatus().pendingDayCount() == 0 && hasCommonCodes(shard.store()));
     }
   }
 
-  private static void waitUntil(StandaloneStore shard, Predicate<StoreStatus> condition) {
+  /**
+   * The first plan starts to translate new tuples, and a snapshot from before that never uses them.
+   */
+  private static boolean hasCommonCodes(ShardStore store) {
+    ScanRequest request =
+        new ScanRequest(
+            null,
+            ShardDayOptions.START_MS,
+            ShardDayOptions.START_MS + ShardDayOptions.DAY_MS,
+            Set.of(Dimension.CREATIVE, Dimension.PLACEMENT, Dimension.REGION, Dimension.OS),
+            ScanRequest.SINGLE_BUCKET,
+            false);
+    try (StoreSnapshot snapshot = store.pinSnapshot()) {
+      return snapshot.planScans(request).stream().map(Scan::getDictionary).distinct().count() <= 1;
+    }
+  }
+
+  private static void waitUntil(BooleanSupplier condition) {
     do {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(500));
-    } while (!condition.test(shard.store().getStatus()));
+    } while (!condition.getAsBoolean());
   }
 
   private static void printTables(ShardStore store) {
