@@ -3,6 +3,7 @@ package com.caravel.adrollup.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.model.error.ErrorCategory;
+import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.ReportQueryParser;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.Topology;
@@ -157,6 +158,29 @@ class CoordinatorTest {
 
     assertThat(progress.completedNanos()).isBetween(1_900_000_000L, 2_100_000_000L);
     assertThat(progress.completedNanos() + progress.remainingNanos()).isEqualTo(8_000_000_000L);
+  }
+
+  @Test
+  void backgroundSessionKeepsItsSnapshotThroughAPause() {
+    String preferredNode = runSmallQuery().getNodeName();
+    TimedCluster.Node node = cluster.getNode(COORDINATOR);
+    ReportQuery query = TimedCluster.createQuery(ADVERTISER);
+    CompletableFuture<TimedCluster.Reads> reads =
+        node.service.runQuery(
+            query,
+            QueryKind.BACKGROUND,
+            attempt ->
+                node.gatherResult(new ShardRequest<>(query, 2), attempt.getSession())
+                    .thenCompose(
+                        _ ->
+                            node.gatherResult(
+                                new ShardRequest<>(query, 500), attempt.getSession())));
+    simulation.runFor(200);
+    simulation.getMachine(preferredNode).setPaused(true);
+    simulation.runFor(2_000);
+    simulation.getMachine(preferredNode).setPaused(false);
+
+    assertThat(simulation.await(reads).snapshots().getFirst()).startsWith(preferredNode);
   }
 
   @Test

@@ -121,7 +121,8 @@ final class RunningQuery<T> {
         Futures.invokeSafely(
                 () -> {
                   session = sessions.openSession(options);
-                  if (attemptNumber <= MAX_HEDGED_ATTEMPTS) {
+                  // Background work, such as a partly sent export, waits for a silent node.
+                  if (attemptNumber <= MAX_HEDGED_ATTEMPTS && !options.background()) {
                     scheduleStallCheck(session, MIN_SILENCE_MS);
                   }
                   if (!options.background()) {
