@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 
@@ -59,46 +60,57 @@ final class FileCorruption {
   /** Flips a bit on each running node or, if deletesFiles, restarts each without a file. */
   private boolean tryCorruption(List<ClusterFile.Node> nodes, boolean deletesFiles)
       throws IOException, InterruptedException {
-    List<Target> targets = new ArrayList<>();
-    for (ClusterFile.Node node : nodes) {
-      List<Target> candidates = listFiles(node);
-      candidates.removeIf(
-          file -> targets.stream().anyMatch(other -> other.dayStartMs == file.dayStartMs));
-      if (candidates.isEmpty()) {
-        return false;
-      }
-      // Every day is equally likely, although open days have most of the files.
-      List<List<Target>> days =
-          List.copyOf(
-              candidates.stream().collect(Collectors.groupingBy(Target::dayStartMs)).values());
-      List<Target> files = days.get(random.nextInt(days.size()));
-      targets.add(files.get(random.nextInt(files.size())));
-    }
     long startMs = System.currentTimeMillis();
-    history.appendEntry(
-        new HistoryEntry.Corruption(
-            targets.stream()
-                .collect(Collectors.toMap(target -> target.node.name(), Target::fileName))));
     if (deletesFiles) {
       cluster.killNodes(nodes);
-      Files.deleteIfExists(targets.getFirst().getPath());
-      cluster.startNodes(nodes);
-    } else {
-      for (Target target : targets) {
+    }
+    List<Target> targets = drawTargets(nodes);
+    if (!targets.isEmpty()) {
+      history.appendEntry(
+          new HistoryEntry.Corruption(
+              targets.stream()
+                  .collect(Collectors.toMap(target -> target.node.name(), Target::fileName))));
+    }
+    for (Target target : targets) {
+      if (deletesFiles) {
+        Files.deleteIfExists(target.getPath());
+      } else {
         flipBit(target.getPath());
       }
     }
-    boolean allDetected = true;
+    if (deletesFiles) {
+      cluster.startNodes(nodes);
+    }
+    boolean allDetected = !targets.isEmpty();
     for (Target target : targets) {
-      Polling.waitUntil(target.getPath() + " is repaired", () -> isRepaired(target, startMs));
+      Polling.waitUntil(
+          target.getPath() + " is repaired", () -> isRepaired(target, startMs, deletesFiles));
       allDetected &= isDetected(target, startMs);
     }
     return allDetected;
   }
 
-  private boolean isRepaired(Target target, long startMs) throws IOException, InterruptedException {
+  /** Returns one file for each of nodes, or none if they have too few days. */
+  private List<Target> drawTargets(List<ClusterFile.Node> nodes) throws IOException {
+    List<Target> targets = new ArrayList<>();
+    for (ClusterFile.Node node : nodes) {
+      // Every day is equally likely, although open days have most of the files.
+      Map<Long, List<Target>> filesByDay =
+          listFiles(node).stream().collect(Collectors.groupingBy(Target::dayStartMs));
+      targets.forEach(target -> filesByDay.remove(target.dayStartMs));
+      if (filesByDay.isEmpty()) {
+        return List.of();
+      }
+      List<Target> files = List.copyOf(filesByDay.values()).get(random.nextInt(filesByDay.size()));
+      targets.add(files.get(random.nextInt(files.size())));
+    }
+    return targets;
+  }
+
+  private boolean isRepaired(Target target, long startMs, boolean wasDeleted)
+      throws IOException, InterruptedException {
     return !cluster.containsNode(target.node)
-        || ((isDetected(target, startMs) || !Files.exists(target.getPath()))
+        || ((isDetected(target, startMs) || (!wasDeleted && !Files.exists(target.getPath())))
             && client.fetchMetrics(target.node).getOrDefault("adrollup_store_corrupt", 1.0) == 0);
   }
 
