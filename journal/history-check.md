@@ -234,3 +234,17 @@ three central faults of each of those runs, fell in the period with the lower ra
 | A shard split, and backup and reconciliation every 15 s | 1,500,000 for 60 s, then 100,000 for 100 s | **1,400,000** in seconds 8 to 58 | 80.1M | 23 | 932, of which 702 `partial` | 0 |
 | The same | 1,500,000 for 60 s, then 100,000 for 54 s | **950,000** in those 60 s | 57.3M | 22 | 722, of which 425 `partial` | 0 |
 | Power loss of every node under load, which drops unsynced writes; `log_retention=0s` | 600,000 | All | 29.8M | 2 | 1,036 | 0 |
+
+## Checking sealed days, repair by day and the change feed
+
+The check had two days of events, NDJSON over HTTP/1.1 and at most 100,000 groups, so it reached none of these protocols, and could not have said so.
+
+| Question | Choice | Alternative |
+|---|---|---|
+| How to check any grouping during faults | Six days that never change after their load. The checker derives from the history that an answer's events were final. | Limits for each group, as by creative, would be wide for a country or device, and would hide a small error. |
+| How to seal a day and then change it | Eight days take turns of 5 s, with a flush interval of 0.5 s. | By an estimate, uniform corrections would keep each day growing by more than the 1/512 that sealing waits for. |
+| How to know that a mechanism ran | The history holds the nodes' logs and counters, and the list of required mechanisms. | |
+| How to check the change feed | A copy by advertiser and hour. Most of its rows change once, so a missed change is not masked by a later one. | Checking each page would also bound the delay, and was not built. |
+| Damage on all three replicas at once | Flipped bits, and then files deleted while all three are stopped | Flipped bits alone were found up to 40 s apart, so the repairs did not overlap. Files chosen before the kill were noticed in only 3 of 9 cases, probably because compaction had replaced them. |
+
+The first run reported five wrong rankings. The checker was wrong: it ordered ties by advertiser and hour as text.

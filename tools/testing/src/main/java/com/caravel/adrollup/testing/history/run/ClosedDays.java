@@ -8,7 +8,7 @@ import java.util.Random;
 /**
  * The 14 closed UTC days of a run. The middle six are <i>constant</i>: they are loaded before the
  * faults, so every later report of them has one right answer. The others receive backfills. The
- * oldest five move to the archive.
+ * oldest five move to the archive, three of them with their cubes.
  */
 record ClosedDays(long fromMs) {
   static final long DAY_MS = Duration.ofDays(1).toMillis();
@@ -16,6 +16,7 @@ record ClosedDays(long fromMs) {
   static final List<Integer> CONSTANT_DAYS = List.of(4, 5, 6, 7, 8, 9);
   static final List<Integer> BACKFILLED_DAYS = List.of(0, 1, 2, 3, 10, 11, 12, 13);
   static final Duration ARCHIVE_AFTER = Duration.ofDays(12);
+  static final Duration ARCHIVE_CUBES_AFTER = Duration.ofDays(14);
 
   /** Lets a day be sealed about 15 s after its last backfill. */
   static final Duration FLUSH_INTERVAL = Duration.ofMillis(500);

@@ -165,6 +165,8 @@ final class ClusterDriver extends TargetCluster {
         "reconcile_interval=15s",
         "archive_url=" + getObjectDirectory(),
         "archive_after=" + ClosedDays.ARCHIVE_AFTER.toDays() + "d",
+        "archive_cubes_after=" + ClosedDays.ARCHIVE_CUBES_AFTER.toDays() + "d",
+        "archive_deletion_delay=30s",
         "backup_url=" + getObjectDirectory(),
         "backup_interval=15s",
         "backup_retained_count=2");
