@@ -36,7 +36,8 @@ and three shared ones for an older hour. Digests are in the segments' footers an
 - **A purge removes digests that nobody can recompute,** so it hides any other difference in those hours, and they are listed for all
   advertisers. Skipping the check would be cheap and almost always right. Avoiding both needs digests by advertiser, or a record of the purged ones.
 - **The first fault test could not fail.** It passed with the sketch disabled, because the simulated nodes' fixed skews put no row before
-  a cutoff. With a quarter of the batches stamped up to a minute early, that mutation fails on the first seed.
+  a cutoff. With a quarter of the batches stamped up to a minute early, that mutation fails on the first seed. Without it,
+  30 seeds each pass with topology changes, with tiers and with sealing.
 - **An old cursor can fall inside a sealed day.** At the rate below, hashing half of a production shard's day would take minutes, so
   every retry would time out. Such a segment is now listed whole.
 
