@@ -39,6 +39,9 @@ import java.util.stream.Stream;
 final class DayRebuild extends Repair {
   private static final String DIRECTORY = "rebuild";
 
+  /** The heap is sized for the memtables of one store, so the temporary one gets far less. */
+  private static final long MAX_UNFLUSHED_ROWS = Runtime.getRuntime().maxMemory() / 16_384;
+
   private final DamagedDay day;
   private final List<PeerMonitor> sources;
   private final boolean mayReduceCoverage;
@@ -142,11 +145,17 @@ final class DayRebuild extends Repair {
     return foldPages(
             () ->
                 isNeeded.getAsBoolean()
-                    ? reader.get()
+                    ? reader.get().thenCombine(flushIfLarge(union), (page, _) -> page)
                     : CompletableFuture.failedFuture(
                         new IllegalStateException("A peer now has the complete day")),
             union)
         .thenApply(lastPage -> Objects.requireNonNull(lastPage.salvageReport()));
+  }
+
+  private static CompletableFuture<?> flushIfLarge(ShardStore union) {
+    return union.getStatus().memtableRowCount() > MAX_UNFLUSHED_ROWS
+        ? union.flush()
+        : CompletableFuture.allOf();
   }
 
   private CompletableFuture<Result> replaceDay(ShardStore union, List<Report> reports) {

@@ -17,12 +17,15 @@ import com.caravel.adrollup.testing.simulation.cluster.SimulatedNode;
 import com.caravel.adrollup.testing.simulation.fault.Fault;
 import com.caravel.adrollup.testing.simulation.fault.FaultInjector;
 import com.caravel.adrollup.testing.simulation.fault.FaultType;
+import com.caravel.adrollup.transport.Futures;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 
@@ -34,6 +37,7 @@ import java.util.random.RandomGenerator;
 public final class DamageRun {
   private static final int DAMAGE_COUNT = 4;
   private static final int MAX_TICKS_PER_DAMAGE = 40;
+  private static final int FLUSH_WAIT_MS = 500;
   private static final int SCRUB_WAIT_MS = 8_000;
   private static final List<Fault> FAULTS =
       List.of(
@@ -88,11 +92,33 @@ public final class DamageRun {
           }
           run.runTraffic(random.nextInt(MAX_TICKS_PER_DAMAGE));
           run.getInjector().stop();
-          run.awaitConvergence();
-          cluster.getSimulation().runFor(SCRUB_WAIT_MS);
-          run.awaitConvergence();
-          cluster.getNodes(NodeRole.CENTRAL).forEach(run.getReplicaChecker()::checkRepaired);
+          checkRepaired(run);
         });
+  }
+
+  /** Runs only {@link #damageOnlyCopy}, which reaches the rules of a repair soonest. */
+  public static SimulationRun.Result runOnlyCopy(long seed) {
+    Settings settings =
+        RunConfiguration.draw(seed, FAULTS)
+            .topology()
+            .settings()
+            .with(LogSettings.RETENTION.key(), "24h");
+    SimulationRun run =
+        new SimulationRun(seed, Simulation.createTopology(List.of("east"), 1, settings));
+    return run.runScenario(
+        seed,
+        () -> {
+          run.runTraffic(MAX_TICKS_PER_DAMAGE / 2);
+          damageOnlyCopy(run);
+          checkRepaired(run);
+        });
+  }
+
+  private static void checkRepaired(SimulationRun run) {
+    run.awaitConvergence();
+    run.getCluster().getSimulation().runFor(SCRUB_WAIT_MS);
+    run.awaitConvergence();
+    run.getCluster().getNodes(NodeRole.CENTRAL).forEach(run.getReplicaChecker()::checkRepaired);
   }
 
   /** Damages replicas while only one has the latest batches, and the site is cut off. */
@@ -103,16 +129,20 @@ public final class DamageRun {
         cluster.getNodes(NodeRole.SITE).stream().map(SimulatedNode::getName).toList();
     List<String> replicaNames = cluster.getTopology().shards().getFirst().replicas();
     List<SimulatedNode> lagging = new ArrayList<>(cluster.getNodes(NodeRole.CENTRAL));
-    lagging.remove(cluster.pickRandom(lagging));
+    SimulatedNode advanced = cluster.pickRandom(lagging);
+    lagging.remove(advanced);
     lagging.forEach(node -> node.getMachine().kill());
     run.runTraffic(MAX_TICKS_PER_DAMAGE);
     network.setPartitioned(replicaNames, siteNames, true);
+    callStore(advanced, ShardStore::flush);
+    cluster.getSimulation().runFor(FLUSH_WAIT_MS);
     for (int index = 0; index < DAMAGE_COUNT; index++) {
       damageReplicas(cluster);
     }
+    advanced.getMachine().kill();
+    cluster.startNodes();
+    run.runTraffic(MAX_TICKS_PER_DAMAGE);
     cluster.getSimulation().runFor(SCRUB_WAIT_MS);
-    lagging.forEach(SimulatedNode::start);
-    cluster.getSimulation().runFor(2L * SCRUB_WAIT_MS);
     network.setPartitioned(replicaNames, siteNames, false);
   }
 
@@ -156,17 +186,22 @@ public final class DamageRun {
     } else {
       disk.flipBit(path, random.nextLong(file.sizeBytes() * Byte.SIZE));
     }
-    ShardStore store = node.getStore();
-    if (store != null && random.nextInt(3) == 0) {
+    if (node.getStore() != null && random.nextInt(3) == 0) {
       node.getMachine().kill();
       node.start();
-    } else if (store != null && random.nextBoolean()) {
-      Objects.requireNonNull(node.getEnvironment())
-          .loop()
-          .execute(
-              () -> {
-                var _ = store.scrub();
-              });
+    } else if (random.nextBoolean()) {
+      callStore(node, ShardStore::scrub);
+    }
+  }
+
+  /** Starts operation on the node's event loop, if its store is open. */
+  private static void callStore(
+      SimulatedNode node, Function<ShardStore, CompletableFuture<?>> operation) {
+    ShardStore store = node.getStore();
+    if (store != null) {
+      var _ =
+          Futures.composeOn(
+              Objects.requireNonNull(node.getEnvironment()).loop(), () -> operation.apply(store));
     }
   }
 }

@@ -47,6 +47,10 @@ final class MutatingClassLoader extends ClassLoader {
     private static void runScenario(Mutation mutation, long seed) {
       if (mutation.needsClockJump()) {
         ClockJumpTest.runSeed(seed);
+      } else if (mutation == Mutation.DAMAGED_READ
+          || mutation == Mutation.DAMAGED_COVERAGE
+          || mutation == Mutation.DAMAGED_SALVAGE) {
+        DamageRun.runOnlyCopy(seed);
       } else if (mutation.needsDamage()) {
         DamageRun.runSeed(seed);
       } else if (mutation.needsSealing()) {
