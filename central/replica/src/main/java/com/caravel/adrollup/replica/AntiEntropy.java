@@ -31,6 +31,9 @@ final class AntiEntropy {
   private static final long RETRY_DELAY_MS = 1_000;
   private static final int FAILURES_PER_SOURCE = 3;
 
+  /** For this long, a replica that lacks nearly everything retries files before it accepts rows. */
+  private static final long FILE_RETRY_TIMEOUT_MS = 45_000;
+
   /** Batches that peers hold and this replica has lacked, without progress, since sinceMs. */
   private record Deficit(long sinceMs, Coverage coverage) {}
 
@@ -43,6 +46,12 @@ final class AntiEntropy {
    * No repair runs, and none starts before startTimeMs. Earlier ones may have left staged files.
    */
   private record Waiting(long startTimeMs) implements State {}
+
+  /**
+   * A copy of a whole store has failed. Folding stays stopped, so that a lagging source can catch
+   * up.
+   */
+  private record Retrying(long startTimeMs) implements State {}
 
   /** The replica has been ready since its last repair, and has no staged files. */
   private record Settled() implements State {}
@@ -83,6 +92,7 @@ final class AntiEntropy {
   private int sourceRotation;
 
   private int failureCount;
+  private long fileRetryDeadlineMs = Long.MAX_VALUE;
 
   private long completedRepairCount;
 
@@ -101,7 +111,7 @@ final class AntiEntropy {
   /** Returns false while folding would keep a peer's files from containing this coverage. */
   boolean allowsFolding() {
     return switch (state) {
-      case Starting _ -> false;
+      case Starting _, Retrying _ -> false;
       case Running running when running.purpose() == Purpose.WHOLE_STORE -> false;
       case Running _, Waiting _, Settled _ -> !requiresFiles();
     };
@@ -120,11 +130,12 @@ final class AntiEntropy {
   void runMaintenance(Map<String, GroupSubscription> subscriptionsByGroup) {
     if (state instanceof Running
         || (state instanceof Waiting waiting && context.getNowMs() < waiting.startTimeMs())
+        || (state instanceof Retrying retrying && context.getNowMs() < retrying.startTimeMs())
         || context.isRetired()
         || !peers.stream().allMatch(PeerMonitor::isAttempted)) {
       return;
     }
-    if (state instanceof Starting) {
+    if (state instanceof Starting || state instanceof Retrying) {
       state = new Waiting(context.getNowMs());
     } else if (state instanceof Waiting && catchUp.isReady() && method != Method.FILES_ONLY) {
       context.store().deleteStagedFiles();
@@ -283,6 +294,7 @@ final class AntiEntropy {
       state = new Waiting(context.getNowMs());
       method = method == Method.ROWS_ONLY ? Method.ANY : method;
       failureCount = 0;
+      fileRetryDeadlineMs = Long.MAX_VALUE;
       completedRepairCount++;
       LOGGER.info("Finished a repair in {} ms: {}", durationMs, status);
       return;
@@ -296,6 +308,12 @@ final class AntiEntropy {
                     : context.scaleTimeoutMs(RETRY_DELAY_MS)));
     if (result == Repair.Result.STORE_REQUIRED) {
       method = Method.FILES_ONLY;
+    } else if (running.purpose() == Purpose.WHOLE_STORE && shouldRetryFiles()) {
+      state = new Retrying(context.getNowMs() + context.scaleTimeoutMs(RETRY_DELAY_MS));
+      fileRetryDeadlineMs =
+          Math.min(
+              fileRetryDeadlineMs,
+              context.getNowMs() + context.scaleTimeoutMs(FILE_RETRY_TIMEOUT_MS));
     } else if (result == Repair.Result.REJECTED
         && running.purpose() == Purpose.WHOLE_STORE
         && method == Method.ANY) {
@@ -310,6 +328,13 @@ final class AntiEntropy {
         failure == null
             ? "the source lacks batches or files that this replica needs"
             : Futures.unwrap(failure).toString());
+  }
+
+  private boolean shouldRetryFiles() {
+    long peerBatchCount =
+        peers.stream().mapToLong(peer -> peer.getCoverage().getBatchCount()).max().orElse(0);
+    return context.getNowMs() < fileRetryDeadlineMs
+        && peerBatchCount / 4 > context.store().getCoverage().getBatchCount();
   }
 
   private Coverage getPeerCoverage() {

@@ -136,7 +136,10 @@ final class DayRebuild extends Repair {
     return session
         .callPeer(
             ReplicaProtocol.OPEN_SALVAGE, new OpenSalvageRequest(session.getId(), day.dayStartMs()))
-        .thenCompose(_ -> session.keepOpenDuring(foldRows(session.createPageReader(0), union)))
+        .thenCompose(
+            opened ->
+                session.keepOpenDuring(
+                    foldRows(session.createPageReader(opened.body().snapshotId(), 0), union)))
         .whenComplete((_, _) -> session.close());
   }
 

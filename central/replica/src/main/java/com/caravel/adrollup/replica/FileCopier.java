@@ -17,8 +17,15 @@ import java.util.stream.IntStream;
 final class FileCopier {
   private static final int CONCURRENT_FILE_COUNT = 8;
 
-  /** The running copies share this many outstanding reads. */
-  private static final int BLOCKS_IN_FLIGHT = 48;
+  /**
+   * The running copies share this many outstanding reads. A peer's heap holds those of up to eight
+   * readers.
+   */
+  private static final int BLOCKS_IN_FLIGHT =
+      Math.clamp(
+          Runtime.getRuntime().maxMemory() / 128 / ReplicaProtocol.FILE_BLOCK_BYTES,
+          CONCURRENT_FILE_COUNT,
+          48);
 
   private static final long SYNC_INTERVAL_BYTES = 16 << 20;
 

@@ -37,12 +37,12 @@ final class PeerSession {
   }
 
   /** Returns a function that reads the next page of one of the session's cursors. */
-  Supplier<CompletableFuture<Message<RowPage>>> createPageReader(int cursorIndex) {
+  Supplier<CompletableFuture<Message<RowPage>>> createPageReader(long snapshotId, int cursorIndex) {
     AtomicLong pageCount = new AtomicLong();
     return () ->
         callPeer(
             ReplicaProtocol.READ_ROWS,
-            new ReadRowsRequest(id, cursorIndex, pageCount.getAndIncrement()));
+            new ReadRowsRequest(id, snapshotId, cursorIndex, pageCount.getAndIncrement()));
   }
 
   /** Returns task, and keeps the session from expiring until it is done. */

@@ -35,8 +35,9 @@ public final class ReplicaProtocol {
           "replica.open_rows", OpenRowsRequest.class, OpenRowsResponse.class, Access.CENTRAL);
 
   /** Opens a session with one cursor, over the readable rows of a day. */
-  static final Endpoint<OpenSalvageRequest, Empty> OPEN_SALVAGE =
-      new Endpoint<>("replica.open_salvage", OpenSalvageRequest.class, Empty.class, Access.CENTRAL);
+  static final Endpoint<OpenSalvageRequest, OpenRowsResponse> OPEN_SALVAGE =
+      new Endpoint<>(
+          "replica.open_salvage", OpenSalvageRequest.class, OpenRowsResponse.class, Access.CENTRAL);
 
   /** The payload is one encoded batch, or empty after the last page. */
   static final Endpoint<ReadRowsRequest, RowPage> READ_ROWS =
@@ -125,10 +126,12 @@ public final class ReplicaProtocol {
    */
   record OpenRowsRequest(long sessionId, HashRange range, RowSummary summary) {}
 
-  record OpenRowsResponse(Coverage coverage, long estimatedRowCount, Retention retention) {}
+  /** A delayed request can open a closed session again, which then has another snapshotId. */
+  record OpenRowsResponse(
+      long snapshotId, Coverage coverage, long estimatedRowCount, Retention retention) {}
 
   /** Pages are read in order; the latest one may be read again. */
-  record ReadRowsRequest(long sessionId, int cursorIndex, long pageIndex) {}
+  record ReadRowsRequest(long sessionId, long snapshotId, int cursorIndex, long pageIndex) {}
 
   /** Has a report after the last page of {@link #OPEN_SALVAGE}. */
   record RowPage(DaySalvage.@Nullable Report salvageReport) {}

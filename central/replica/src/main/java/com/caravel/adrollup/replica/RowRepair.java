@@ -87,7 +87,7 @@ final class RowRepair extends Repair {
         .keepOpenDuring(
             Futures.collectAll(
                 IntStream.range(0, ReplicaProtocol.ROW_CURSOR_COUNT)
-                    .mapToObj(this::copyCursor)
+                    .mapToObj(index -> copyCursor(snapshot.snapshotId(), index))
                     .toList()))
         // Only now does the store hold every event of that coverage.
         .thenCompose(_ -> context.store().fold(List.of(), coverage, Map.of()))
@@ -95,8 +95,8 @@ final class RowRepair extends Repair {
   }
 
   /** Stops early once mirrors have supplied the coverage. */
-  private CompletableFuture<RowPage> copyCursor(int cursorIndex) {
-    var reader = session.createPageReader(cursorIndex);
+  private CompletableFuture<RowPage> copyCursor(long snapshotId, int cursorIndex) {
+    var reader = session.createPageReader(snapshotId, cursorIndex);
     return foldPages(
         () ->
             context.store().getCoverage().containsAll(coverage)

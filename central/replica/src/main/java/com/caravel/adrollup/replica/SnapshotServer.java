@@ -21,6 +21,7 @@ import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.transport.Empty;
 import com.caravel.adrollup.transport.Endpoint;
 import com.caravel.adrollup.transport.Message;
+import com.caravel.adrollup.transport.Rpc;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.util.List;
 import java.util.Map;
@@ -28,12 +29,14 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Pins snapshots for repairing peers, and serves their rows and files. Event loop only. */
 final class SnapshotServer {
-  private static final int MAX_SESSION_COUNT = 32;
+  /** Each holds several pages of rows. */
+  private static final int MAX_ROW_SESSION_COUNT = 3;
 
   /** A pinned snapshot. */
   private sealed interface Source {
@@ -51,19 +54,31 @@ final class SnapshotServer {
 
   private record RowSource(List<RowPager> pagers, OpenRowsResponse description, Runnable release)
       implements Source {
+    CompletableFuture<Message<RowPage>> readPage(ReadRowsRequest request) {
+      if (request.snapshotId() != description.snapshotId()) {
+        throw ServiceException.invalidRequest(
+            "stale_page", "snapshot_id=%d is closed".formatted(request.snapshotId()));
+      }
+      return pagers.get(request.cursorIndex()).readPage(request.pageIndex());
+    }
+
     @Override
     public void close() {
       release.run();
     }
   }
 
+  private record Owner(String nodeName, boolean readsRows) {}
+
   private static final class Session {
+    final Owner owner;
     final CompletableFuture<Source> source;
     CompletableFuture<?> allReads;
     int round;
     long expiryMs;
 
-    Session(CompletableFuture<Source> source) {
+    Session(Owner owner, CompletableFuture<Source> source) {
+      this.owner = owner;
       this.source = source;
       allReads = source;
     }
@@ -88,10 +103,18 @@ final class SnapshotServer {
   }
 
   void start() {
-    registerHandler(ReplicaProtocol.OPEN_ROWS, this::openRows);
-    registerHandler(ReplicaProtocol.OPEN_SALVAGE, this::openSalvage);
+    Rpc rpc = context.environment().rpc();
+    rpc.register(
+        ReplicaProtocol.OPEN_ROWS,
+        (caller, request) -> openRows(new Owner(caller.nodeName(), true), request.body()));
+    rpc.register(
+        ReplicaProtocol.OPEN_SALVAGE,
+        (caller, request) -> openSalvage(new Owner(caller.nodeName(), true), request.body()));
+    rpc.register(
+        ReplicaProtocol.OPEN_FILES,
+        (caller, request) -> openFiles(new Owner(caller.nodeName(), false), request.body()));
     registerHandler(ReplicaProtocol.READ_ROWS, this::readRows);
-    registerHandler(ReplicaProtocol.OPEN_FILES, this::openFiles);
+
     registerHandler(ReplicaProtocol.ADVANCE_FILES, this::advanceFiles);
     registerHandler(ReplicaProtocol.READ_FILE, this::readFile);
     registerHandler(
@@ -116,11 +139,12 @@ final class SnapshotServer {
 
   /** Closes the sessions of peers that have stopped reading. */
   void runMaintenance() {
+    closeSessions(session -> session.allReads.isDone() && context.getNowMs() > session.expiryMs);
+  }
+
+  private void closeSessions(Predicate<Session> condition) {
     sessionsById.entrySet().stream()
-        .filter(
-            entry ->
-                entry.getValue().allReads.isDone()
-                    && context.getNowMs() > entry.getValue().expiryMs)
+        .filter(entry -> condition.test(entry.getValue()))
         .map(Map.Entry::getKey)
         .toList()
         .forEach(this::closeSession);
@@ -131,11 +155,16 @@ final class SnapshotServer {
     context.environment().rpc().register(endpoint, (_, request) -> handler.apply(request.body()));
   }
 
-  private CompletableFuture<Message<OpenRowsResponse>> openRows(OpenRowsRequest request) {
+  private CompletableFuture<Message<OpenRowsResponse>> openRows(
+      Owner owner, OpenRowsRequest request) {
     HashRange range = request.range();
     checkRange(range);
-    return openSession(request.sessionId(), () -> pinRows(request.summary(), range))
-        .thenApply(source -> Message.of(((RowSource) source).description()));
+    return openSession(owner, request.sessionId(), () -> pinRows(request.summary(), range))
+        .thenApply(SnapshotServer::describeRows);
+  }
+
+  private static Message<OpenRowsResponse> describeRows(Source source) {
+    return Message.of(((RowSource) source).description());
   }
 
   /** The caller adopts this replica's coverage, which says nothing about rows outside its range. */
@@ -166,6 +195,7 @@ final class SnapshotServer {
                         .limit(ReplicaProtocol.ROW_CURSOR_COUNT)
                         .toList(),
                     new OpenRowsResponse(
+                        context.environment().random().nextLong(),
                         snapshot.getCoverage(),
                         Math.round(difference.estimateRowCount() * selectedFraction),
                         snapshot.getRetention()),
@@ -178,36 +208,39 @@ final class SnapshotServer {
             });
   }
 
-  private CompletableFuture<Message<Empty>> openSalvage(OpenSalvageRequest request) {
+  private CompletableFuture<Message<OpenRowsResponse>> openSalvage(
+      Owner owner, OpenSalvageRequest request) {
     return openSession(
+            owner,
             request.sessionId(),
             () -> context.store().flush().thenApply(_ -> pinSalvage(request.dayStartMs())))
-        .thenApply(_ -> Empty.MESSAGE);
+        .thenApply(SnapshotServer::describeRows);
   }
 
   private Source pinSalvage(long dayStartMs) {
     DaySalvage salvage = context.store().openSalvage(dayStartMs);
     return new RowSource(
         List.of(RowPager.ofSalvage(context.getLoop(), salvage)),
-        new OpenRowsResponse(Coverage.EMPTY, 0, salvage.getReport().retention()),
+        new OpenRowsResponse(
+            context.environment().random().nextLong(),
+            Coverage.EMPTY,
+            0,
+            salvage.getReport().retention()),
         salvage::close);
   }
 
   private CompletableFuture<Message<RowPage>> readRows(ReadRowsRequest request) {
     return getSession(request.sessionId())
-        .startRead(
-            source ->
-                ((RowSource) source)
-                    .pagers()
-                    .get(request.cursorIndex())
-                    .readPage(request.pageIndex()));
+        .startRead(source -> ((RowSource) source).readPage(request));
   }
 
-  private CompletableFuture<Message<SnapshotDescriptor>> openFiles(OpenFilesRequest request) {
+  private CompletableFuture<Message<SnapshotDescriptor>> openFiles(
+      Owner owner, OpenFilesRequest request) {
     ImportScope scope = request.scope();
     Optional.ofNullable(scope.inheritance())
         .ifPresent(inheritance -> checkRange(inheritance.range()));
     return openSession(
+            owner,
             request.sessionId(),
             () -> {
               CompletableFuture<?> flush =
@@ -227,6 +260,7 @@ final class SnapshotServer {
     if (request.round() > earlier.round) {
       Session later =
           new Session(
+              earlier.owner,
               earlier
                   .source
                   .thenApply(FileSource.class::cast)
@@ -270,15 +304,19 @@ final class SnapshotServer {
   }
 
   private CompletableFuture<Source> openSession(
-      long sessionId, Supplier<CompletableFuture<Source>> opener) {
+      Owner owner, long sessionId, Supplier<CompletableFuture<Source>> opener) {
     if (!sessionsById.containsKey(sessionId)) {
-      if (sessionsById.size() >= MAX_SESSION_COUNT) {
+      // A replica runs one repair at a time, so it has abandoned any other session.
+      closeSessions(session -> session.owner.nodeName().equals(owner.nodeName()));
+      if (owner.readsRows()
+          && sessionsById.values().stream().filter(session -> session.owner.readsRows()).count()
+              >= MAX_ROW_SESSION_COUNT) {
         throw ServiceException.overloaded(
             "too_many_repairs",
-            "%d snapshots are pinned for peers".formatted(sessionsById.size()),
+            "%d peers are reading rows".formatted(MAX_ROW_SESSION_COUNT),
             ReplicaProtocol.SESSION_TIMEOUT_MS);
       }
-      sessionsById.put(sessionId, new Session(opener.get()));
+      sessionsById.put(sessionId, new Session(owner, opener.get()));
     }
     return getSession(sessionId).source;
   }
