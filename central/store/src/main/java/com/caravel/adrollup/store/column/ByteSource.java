@@ -21,7 +21,7 @@ public final class ByteSource {
   private final Consumer<String> corruptionListener;
 
   /** The last result of the mapping, which may have been unmapped since. Races are harmless. */
-  private MemorySegment bytes;
+  private @Nullable MemorySegment lastBytes;
 
   private @Nullable MemorySegment pinnedBytes;
 
@@ -41,7 +41,6 @@ public final class ByteSource {
     this.reader = reader;
     this.name = name;
     this.mapping = mapping;
-    bytes = mapping.getBytes();
     this.corruptionListener = corruptionListener;
   }
 
@@ -59,7 +58,16 @@ public final class ByteSource {
   }
 
   boolean isMapped() {
-    return bytes.isMapped();
+    return getLastBytes().isMapped();
+  }
+
+  private MemorySegment getLastBytes() {
+    MemorySegment bytes = lastBytes;
+    if (bytes == null) {
+      bytes = mapping.getBytes();
+      lastBytes = bytes;
+    }
+    return bytes;
   }
 
   /** Returns a source whose reads all go through newReader. */
@@ -71,9 +79,9 @@ public final class ByteSource {
   public long readLong(long offset) {
     while (reader == null) {
       try {
-        return bytes.get(LittleEndian.LONG_LAYOUT, offset);
+        return getLastBytes().get(LittleEndian.LONG_LAYOUT, offset);
       } catch (IllegalStateException _) {
-        bytes = mapping.getBytes();
+        lastBytes = mapping.getBytes();
       }
     }
     byte[] word = new byte[Long.BYTES];
@@ -88,6 +96,7 @@ public final class ByteSource {
 
   /** Works like the other overload, for the kind of data that sampler tracks. */
   public void prefetchBytes(long start, long end, CacheSampler sampler) {
+    MemorySegment bytes = getLastBytes();
     long mappedEnd = Math.min(end, bytes.byteSize());
     if (reader == null && bytes.isMapped() && mappedEnd > Math.max(0, start)) {
       try {
@@ -95,7 +104,7 @@ public final class ByteSource {
           PageAdvice.prefetchPages(bytes, Math.max(0, start), mappedEnd);
         }
       } catch (IllegalStateException _) {
-        bytes = mapping.getBytes();
+        lastBytes = mapping.getBytes();
       }
     }
   }
@@ -113,10 +122,10 @@ public final class ByteSource {
   public void copyBytes(long offset, byte[] target, int length) {
     while (reader == null) {
       try {
-        MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, offset, target, 0, length);
+        MemorySegment.copy(getLastBytes(), ValueLayout.JAVA_BYTE, offset, target, 0, length);
         return;
       } catch (IllegalStateException _) {
-        bytes = mapping.getBytes();
+        lastBytes = mapping.getBytes();
       }
     }
     reader.readBytes(offset, target, length);

@@ -66,7 +66,7 @@ public final class DataFile {
   }
 
   /**
-   * Maps a file and passes it, with its verified metadata, to factory. The result has one
+   * Opens a file and passes it, with its verified metadata, to factory. The result has one
    * reference.
    */
   public static <M, T> T open(
@@ -75,9 +75,12 @@ public final class DataFile {
       Class<M> metadataType,
       BiFunction<DataFile, M, T> factory)
       throws IOException {
-    DataFile file = new DataFile(directory, entry, directory.mappings().openFile(entry.name()));
+    byte[] footer = readFooter(directory.getDisk(), entry);
+    long checksums = LittleEndian.getLong(footer, footer.length - Long.BYTES);
+    DataFile file =
+        new DataFile(directory, entry, directory.mappings().openFile(entry.name(), checksums));
     try {
-      return factory.apply(file, Json.fromBytes(file.readOriginalMetadata(), metadataType));
+      return factory.apply(file, Json.fromBytes(file.readOriginalMetadata(footer), metadataType));
     } catch (IOException | RuntimeException e) {
       file.close();
       throw e;
@@ -167,7 +170,7 @@ public final class DataFile {
       source.prefetchBytes(offset, offset + 2L * READ_BUFFER_BYTES);
       checksum.update(readBytes(offset, (int) Math.min(READ_BUFFER_BYTES, end - offset)));
     }
-    if ((int) checksum.getValue() != readInt(end)) {
+    if ((int) checksum.getValue() != LittleEndian.getInt(readBytes(end, Integer.BYTES), 0)) {
       throw source.reportCorruption("file checksum", end);
     }
   }
@@ -189,10 +192,6 @@ public final class DataFile {
     directory.deleteLater(List.of(entry.name()));
   }
 
-  private int readInt(long offset) {
-    return LittleEndian.getInt(readBytes(offset, Integer.BYTES), 0);
-  }
-
   private void close() {
     mapping.closeFile();
     Optional.ofNullable(archivedFile)
@@ -200,9 +199,9 @@ public final class DataFile {
         .ifPresent(directory.archive()::removeReference);
   }
 
-  private ByteBuffer readOriginalMetadata() throws IOException {
-    ByteBuffer json = readMetadata();
-    if (readInt(entry.sizeBytes() - 3 * Integer.BYTES) == MAGIC) {
+  private ByteBuffer readOriginalMetadata(byte[] footer) throws IOException {
+    ByteBuffer json = getMetadata(footer);
+    if (LittleEndian.getInt(footer, footer.length - 3 * Integer.BYTES) == MAGIC) {
       return json;
     }
     Stub.Metadata metadata = Json.fromBytes(json, Stub.Metadata.class);
@@ -227,14 +226,36 @@ public final class DataFile {
   }
 
   ByteBuffer readMetadata() throws IOException {
+    return getMetadata(readFooter(directory.getDisk(), entry));
+  }
+
+  private static ByteBuffer getMetadata(byte[] footer) {
+    return ByteBuffer.wrap(footer, 0, footer.length - TRAILER_BYTES);
+  }
+
+  /** Returns the verified metadata and trailer, without mapping the file. */
+  private static byte[] readFooter(Disk disk, FileEntry entry) throws IOException {
     String path = StoreDirectory.getPath(entry.name());
-    checkSize(entry, mapping.getBytes().byteSize());
-    long trailerOffset = entry.sizeBytes() - TRAILER_BYTES;
-    int length = readInt(trailerOffset);
-    if (length < 0 || length > Math.min(trailerOffset, MAX_METADATA_BYTES)) {
-      throw new CorruptFileException(path, "metadataLength=%d is out of range".formatted(length));
+    try (DiskFile file = disk.open(path)) {
+      checkSize(entry, file.size());
+      int length = LittleEndian.getInt(readLastBytes(file, TRAILER_BYTES), 0);
+      if (length < 0 || length > Math.min(entry.sizeBytes() - TRAILER_BYTES, MAX_METADATA_BYTES)) {
+        throw new CorruptFileException(path, "metadataLength=%d is out of range".formatted(length));
+      }
+      byte[] footer = readLastBytes(file, length + TRAILER_BYTES);
+      verifyFooter(path, footer);
+      return footer;
     }
-    byte[] footer = readBytes(trailerOffset - length, length + TRAILER_BYTES);
+  }
+
+  private static byte[] readLastBytes(DiskFile file, int length) throws IOException {
+    ByteBuffer bytes = ByteBuffer.allocate(length);
+    file.read(file.size() - length, bytes);
+    return bytes.array();
+  }
+
+  private static void verifyFooter(String path, byte[] footer) throws IOException {
+    int length = footer.length - TRAILER_BYTES;
     int checksumOffset = length + 3 * Integer.BYTES;
     checkChecksum(
         path,
@@ -251,6 +272,5 @@ public final class DataFile {
           "File %s has magic=%08x and formatVersion=%d, but this release reads %08x and %d"
               .formatted(path, magic, formatVersion, MAGIC, FORMAT_VERSION));
     }
-    return ByteBuffer.wrap(footer, 0, length);
   }
 }

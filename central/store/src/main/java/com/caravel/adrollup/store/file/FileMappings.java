@@ -1,6 +1,7 @@
 package com.caravel.adrollup.store.file;
 
 import com.caravel.adrollup.store.StoreSettings;
+import com.caravel.adrollup.store.column.LittleEndian;
 import com.caravel.adrollup.store.column.Mapping;
 import com.caravel.adrollup.store.column.PageAdvice;
 import com.caravel.adrollup.store.error.CorruptStoreException;
@@ -10,10 +11,8 @@ import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,13 +37,25 @@ public final class FileMappings {
     this.corruptionListener = corruptionListener;
   }
 
-  Entry openFile(String name) throws IOException {
-    Entry entry = new Entry(name);
+  /** Registers a file whose last eight bytes are checksums, and maps it if that evicts no other. */
+  Entry openFile(String name, long checksums) throws IOException {
+    Entry entry = new Entry(name, checksums);
+    if (hasCapacity()) {
+      var _ = entry.ensureMapped();
+      addMapped(entry);
+    }
     synchronized (this) {
       entriesByName.computeIfAbsent(name, _ -> new ArrayList<>(1)).add(entry);
     }
-    addMapped(entry);
     return entry;
+  }
+
+  private synchronized boolean hasCapacity() {
+    return evictable.size() < getMaxCount();
+  }
+
+  private int getMaxCount() {
+    return Math.max(1, environment.settings().get(StoreSettings.MAPPED_FILES));
   }
 
   /** Keeps the file readable, after its deletion, by those who have it open. */
@@ -60,7 +71,7 @@ public final class FileMappings {
 
   /** No entry may be locked, because this locks others. */
   private void addMapped(Entry entry) {
-    int maxCount = Math.max(1, environment.settings().get(StoreSettings.MAPPED_FILES));
+    int maxCount = getMaxCount();
     List<Entry> evicted = new ArrayList<>();
     synchronized (this) {
       evictable.add(entry);
@@ -81,17 +92,15 @@ public final class FileMappings {
   final class Entry implements Mapping {
     private final String name;
 
-    /** The file's last bytes, which have its checksum. */
-    private final byte[] trailer;
+    private final long checksums;
 
     private @Nullable MappedFile file;
     private boolean isPinned;
     private boolean isClosed;
 
-    private Entry(String name) throws IOException {
+    private Entry(String name, long checksums) {
       this.name = name;
-      file = mapFile(name);
-      trailer = readTrailer(file);
+      this.checksums = checksums;
     }
 
     @Override
@@ -133,7 +142,7 @@ public final class FileMappings {
       }
       if (file == null) {
         MappedFile mapped = mapFile(name);
-        if (!Arrays.equals(readTrailer(mapped), trailer)) {
+        if (!hasChecksums(mapped.segment())) {
           mapped.close();
           throw new CorruptFileException(StoreDirectory.getPath(name), "its trailer has changed");
         }
@@ -176,11 +185,9 @@ public final class FileMappings {
       return mapped;
     }
 
-    private static byte[] readTrailer(MappedFile mapped) {
-      return mapped
-          .segment()
-          .asSlice(Math.max(0, mapped.segment().byteSize() - Long.BYTES))
-          .toArray(ValueLayout.JAVA_BYTE);
+    private boolean hasChecksums(MemorySegment bytes) {
+      return bytes.byteSize() >= Long.BYTES
+          && bytes.get(LittleEndian.LONG_LAYOUT, bytes.byteSize() - Long.BYTES) == checksums;
     }
   }
 }

@@ -32,7 +32,7 @@ public final class HistoryCommand implements Callable<Integer> {
   private static final int SEGMENTS_PER_DAY = 20;
   private static final int ROWS_PER_SEGMENT = 96;
   private static final int EVENTS_PER_DAY = SEGMENTS_PER_DAY * ROWS_PER_SEGMENT;
-  private static final int COMMIT_COUNT = 300;
+  private static final int COMMIT_COUNT = 2000;
   private static final long DAY_MS = Duration.ofDays(1).toMillis();
   private static final long START_MS = Instant.parse("2020-01-01T00:00:00Z").toEpochMilli();
   private static final StreamId STREAM = new StreamId("site", "site-1", 1);
