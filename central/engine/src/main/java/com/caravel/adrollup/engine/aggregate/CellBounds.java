@@ -29,10 +29,15 @@ final class CellBounds {
   }
 
   void addBatch(int workerIndex, RowBatch batch, int[] cells) {
-    long[] bounds = arrays.getArray(workerIndex);
-    long[] values = batch.readMeasure(sumIndex);
-    long sign = batch.getScan().isRetraction() ? -1 : 1;
-    int count = batch.getSelectedCount();
+    addValues(
+        arrays.getArray(workerIndex),
+        cells,
+        batch.readMeasure(sumIndex),
+        batch.getSelectedCount(),
+        batch.getScan().isRetraction() ? -1 : 1);
+  }
+
+  private static void addValues(long[] bounds, int[] cells, long[] values, int count, long sign) {
     for (int row = 0; row < count; row++) {
       long value = values[row] * sign;
       bounds[cells[row]] += value & ~(value >> (Long.SIZE - 1));

@@ -136,9 +136,22 @@ final class GroupCollector {
           IntStream.range(0, groupCount).filter(group -> isPresent(sums, group * stride)).count());
       return;
     }
+    int rankColumn =
+        rankReader != null && isRankDescending && Metric.SUMS.contains(rankReader.metric())
+            ? rankReader.numeratorColumn()
+            : -1;
     for (int group = 0; group < groupCount; group++) {
+      group =
+          SumLayout.skipGroups(
+              sums,
+              stride,
+              group,
+              groupCount,
+              Math.max(0, rankColumn),
+              rankColumn < 0 ? Long.MIN_VALUE : ~worker.maxRank);
       int offset = group * stride;
-      if ((rankReader == null
+      if (group < groupCount
+          && (rankReader == null
               || rankReader.readRank(sums, offset, isRankDescending) <= worker.maxRank)
           && isPresent(sums, offset)
           && satisfiesConditions(sums, offset)) {

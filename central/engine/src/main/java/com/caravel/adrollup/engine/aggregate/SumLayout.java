@@ -112,6 +112,24 @@ final class SumLayout {
     return distance < 0 ? count : startRow + distance;
   }
 
+  /**
+   * Returns the first group in [start, end) that is not all 0 and has at least {@code minimum} in
+   * {@code column}, or else {@code end}.
+   */
+  static int skipGroups(long[] sums, int stride, int start, int end, int column, long minimum) {
+    for (int group = start; group < end; group++) {
+      int offset = group * stride;
+      if (sums[offset + column] >= minimum) {
+        for (int index = offset; index < offset + stride; index++) {
+          if (sums[index] != 0) {
+            return group;
+          }
+        }
+      }
+    }
+    return end;
+  }
+
   static boolean hasEvents(long[] sums, int offset) {
     return (sums[offset] | sums[offset + 1] | sums[offset + 2]) != 0;
   }

@@ -13,13 +13,22 @@ record CompoundPredicate(List<RowPredicate> operands, int minCount) implements R
     Arrays.fill(matches, 0, count, minCount - 1);
     for (RowPredicate operand : operands) {
       operand.evaluateRows(batch, operandMatches);
-      for (int row = 0; row < count; row++) {
-        matches[row] -= operandMatches[row];
-      }
+      subtractInts(matches, operandMatches, count);
     }
-    for (int row = 0; row < count; row++) {
-      matches[row] >>>= Integer.SIZE - 1;
-    }
+    extractSigns(matches, count);
     batch.releaseScratch(operandMatches);
+  }
+
+  // The loops are in methods of their own, which stay compiled when a new operand type appears.
+  private static void subtractInts(int[] values, int[] subtracted, int count) {
+    for (int row = 0; row < count; row++) {
+      values[row] -= subtracted[row];
+    }
+  }
+
+  private static void extractSigns(int[] values, int count) {
+    for (int row = 0; row < count; row++) {
+      values[row] >>>= Integer.SIZE - 1;
+    }
   }
 }

@@ -118,6 +118,12 @@ public final class RowBatch {
   }
 
   void matchTimes(LongPredicate predicate, int[] matches) {
+    int commonCode = findCommonTimeCode();
+    if (commonCode >= 0) {
+      Arrays.fill(
+          matches, 0, selectedCount, predicate.test(timeIndex.getSomeTimeMs(commonCode)) ? 1 : 0);
+      return;
+    }
     int[] codes = readTimeCodes();
     for (int row = 0; row < selectedCount; row++) {
       matches[row] =
