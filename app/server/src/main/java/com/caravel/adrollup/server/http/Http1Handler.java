@@ -38,6 +38,9 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
   /** The size of a receive buffer at which the socket is no longer read. */
   private static final int MAX_BUFFERED_BYTES = 512 << 10;
 
+  /** The same limit until a handler reads the body. */
+  private static final int INITIAL_BUFFERED_BYTES = 64 << 10;
+
   /** The time that a client which is still sending gets to read the response. */
   private static final long LINGER_MS = 2_000;
 
@@ -132,7 +135,8 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
 
   private void updateAutoRead() {
     boolean isFull =
-        current != null && current.getReceiveBuffer().getBufferedByteCount() >= MAX_BUFFERED_BYTES;
+        current != null
+            && current.getReceiveBuffer().getBufferedByteCount() >= current.maxBufferedBytes;
     boolean shouldRead = pendingMessages.isEmpty() && !isFull;
     if (shouldRead != channel.config().isAutoRead()) {
       channel.config().setAutoRead(shouldRead);
@@ -157,6 +161,7 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
 
   private final class Http1Stream extends HttpStream {
     private final HttpRequest request;
+    private int maxBufferedBytes = INITIAL_BUFFERED_BYTES;
     private boolean keepsAlive;
     private boolean hasSentContinue;
 
@@ -246,6 +251,7 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
 
     @Override
     protected void resumeInput() {
+      maxBufferedBytes = MAX_BUFFERED_BYTES;
       updateAutoRead();
     }
 
