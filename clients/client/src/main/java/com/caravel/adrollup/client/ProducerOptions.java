@@ -13,7 +13,7 @@ public final class ProducerOptions {
   List<URI> failoverUrls = List.of();
   List<String> ignoredFields = List.of();
   Compression compression = Compression.NONE;
-  int maxBatchEvents = 2000;
+  int maxBatchEvents = 8192;
   int maxInFlightBatches = 6;
   long maxBufferedBytes = 64 << 20;
   Duration linger = Duration.ofMillis(10);
