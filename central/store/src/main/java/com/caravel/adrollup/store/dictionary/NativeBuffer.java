@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.dictionary;
 
+import java.util.function.Consumer;
 import com.caravel.adrollup.store.column.PageAdvice;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -17,12 +18,16 @@ final class NativeBuffer {
   private volatile MemorySegment memory = allocateMemory(INITIAL_BYTES);
 
   static MemorySegment allocateMemory(long byteCount) {
+    return allocateMemory(byteCount, PageAdvice::requestHugePages);
+  }
+
+  private static MemorySegment allocateMemory(long byteCount, Consumer<MemorySegment> hugePageAdvice) {
     if (byteCount < PageAdvice.HUGE_PAGE_BYTES) {
       return Arena.ofAuto().allocate(byteCount, CACHE_LINE_BYTES);
     }
     // Accesses are random, so with small pages most of them would miss the TLB.
     MemorySegment memory = Arena.ofAuto().allocate(byteCount, PageAdvice.HUGE_PAGE_BYTES);
-    PageAdvice.requestHugePages(memory);
+    hugePageAdvice.accept(memory);
     return memory;
   }
 
@@ -37,14 +42,19 @@ final class NativeBuffer {
   /** Returns the memory, grown to at least byteCount bytes. */
   MemorySegment ensureCapacity(long byteCount) {
     MemorySegment current = memory;
-    return current.byteSize() < byteCount ? reserveBytes(byteCount + byteCount / 2) : current;
+    if (current.byteSize() < byteCount) {
+      current = allocateMemory(byteCount + byteCount / 2).copyFrom(current);
+      memory = current;
+    }
+    return current;
   }
 
-  /** Works like {@link #ensureCapacity}, without room for further growth. */
+  /** Works like {@link #ensureCapacity}, for the load of a log, whose size is known. */
   MemorySegment reserveBytes(long byteCount) {
     MemorySegment current = memory;
     if (current.byteSize() < byteCount) {
-      current = allocateMemory(byteCount).copyFrom(current);
+      // Faulting the pages a second time would double the cost of filling them.
+      current = allocateMemory(byteCount, PageAdvice::allowHugePages).copyFrom(current);
       memory = current;
     }
     return current;
