@@ -1,9 +1,9 @@
 package com.caravel.adrollup.store.dictionary;
 
-import java.util.function.Consumer;
 import com.caravel.adrollup.store.column.PageAdvice;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.function.Consumer;
 
 /**
  * Growable, zero-filled off-heap memory that the garbage collector frees. One thread at a time may
@@ -21,7 +21,8 @@ final class NativeBuffer {
     return allocateMemory(byteCount, PageAdvice::requestHugePages);
   }
 
-  private static MemorySegment allocateMemory(long byteCount, Consumer<MemorySegment> hugePageAdvice) {
+  private static MemorySegment allocateMemory(
+      long byteCount, Consumer<MemorySegment> hugePageAdvice) {
     if (byteCount < PageAdvice.HUGE_PAGE_BYTES) {
       return Arena.ofAuto().allocate(byteCount, CACHE_LINE_BYTES);
     }
