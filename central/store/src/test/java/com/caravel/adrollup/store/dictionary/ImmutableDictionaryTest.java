@@ -212,6 +212,20 @@ class ImmutableDictionaryTest {
     }
   }
 
+  /** Above 4 MiB, the loaders resize their tables for the rest of the log. */
+  @Test
+  void largeLogLoadsWithItsCodes() throws IOException {
+    Dictionary expected = createDictionary(1, 16_000);
+    FileEntry log =
+        DictionaryFile.createEmpty(directory, expected).saveNewTuples(directory).entry();
+
+    Dictionary loaded = DictionaryFile.open(directory, log).dictionary();
+
+    assertThat(log.sizeBytes()).isGreaterThan(5 << 20);
+    assertThat(describePart(loaded, INVENTORY_INDEX))
+        .isEqualTo(describePart(expected, INVENTORY_INDEX));
+  }
+
   @Test
   void fullUnionKeepsTheNewestDictionaries() throws IOException {
     List<DictionaryFile> newestFirst = new ArrayList<>();
