@@ -17,6 +17,9 @@ final class KeyFingerprinter {
   /** With more codes per group, clearing a cache takes longer than hashing each group's value. */
   private static final int MAX_CODES_PER_GROUP = 32;
 
+  /** Merges are rare, and short calls get their loop compiled within the first one. */
+  private static final int BATCH_SIZE = 256;
+
   private final KeyEncoder encoder;
   private final List<IntUnaryOperator> hashers;
 
@@ -47,12 +50,17 @@ final class KeyFingerprinter {
    */
   void hashGroups(GroupBuffer groups, int[] groupHashes, long[] hashes, int offset) {
     for (int keyIndex = 0; keyIndex < caches.size(); keyIndex++) {
-      KeyField field = encoder.getFields().get(keyIndex);
+      int[] codes = encoder.decodeFields(groups.keys, groups.size, keyIndex);
+      for (int start = 0; start < codes.length; start += BATCH_SIZE) {
+        addValues(keyIndex, codes, start, Math.min(codes.length, start + BATCH_SIZE), groupHashes, hashes, offset); } }
+    for (int row = offset; row < offset + groups.size; row++) {
+      groupHashes[row] = GroupHash.finishHash(groupHashes[row]);
+    } }
+
+  private void addValues(int keyIndex, int[] codes, int start, int end, int[] groupHashes, long[] hashes, int offset) { KeyField field = encoder.getFields().get(keyIndex);
       AtomicLongArray cache = caches.get(keyIndex);
       int slotMask = cache.length() - 1;
-      int multiplier = GroupHash.getMultiplier(keyIndex);
-      int[] codes = encoder.decodeFields(groups.keys, groups.size, keyIndex);
-      for (int row = 0; row < codes.length; row++) {
+      int multiplier = GroupHash.getMultiplier(keyIndex); for (int row = start; row < end; row++) {
         int code = codes[row];
         int slot = (2 * code) & slotMask;
         long valueHash = cache.getAcquire(slot);
@@ -68,11 +76,5 @@ final class KeyFingerprinter {
           }
         }
         groupHashes[offset + row] += term * multiplier;
-        hashes[offset + row] = Fingerprints.appendValue(hashes[offset + row], valueHash);
-      }
-    }
-    for (int row = offset; row < offset + groups.size; row++) {
-      groupHashes[row] = GroupHash.finishHash(groupHashes[row]);
-    }
-  }
+        hashes[offset + row] = Fingerprints.appendValue(hashes[offset + row], valueHash); } }
 }

@@ -1,5 +1,8 @@
 package com.caravel.adrollup.engine.gather;
 
+import com.caravel.adrollup.model.query.Metric;
+import java.util.Set;
+
 import com.caravel.adrollup.engine.result.Fingerprints;
 import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.HashFilter;
@@ -54,6 +57,28 @@ record CandidateSearch(ReportSearch search, Subquery subquery) {
         .thenApply(report -> recordOutcome(Shortcut.PART_CONDITIONS, report));
   }
 
+  /**
+   * A maximum of {@code cpc_micros} also holds for some part without the cost of its impressions. The
+   * candidates are the groups with such a part, if they are few.
+   */
+  CompletableFuture<Optional<PartialResult>> findByClickCost() {
+    ShardRounds rounds = search.rounds();
+    List<MetricCondition> conditions = subquery.query().having().stream()
+        .filter(condition -> condition.metric() == Metric.CPC_MICROS)
+        .flatMap(condition -> PartConditions.deriveForRatio(condition, rounds).stream()).limit(1).toList();
+    if (conditions.isEmpty() || !subquery.scope().nonZeroSums().isEmpty()) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    Subquery clicks = subquery
+        .changeQuery(builder -> builder.metrics(List.of(Metric.CPC_MICROS)).having(List.of()).orderBy(List.of()))
+        .withNonZeroSums(Set.of(Metric.CLICKS));
+    return rounds.<Optional<PartialResult>>runRound(clicks.selectAllGroups(rounds.maxFetchRowCount / LOOKUP_DIVISOR, conditions),
+            results -> results.stream().anyMatch(PartialResult::isTruncated)
+                ? CompletableFuture.completedFuture(Optional.empty())
+                : lookUpReport(ResultMerger.mergeResults(results)))
+        .thenApply(report -> recordOutcome(Shortcut.CLICK_COST, report));
+  }
+
   /** The candidates have the sum of a {@link SemiJoin}, and satisfy its conditions. */
   CompletableFuture<Optional<PartialResult>> findBySemiJoin() {
     SemiJoin join = SemiJoin.findFor(subquery).orElse(null);
@@ -96,10 +121,10 @@ record CandidateSearch(ReportSearch search, Subquery subquery) {
               ResultFinisher.applyHaving(source.query(), ResultMerger.mergeResults(results));
           return candidates.getRowCount() < minCount
               ? CompletableFuture.completedFuture(Optional.empty())
-              : rounds
-                  .lookUpGroups(subquery, candidates)
-                  .thenApply(groups -> Optional.of(search.finishReport(subquery, groups)));
-        });
+              : lookUpReport(candidates); }); }
+
+  private CompletableFuture<Optional<PartialResult>> lookUpReport(PartialResult candidates) {
+    return search.rounds().lookUpGroups(subquery, candidates).thenApply(groups -> Optional.of(search.finishReport(subquery, groups)));
   }
 
   private CompletableFuture<Optional<PartialResult>> mergeFilteredGroups(

@@ -80,13 +80,7 @@ final class PartConditions {
       ReportQuery query, MetricCondition condition, ShardRounds rounds) {
     Metric metric = condition.metric();
     if (metric.isRatio()) {
-      // A ratio of non-negative sums is at least the lowest ratio of its parts.
-      double maximum =
-          Math.clamp(condition.value().doubleValue() * RATIO_MARGIN, 0, Double.MAX_VALUE);
-      return hasMaximum(condition) && rounds.isNonNegative(metric)
-          ? Optional.of(
-              new MetricCondition(metric, ComparisonOperator.LTE, BigDecimal.valueOf(maximum)))
-          : Optional.empty();
+      return deriveForRatio(condition, rounds);
     }
     // The largest part is at least the mean. A minimum of 1 is the subject of SemiJoin.
     long minimum = Math.ceilDiv(findMinimum(condition), rounds.getMaxPartCount(query));
@@ -103,13 +97,21 @@ final class PartConditions {
             : removeMinimum(condition));
   }
 
+  /** A ratio of non-negative sums is at least the lowest ratio of its parts. */
+  static Optional<MetricCondition> deriveForRatio(MetricCondition condition, ShardRounds rounds) {
+    double maximum = Math.clamp(condition.value().doubleValue() * RATIO_MARGIN, 0, Double.MAX_VALUE);
+    return hasMaximum(condition) && rounds.isNonNegative(condition.metric())
+        ? Optional.of(new MetricCondition(condition.metric(), ComparisonOperator.LTE, BigDecimal.valueOf(maximum)))
+        : Optional.empty();
+  }
+
   private static MetricCondition removeMinimum(MetricCondition condition) {
     return condition.operator() == ComparisonOperator.EQ
         ? new MetricCondition(condition.metric(), ComparisonOperator.LTE, condition.value())
         : condition;
   }
 
-  private static boolean hasMaximum(MetricCondition condition) {
+  static boolean hasMaximum(MetricCondition condition) {
     return !condition.operator().acceptsComparison(1);
   }
 

@@ -1,5 +1,9 @@
 package com.caravel.adrollup.store.cube;
 
+import java.util.LinkedHashMap;
+import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.event.DimensionGroup;
+
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.store.Measure;
@@ -24,12 +28,16 @@ public final class CubePlanner {
   private static final int MIN_COMPARED_ROW_COUNT = Stripe.MAX_ROW_COUNT / 2;
 
   private static final int MAX_COMPARED_TABLE_COUNT = 3;
-  private static final int MAX_SUBTRACTED_CONJUNCT_COUNT = 3;
+  private static final int MAX_OMISSION_COUNT = 4;
 
   private final ScanRequest request;
   private final long dayStartMs;
   private final int keyMask;
   private final List<Conjunct> conjuncts;
+  
+  /** The sets of conjuncts without which a smaller table may do. */
+  private final List<List<Conjunct>> omissions;
+
   private final IndexPage page = new IndexPage();
   private final RegionCompiler compiler = new RegionCompiler();
 
@@ -64,7 +72,7 @@ public final class CubePlanner {
                 conjunct ->
                     new Conjunct(conjunct, DimensionMask.createMask(conjunct.getDimensions())))
             .toList();
-    Arrays.fill(bucketEndsMs, Long.MIN_VALUE);
+    omissions = listOmissions(conjuncts, keyMask); Arrays.fill(bucketEndsMs, Long.MIN_VALUE);
     long endMs = Math.min(request.toMs(), getStartMs(TimeCells.QUARTER_COUNT));
     for (long timeMs = Math.max(request.fromMs(), dayStartMs); timeMs < endMs; ) {
       long bucketEndMs = Math.min(endMs, request.bucketEnd().applyAsLong(timeMs));
@@ -193,10 +201,10 @@ public final class CubePlanner {
   }
 
   /**
-   * Compares reading the rows that meet parts with leaving one of them out, which may allow a much
-   * smaller table, and subtracting the few rows that fail it.
+   * Compares reading the rows that meet parts with leaving some of them out, which may allow a much
+   * smaller table, and subtracting the few rows that fail those.
    *
-   * @param firstIndex the first of parts that may be left out
+   * @param firstIndex the first of omissions that may be applied
    */
   private Plan findBestPlan(
       List<CubeTable> tables,
@@ -206,20 +214,18 @@ public final class CubePlanner {
       int firstIndex,
       Adjustment adjustment) {
     Plan best = findBestTable(tables, level, quarters, parts, adjustment);
-    int endIndex =
-        Math.min(parts.size(), MAX_SUBTRACTED_CONJUNCT_COUNT - conjuncts.size() + parts.size());
-    for (int index = firstIndex; index < endIndex && isLarge(best); index++) {
-      List<Conjunct> others = new ArrayList<>(parts);
-      Conjunct omitted = others.remove(index);
-      if (2 * listCandidates(tables, level, others).getFirst().rowCount()
-          > best.table().rowCount()) {
+    for (int index = firstIndex; index < omissions.size() && isLarge(best); index++) {
+      List<Conjunct> omittedParts = omissions.get(index);
+      List<Conjunct> others = parts.stream().filter(part -> !omittedParts.contains(part)).toList();
+      if (others.size() + omittedParts.size() != parts.size()
+          || 2 * listCandidates(tables, level, others).getFirst().rowCount() > best.table().rowCount()) {
         continue;
       }
       List<Conjunct> failing = new ArrayList<>(others);
-      failing.addFirst(new Conjunct(omitted.condition().negate(), omitted.dimensionMask()));
+      failing.addFirst(new Conjunct(RowCondition.allOf(omittedParts.stream().map(Conjunct::condition).toList()).negate(), getRequiredMask(omittedParts)));
       Plan subtracted = findBestTable(tables, level, quarters, failing, adjustment.negate());
       if (subtracted.countRows() < best.countRows()) {
-        Plan whole = findBestPlan(tables, level, quarters, others, index, adjustment);
+        Plan whole = findBestPlan(tables, level, quarters, others, index + 1, adjustment);
         if (whole.countRows() + subtracted.countRows() < best.countRows() * 3 / 4) {
           whole.scans().addAll(subtracted.scans());
           best = whole;
@@ -227,6 +233,20 @@ public final class CubePlanner {
       }
     }
     return best;
+  }
+
+  /** Lists each conjunct that needs more than the keys, and then those of one axis together. */
+  private static List<List<Conjunct>> listOmissions(List<Conjunct> conjuncts, int keyMask) {
+    List<List<Conjunct>> omissions = new ArrayList<>();
+    Map<List<DimensionGroup>, List<Conjunct>> conjunctsByGroups = new LinkedHashMap<>();
+    for (Conjunct conjunct : conjuncts) {
+      if (!DimensionMask.containsAll(keyMask, conjunct.dimensionMask())) {
+        omissions.add(List.of(conjunct));
+        conjunctsByGroups.computeIfAbsent(conjunct.condition().getDimensions().stream().map(Dimension::getGroup).distinct().toList(), _ -> new ArrayList<>()).add(conjunct);
+      }
+    }
+    conjunctsByGroups.values().stream().filter(group -> group.size() > 1).forEach(omissions::add);
+    return omissions.subList(0, Math.min(omissions.size(), MAX_OMISSION_COUNT));
   }
 
   private Plan findBestTable(
