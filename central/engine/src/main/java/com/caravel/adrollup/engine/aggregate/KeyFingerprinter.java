@@ -52,29 +52,44 @@ final class KeyFingerprinter {
     for (int keyIndex = 0; keyIndex < caches.size(); keyIndex++) {
       int[] codes = encoder.decodeFields(groups.keys, groups.size, keyIndex);
       for (int start = 0; start < codes.length; start += BATCH_SIZE) {
-        addValues(keyIndex, codes, start, Math.min(codes.length, start + BATCH_SIZE), groupHashes, hashes, offset); } }
+        addValues(
+            keyIndex,
+            codes,
+            start,
+            Math.min(codes.length, start + BATCH_SIZE),
+            groupHashes,
+            hashes,
+            offset);
+      }
+    }
     for (int row = offset; row < offset + groups.size; row++) {
       groupHashes[row] = GroupHash.finishHash(groupHashes[row]);
-    } }
+    }
+  }
 
-  private void addValues(int keyIndex, int[] codes, int start, int end, int[] groupHashes, long[] hashes, int offset) { KeyField field = encoder.getFields().get(keyIndex);
-      AtomicLongArray cache = caches.get(keyIndex);
-      int slotMask = cache.length() - 1;
-      int multiplier = GroupHash.getMultiplier(keyIndex); for (int row = start; row < end; row++) {
-        int code = codes[row];
-        int slot = (2 * code) & slotMask;
-        long valueHash = cache.getAcquire(slot);
-        long entry = cache.getOpaque(slot + 1);
-        int term = (int) entry;
-        if (valueHash == 0 || entry >>> Integer.SIZE != code + 1L) {
-          valueHash = field.fingerprintValue(code);
-          term = hashers.get(keyIndex).applyAsInt(code);
-          if (entry == 0
-              && cache.compareAndSet(
-                  slot + 1, 0, ((code + 1L) << Integer.SIZE) | Integer.toUnsignedLong(term))) {
-            cache.setRelease(slot, valueHash);
-          }
+  private void addValues(
+      int keyIndex, int[] codes, int start, int end, int[] groupHashes, long[] hashes, int offset) {
+    KeyField field = encoder.getFields().get(keyIndex);
+    AtomicLongArray cache = caches.get(keyIndex);
+    int slotMask = cache.length() - 1;
+    int multiplier = GroupHash.getMultiplier(keyIndex);
+    for (int row = start; row < end; row++) {
+      int code = codes[row];
+      int slot = (2 * code) & slotMask;
+      long valueHash = cache.getAcquire(slot);
+      long entry = cache.getOpaque(slot + 1);
+      int term = (int) entry;
+      if (valueHash == 0 || entry >>> Integer.SIZE != code + 1L) {
+        valueHash = field.fingerprintValue(code);
+        term = hashers.get(keyIndex).applyAsInt(code);
+        if (entry == 0
+            && cache.compareAndSet(
+                slot + 1, 0, ((code + 1L) << Integer.SIZE) | Integer.toUnsignedLong(term))) {
+          cache.setRelease(slot, valueHash);
         }
-        groupHashes[offset + row] += term * multiplier;
-        hashes[offset + row] = Fingerprints.appendValue(hashes[offset + row], valueHash); } }
+      }
+      groupHashes[offset + row] += term * multiplier;
+      hashes[offset + row] = Fingerprints.appendValue(hashes[offset + row], valueHash);
+    }
+  }
 }

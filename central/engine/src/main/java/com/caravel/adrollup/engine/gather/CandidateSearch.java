@@ -1,8 +1,5 @@
 package com.caravel.adrollup.engine.gather;
 
-import com.caravel.adrollup.model.query.Metric;
-import java.util.Set;
-
 import com.caravel.adrollup.engine.result.Fingerprints;
 import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.HashFilter;
@@ -10,12 +7,14 @@ import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.ResultFinisher;
 import com.caravel.adrollup.engine.result.ResultMerger;
 import com.caravel.adrollup.engine.result.Subquery;
+import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.MetricCondition;
 import com.caravel.adrollup.model.query.ReportQuery;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -58,24 +57,36 @@ record CandidateSearch(ReportSearch search, Subquery subquery) {
   }
 
   /**
-   * A maximum of {@code cpc_micros} also holds for some part without the cost of its impressions. The
-   * candidates are the groups with such a part, if they are few.
+   * A maximum of {@code cpc_micros} also holds for some part without the cost of its impressions.
+   * The candidates are the groups with such a part, if they are few.
    */
   CompletableFuture<Optional<PartialResult>> findByClickCost() {
     ShardRounds rounds = search.rounds();
-    List<MetricCondition> conditions = subquery.query().having().stream()
-        .filter(condition -> condition.metric() == Metric.CPC_MICROS)
-        .flatMap(condition -> PartConditions.deriveForRatio(condition, rounds).stream()).limit(1).toList();
+    List<MetricCondition> conditions =
+        subquery.query().having().stream()
+            .filter(condition -> condition.metric() == Metric.CPC_MICROS)
+            .flatMap(condition -> PartConditions.deriveForRatio(condition, rounds).stream())
+            .limit(1)
+            .toList();
     if (conditions.isEmpty() || !subquery.scope().nonZeroSums().isEmpty()) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
-    Subquery clicks = subquery
-        .changeQuery(builder -> builder.metrics(List.of(Metric.CPC_MICROS)).having(List.of()).orderBy(List.of()))
-        .withNonZeroSums(Set.of(Metric.CLICKS));
-    return rounds.<Optional<PartialResult>>runRound(clicks.selectAllGroups(rounds.maxFetchRowCount / LOOKUP_DIVISOR, conditions),
-            results -> results.stream().anyMatch(PartialResult::isTruncated)
-                ? CompletableFuture.completedFuture(Optional.empty())
-                : lookUpReport(ResultMerger.mergeResults(results)))
+    Subquery clicks =
+        subquery
+            .changeQuery(
+                builder ->
+                    builder
+                        .metrics(List.of(Metric.CPC_MICROS))
+                        .having(List.of())
+                        .orderBy(List.of()))
+            .withNonZeroSums(Set.of(Metric.CLICKS));
+    return rounds
+        .<Optional<PartialResult>>runRound(
+            clicks.selectAllGroups(rounds.maxFetchRowCount / LOOKUP_DIVISOR, conditions),
+            results ->
+                results.stream().anyMatch(PartialResult::isTruncated)
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    : lookUpReport(ResultMerger.mergeResults(results)))
         .thenApply(report -> recordOutcome(Shortcut.CLICK_COST, report));
   }
 
@@ -121,10 +132,15 @@ record CandidateSearch(ReportSearch search, Subquery subquery) {
               ResultFinisher.applyHaving(source.query(), ResultMerger.mergeResults(results));
           return candidates.getRowCount() < minCount
               ? CompletableFuture.completedFuture(Optional.empty())
-              : lookUpReport(candidates); }); }
+              : lookUpReport(candidates);
+        });
+  }
 
   private CompletableFuture<Optional<PartialResult>> lookUpReport(PartialResult candidates) {
-    return search.rounds().lookUpGroups(subquery, candidates).thenApply(groups -> Optional.of(search.finishReport(subquery, groups)));
+    return search
+        .rounds()
+        .lookUpGroups(subquery, candidates)
+        .thenApply(groups -> Optional.of(search.finishReport(subquery, groups)));
   }
 
   private CompletableFuture<Optional<PartialResult>> mergeFilteredGroups(

@@ -99,9 +99,12 @@ final class PartConditions {
 
   /** A ratio of non-negative sums is at least the lowest ratio of its parts. */
   static Optional<MetricCondition> deriveForRatio(MetricCondition condition, ShardRounds rounds) {
-    double maximum = Math.clamp(condition.value().doubleValue() * RATIO_MARGIN, 0, Double.MAX_VALUE);
+    double maximum =
+        Math.clamp(condition.value().doubleValue() * RATIO_MARGIN, 0, Double.MAX_VALUE);
     return hasMaximum(condition) && rounds.isNonNegative(condition.metric())
-        ? Optional.of(new MetricCondition(condition.metric(), ComparisonOperator.LTE, BigDecimal.valueOf(maximum)))
+        ? Optional.of(
+            new MetricCondition(
+                condition.metric(), ComparisonOperator.LTE, BigDecimal.valueOf(maximum)))
         : Optional.empty();
   }
 

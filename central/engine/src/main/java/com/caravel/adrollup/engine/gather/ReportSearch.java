@@ -75,7 +75,8 @@ record ReportSearch(ShardRounds rounds, int maxRowCount) {
     if (query.groupBy().isEmpty() || (isOnOneShard(query) && rounds.readsMostlyRawRows())) {
       return mergeAllGroups(subquery);
     }
-    List<Supplier<CompletableFuture<Optional<PartialResult>>>> shortcuts = new ArrayList<>(); CandidateSearch candidates = new CandidateSearch(this, subquery);
+    List<Supplier<CompletableFuture<Optional<PartialResult>>>> shortcuts = new ArrayList<>();
+    CandidateSearch candidates = new CandidateSearch(this, subquery);
     if (isTopN(query)) {
       LeadingKeyTopN leadingKeys = new LeadingKeyTopN(this, subquery);
       if (leadingKeys.isApplicable()) {
@@ -92,7 +93,9 @@ record ReportSearch(ShardRounds rounds, int maxRowCount) {
         }
       }
     }
-    if (subquery.scope().hashFilter().isEmpty()) { shortcuts.add(candidates::findByClickCost); if (!isOnOneShard(query)) {
+    if (subquery.scope().hashFilter().isEmpty()) {
+      shortcuts.add(candidates::findByClickCost);
+      if (!isOnOneShard(query)) {
         shortcuts.add(candidates::findByPartConditions);
       }
       shortcuts.add(candidates::findBySemiJoin);
@@ -178,7 +181,10 @@ record ReportSearch(ShardRounds rounds, int maxRowCount) {
         && query.having().stream()
             .anyMatch(
                 condition ->
-                    (condition.operator() == ComparisonOperator.EQ && condition.value().signum() != 0) || (PartConditions.hasMaximum(condition) && condition.metric() == query.orderBy().getFirst().field()));
+                    (condition.operator() == ComparisonOperator.EQ
+                            && condition.value().signum() != 0)
+                        || (PartConditions.hasMaximum(condition)
+                            && condition.metric() == query.orderBy().getFirst().field()));
   }
 
   /** Only a merge of all groups that satisfy {@code having} counts them. */

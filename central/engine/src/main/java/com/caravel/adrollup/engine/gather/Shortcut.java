@@ -18,8 +18,8 @@ public enum Shortcut {
   THRESHOLD,
   /** A {@link CandidateSearch} with {@link PartConditions}. */
   PART_CONDITIONS,
- /** A {@link CandidateSearch} by the cost of clicks. */
- CLICK_COST,
+  /** A {@link CandidateSearch} by the cost of clicks. */
+  CLICK_COST,
   /** A {@link CandidateSearch} with a {@link SemiJoin}. */
   SEMI_JOIN,
   /** A {@link PartitionedMerge} of fingerprints. */

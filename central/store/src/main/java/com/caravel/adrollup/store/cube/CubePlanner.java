@@ -1,9 +1,7 @@
 package com.caravel.adrollup.store.cube;
 
-import java.util.LinkedHashMap;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
-
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.store.Measure;
@@ -17,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -34,7 +33,7 @@ public final class CubePlanner {
   private final long dayStartMs;
   private final int keyMask;
   private final List<Conjunct> conjuncts;
-  
+
   /** The sets of conjuncts without which a smaller table may do. */
   private final List<List<Conjunct>> omissions;
 
@@ -72,7 +71,8 @@ public final class CubePlanner {
                 conjunct ->
                     new Conjunct(conjunct, DimensionMask.createMask(conjunct.getDimensions())))
             .toList();
-    omissions = listOmissions(conjuncts, keyMask); Arrays.fill(bucketEndsMs, Long.MIN_VALUE);
+    omissions = listOmissions(conjuncts, keyMask);
+    Arrays.fill(bucketEndsMs, Long.MIN_VALUE);
     long endMs = Math.min(request.toMs(), getStartMs(TimeCells.QUARTER_COUNT));
     for (long timeMs = Math.max(request.fromMs(), dayStartMs); timeMs < endMs; ) {
       long bucketEndMs = Math.min(endMs, request.bucketEnd().applyAsLong(timeMs));
@@ -218,11 +218,15 @@ public final class CubePlanner {
       List<Conjunct> omittedParts = omissions.get(index);
       List<Conjunct> others = parts.stream().filter(part -> !omittedParts.contains(part)).toList();
       if (others.size() + omittedParts.size() != parts.size()
-          || 2 * listCandidates(tables, level, others).getFirst().rowCount() > best.table().rowCount()) {
+          || 2 * listCandidates(tables, level, others).getFirst().rowCount()
+              > best.table().rowCount()) {
         continue;
       }
       List<Conjunct> failing = new ArrayList<>(others);
-      failing.addFirst(new Conjunct(RowCondition.allOf(omittedParts.stream().map(Conjunct::condition).toList()).negate(), getRequiredMask(omittedParts)));
+      failing.addFirst(
+          new Conjunct(
+              RowCondition.allOf(omittedParts.stream().map(Conjunct::condition).toList()).negate(),
+              getRequiredMask(omittedParts)));
       Plan subtracted = findBestTable(tables, level, quarters, failing, adjustment.negate());
       if (subtracted.countRows() < best.countRows()) {
         Plan whole = findBestPlan(tables, level, quarters, others, index + 1, adjustment);
@@ -242,7 +246,14 @@ public final class CubePlanner {
     for (Conjunct conjunct : conjuncts) {
       if (!DimensionMask.containsAll(keyMask, conjunct.dimensionMask())) {
         omissions.add(List.of(conjunct));
-        conjunctsByGroups.computeIfAbsent(conjunct.condition().getDimensions().stream().map(Dimension::getGroup).distinct().toList(), _ -> new ArrayList<>()).add(conjunct);
+        conjunctsByGroups
+            .computeIfAbsent(
+                conjunct.condition().getDimensions().stream()
+                    .map(Dimension::getGroup)
+                    .distinct()
+                    .toList(),
+                _ -> new ArrayList<>())
+            .add(conjunct);
       }
     }
     conjunctsByGroups.values().stream().filter(group -> group.size() > 1).forEach(omissions::add);

@@ -78,14 +78,21 @@ final class PointRegion implements Region {
 
   @Override
   public Region restrictTo(IndexPage entry) {
+    int[] box = new int[STRIDE];
+    for (int axis = 0; axis < Cuboid.AXIS_COUNT; axis++) {
+      box[2 * axis] = entry.getLow(axis);
+      box[2 * axis + 1] = entry.getHigh(axis);
+    }
+    int maxCount =
+        entry.getHeight() == 0
+            ? 0
+            : entry.getHeight() == 1 ? MAX_STRIPE_POINT_COUNT : Integer.MAX_VALUE;
     int[] remaining = new int[0];
     int count = 0;
 
     for (int offset : offsets) {
-      if (intersectsEntry(offset, entry)) {
-        if (entry.getHeight() == 0
-            || containsEntry(offset, entry)
-            || (entry.getHeight() == 1 && count == MAX_STRIPE_POINT_COUNT)) {
+      if (intersectsBox(offset, box)) {
+        if (count == maxCount || containsBox(offset, box)) {
           return Constant.ALL;
         }
         remaining = count < remaining.length ? remaining : Arrays.copyOf(remaining, 4 * count + 8);
@@ -99,22 +106,20 @@ final class PointRegion implements Region {
   @Override
   public void retainRows(LeafReader leaf, long[] mask) {}
 
-  private boolean containsEntry(int offset, IndexPage entry) {
+  private boolean containsBox(int offset, int[] box) {
     int signs = 0;
-    for (int axis = 0; axis < Cuboid.AXIS_COUNT; axis++) {
+    for (int index = 0; index < STRIDE; index += 2) {
       signs |=
-          (entry.getLow(axis) - bounds[offset + 2 * axis])
-              | (bounds[offset + 2 * axis + 1] - entry.getHigh(axis));
+          (box[index] - bounds[offset + index]) | (bounds[offset + index + 1] - box[index + 1]);
     }
     return signs >= 0;
   }
 
-  private boolean intersectsEntry(int offset, IndexPage entry) {
+  private boolean intersectsBox(int offset, int[] box) {
     int signs = 0;
-    for (int axis = 0; axis < Cuboid.AXIS_COUNT; axis++) {
+    for (int index = 0; index < STRIDE; index += 2) {
       signs |=
-          (entry.getHigh(axis) - bounds[offset + 2 * axis])
-              | (bounds[offset + 2 * axis + 1] - entry.getLow(axis));
+          (box[index + 1] - bounds[offset + index]) | (bounds[offset + index + 1] - box[index]);
     }
     return signs >= 0;
   }
