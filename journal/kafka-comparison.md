@@ -1,7 +1,7 @@
 # Acknowledgement latency against Kafka
 
 **Problem.** The site log replaces Kafka. Its target is an acknowledgement p99 of at most half of
-Kafka's, at equal load and with fsync before the acknowledgement. **At commit 699e6c6 the target is
+Kafka's, at equal load and with fsync before the acknowledgement. **The target is
 missed at both loads.** The last section has the current figures.
 
 ## Method
@@ -92,3 +92,18 @@ The same command, three runs with new seeds, on an otherwise idle 32-core machin
 **All six measurements miss the target.** adrollup's p99 is about Kafka's at the lower load, and worse at the higher. Kafka's own
 p99 is about a third lower than in the runs of c18d89e, so the machines differ. The two commits were not run alternately,
 and whether adrollup became slower is unknown.
+
+## Commit ab10b932, with Netty
+
+Three runs with `--warmup 8s --duration 8s`, on an otherwise idle 32-core machine:
+
+| Events/s, per request | System | p50 | p99 | p99 ratio |
+|---|---|---|---|---|
+| 30,000, 100 | adrollup | 3.2, 2.9, 2.8 | 10.2, 8.9, 9.1 | 0.77, 0.68, 0.70 |
+| | Kafka, lz4 | 3.7, 3.8, 3.4 | 13.3, 13.0, 13.0 | |
+| 450,000, 1,000 | adrollup | 8.2, 7.4, 7.8 | 21.2, 20.7, 20.2 | 1.40, 1.72, 1.71 |
+| | Kafka, lz4 | 8.5, 7.4, 6.6 | 15.2, 12.1, 11.8 | |
+
+**All six miss the target.** adrollup's figures are about what they were, so the HTTP server was not the cause.
+
+`bin/benchmark small-requests` measured the higher load once with a faulty peer, over TLS: p99 was 17 ms with all nodes, 21 with one paused and 30 with one stopped.

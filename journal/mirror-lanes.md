@@ -80,3 +80,15 @@ The shorter probe interval also cut the delay behind a mirror that has lost its 
 The largest site sends 450,000 events/s at peak and 1.7 million more during a replay. At an assumed
 40 bytes each that is 86 MB/s, or 22 MB in flight at 250 ms. The backlog window may reach 64 MiB, or
 an eighth of the cache, so the link and TCP's own window limit it first. This was not measured.
+
+## A slow replica during a replay
+
+A cached chunk waited for every reader, so the slowest of 48 replicas set the rate for all.
+
+| Option | Outcome |
+|---|---|
+| Evict a chunk once two replicas of each shard have it | Not built. The third would read whatever is cached, and its coverage would gain a gap with each request. |
+| A second cache for slow replicas, with an equal share of the link | Not built. On a link just faster than the slow replica, everybody's rate would nearly halve. |
+| A second cache that gets the window which the others leave, and at least an eighth | Chosen |
+
+In `MirroringTest`, the two fast replicas finish after 4.7 s and the slow one after 37 s. The backlog crosses the link 1.99 times.

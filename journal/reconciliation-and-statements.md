@@ -114,3 +114,20 @@ rows on request, so each row is read once for all homes. The bracket of the repl
 
 Skipping the hours whose local digest is unchanged would never find a late event that the home replica missed. An hour is therefore
 compared again when its digest or that of any whole shard changes. The repair is always a new copy, which a home replica can afford.
+
+## Auditing by digests
+
+Each replica read all columns of every audited event. For late events those are random reads, an estimated 290 events and 4,000 pages a second on each production replica.
+
+| Option | Outcome |
+|---|---|
+| A sum of hashes per log range, recorded by the fold | Not built. It shows that a batch arrived, but not that deduplication and the flush kept its rows. |
+| Digests by time of saving, against the log | Not built. A repeated event is in the log but not in the store, and almost every batch has one. |
+| Lookups on one replica, chosen at random for each window; its peers skip the hours whose digests have equalled its own since then | Chosen. It needs no new format. An hour without equal digests is looked up as before. |
+
+Equal digests were expected to be rare under load, as equal coverages are. But replicas fold the same deliveries within milliseconds, and any of four samples may match any other.
+At 29,000 events/s, four audits of 2.2M events made exactly one lookup per event. Each audit logs that count; it was not measured at the peak rate.
+
+A peer whose digest is right and whose rows are wrong passes the audit. The `raw_rows` check finds it, which happens before any statement, but in scheduled runs only once the day is closed.
+
+The audit's reads now use the backlog's pacer, one per site group. In simulation, on a link of three times the write rate, rereading 20 s of logs took under 13.4 s, and fresh batches at most 1.8 s.

@@ -106,3 +106,9 @@ probably still ran colder code. F has no profile that would confirm it.
 - A replica exchanges about 250 messages a second with 18 mirrors, however few events they carry. Messages take over a quarter of a one-core node in a replay.
 - The largest site's three mirrors each split a tenth of all events, which makes the busiest node 13% busier than the mean.
 - Eight shards use 88% of their CPU for large queries, because coordinators choose replicas independently.
+
+## With cubes
+
+One run of `scale --shards 1,8` at commit 7026a8db, with exact answers: 0.96M and 2.36M events/s, which is 31% of linear, and 48% by the busiest node's CPU time.
+Central nodes took 5.6 and 10.8 µs per event. The host was busy, and the control of independent clusters reached only 61% of linear, against 95% in run F.
+Relative to their controls, the two runs reach 50% and 45%.

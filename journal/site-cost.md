@@ -56,7 +56,7 @@ cores. The same commit turned off Netty's leak detector and kept a sealed segmen
 
 So the protocol's code is about 15% slower, and a local cluster that stays at the peak rate for many minutes loses a
 little. An acknowledgement p99 of 443 ms, seen once with this warm-up, recurred in none of these six runs. It did in
-one of three later ones, at 421 ms, so the compiler options were not its cause.
+one of three later ones, at 421 ms, so the compiler options were not its cause. [The load driver](small-requests.md#the-acknowledgement-p99-of-421-ms) probably was.
 
 A profile of the rest is flat. Per event, the network threads take 0.39 µs, disk threads 0.34, HTTP 0.37 and the event
 loop 0.21. Waking threads is 0.23 µs of that, and copies in the JVM 0.2.
