@@ -17,8 +17,7 @@ A row repair stops as soon as mirrors have supplied its coverage. Its trigger wa
 first: on a machine with a load average above 30, one timed-out read started a repair of 77,800
 rows, which added load. The mirror's problem must now last 2 s too.
 
-Not built: resuming a file copy from another peer. That needs files that mean the same on two
-replicas, and dictionary codes are local to a store.
+The sections up to [Recovery that costs what was lost](#recovery-that-costs-what-was-lost) describe the design before sealed days.
 
 ## Corrupt stores
 
@@ -125,3 +124,71 @@ successive rebuilds, against 76 ms before the first. The profile showed two bugs
 
 With both fixed, report p99 in the 12 s after readiness was 69, 79 and 98 ms in three runs, against 69, 37 and 111 ms before the
 rebuild. The copy reached 15 to 25% of that machine's disk speed.
+
+## Recovery that costs what was lost
+
+**Problem.** All of the above was tested on a few hundred megabytes. Reading the code for 3.7 TB per node gave hours for a 31-minute outage,
+for one bad block and for a split. `RecoveryCostTest` reproduced each fault in the simulator, on commit ad1682e and on the new code. Its history is 3 or 30 closed days
+of 600 events; for the outage, 1,800 or 18,000 events in a day that late events reach. The link to the replica carries 500 KB/s.
+
+| Fault | Before: 1 and 10 times the history | After |
+|---|---|---|
+| One corrupt segment: bytes sent | 23 and 43 KB | 21 and 21 KB |
+| The same: bytes read after the start | 83 and 618 KB | 20 and 20 KB |
+| 400 missed events: bytes sent | 213 and 562 KB | 172 and 172 KB |
+| The same: time until ready | 0.5 and 1.3 s | 0.5 and 0.5 s |
+| Three replicas, damaged in different days | Not repaired in 120 s | 0.5 and 0.5 s |
+| Three replicas, damaged in one day | Not repaired in 120 s | 10.7 and 10.7 s, of which 10 s wait for a peer |
+| All messages in two minutes, after 16 and 160 weeks of restarts | 1.67 and 3.09 MB | 1.56 and 1.56 MB |
+
+### Missed rows
+
+| Option | Verdict |
+|---|---|
+| Always use mirrors within `log_retention` | Rejected. The links carry all 16 shards' events again, and a cut link still needs a peer. |
+| Peers keep recent batches | Rejected: a second log on every replica. |
+| Send the rows saved after the watermark | Rejected. A slow site clock would lose rows silently. |
+| Digests by hour and by time of saving together | Not built: up to 70,000 cells for a day's outage. |
+| Digests by time of saving for recent rows, and by hour for the rest | Chosen. Every row is in exactly one cell, so a wrong boundary costs only time. |
+
+An hour's digest changes when one of its rows is superseded, so each correction would have cost its hour. The summary hashes superseded rows as winners.
+The export does not merge runs or apply retractions: a retracted row is still a saved copy, and folding it changes nothing. That makes cursors independent.
+
+### Damaged days
+
+A day is damaged exactly while the manifest names a corrupt file of it. The first design moved such days from the manifest to the marker file. Losing
+that one file would then have made a missing day look empty.
+
+Deferring a damaged day's batches can deadlock: replica A has batch x, B has y, both touch both damaged days, and neither may copy the other's day.
+
+| Option | Verdict |
+|---|---|
+| A coverage per day | Rejected. Watermarks, releases and row repairs would all need it. |
+| Copy the peer's day, and drop x from the coverage | Rejected. It discards readable rows, which may exist nowhere else after a second fault. |
+| Remove only the corrupt segment, and fold the peers' rows | Wrong: other segments may hold retractions of its rows. |
+| Unite all readable rows in a temporary store; drop only the batches that cannot be shown complete | Chosen. It also repairs one day that is damaged on all three replicas. It folds the day three times, so it comes last. |
+
+Random faults hardly reached the union: its mutation survived 22 seeds. The replica with the extra batches had usually not flushed them. With a flush first, the first seed finds it.
+
+Not solved: after an unreadable mapped page the JVM does not say which file it was, so the next start still verifies all.
+
+### Resuming a copy
+
+A journal of received files would need a sync per file. Instead a file's local name is a hash of its content hash, or of its name on the peer, and it gets that name only once it is verified.
+Dictionary logs are copied again, because replicas that were restored from one backup append different tuples under one name. After a crash at 75% of a 593 KB copy, 160 KB of files remained.
+
+A split is the same copy with a filter per segment: a row and its retraction have one identity hash. Children install closed days one at a time, so that they can seal and archive
+them; 13 months would not fit otherwise. A history check with 1 GB heaps then lost two parents to `OutOfMemoryError`. There is no heap dump, but the logs show that children whose
+files were rejected once had fallen back to rows, and that their timed-out attempts had left about 13 sessions on one parent. Children now retry files for 45 s, and a source keeps one session per reader.
+
+### Coverages
+
+Every restart of a site node adds a stream. Reusing a stream after a restart would change the site log's safety rules, and folding ended streams into a summary needs agreement on it.
+So the streams stay, and operations skip equal subtrees of a treap by their hashes. These are single runs of the set operations for one mirror response, on a busy 2-core machine:
+
+| Weeks of restarts of 18 nodes | 1 | 16 | 156 |
+|---|---|---|---|
+| Sorted map | 4.0 µs | 23 µs | 323 µs |
+| Treap | 3.0 µs | 6.1 µs | 7.3 µs |
+
+Backup reports now name only the streams that a site node stores. That alone would make two nodes copy a deleted stream back and forth, so a node keeps what earlier reports said of the others.
