@@ -192,3 +192,19 @@ So the streams stay, and operations skip equal subtrees of a treap by their hash
 | Treap | 3.0 µs | 6.1 µs | 7.3 µs |
 
 Backup reports now name only the streams that a site node stores. That alone would make two nodes copy a deleted stream back and forth, so a node keeps what earlier reports said of the others.
+
+### Speed of a rebuild and a split
+
+One run of `bin/benchmark scenario rebuild split`: one site, one shard, 20M events, 30,000 events/s and 50 queries/s, with exact totals. All nodes and the driver shared
+16 cores of a busy 32-core machine, and the data was on a memory file system that wrote 2.0 GB/s.
+
+| | Copy | Report p99 before, and during |
+|---|---|---|
+| Rebuild | 768 MB in the first round's 1.27 s, on a cold JVM; then 0.1 s for the second round and 1.1 s to install | 29 and 52 ms |
+| Split | Each of six children copied and filtered 844 MB, and built its cubes, in 26 to 29 s. The command took 52 s. | 44 and 627 ms |
+
+The rebuild's transfer reached 30% of the file system's speed, so the target of half is still missed at this size. A child read about 0.8M of its parent's rows a second,
+and kept half, on roughly two cores. Its steps of 210 MB fell from 6.8 to 2.6 s as the JVM warmed up. The children took the parents' cores, so this run does not show what a split
+costs reports on separate machines. In the 8 s after the split, p99 was 1,065 ms.
+
+A second attempt with 60M events and separate cores ended before its history was loaded.
