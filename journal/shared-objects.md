@@ -42,3 +42,23 @@ Cubes have absolute offsets, so the negative offsets of archived row blocks did 
 - Reconciliation knew cubes by their file names, so each stub would have caused a download of its day. It now knows sealed cubes by their hashes.
 
 Archiving itself uses one stream per replica, which suffices for 110 GB a day.
+
+## Measurements
+
+`bin/benchmark backup` ran one shard, one site and the driver on 16 cores of a shared 32-core machine, with 30,000 events and 300 reports a second.
+Stores and objects were on a memory file system, where one `cp` copies 1,550 MB/s. S3 was SeaweedFS behind a proxy with 85 MB/s per connection,
+1,250 MB/s in all, and 20 ms per response. Rounds are listed in order.
+
+| History | Location | Full backup | Restore | Reports without, and during a backup |
+|---|---|---|---|---|
+| 3M events, 0.14 to 0.18 GB | Directory, new JVMs | 1.96, 0.45, 0.31 s; up to 600 MB/s | 0.21, 0.13, 0.16 s; up to 1,220 MB/s | Not recorded |
+| 30M events, 1.1 to 1.2 GB | Directory, new JVMs | 268, 328, 505 MB/s | 656, 1,129, 1,393 MB/s | Not recorded |
+| The same, second run | Directory, new JVMs | 335, 255 MB/s | 878, 1,578 MB/s | Overloaded in both: over a tenth unanswered |
+| | Then S3 | 125, 225 MB/s | 614, 589 MB/s | Still overloaded in both |
+| | Then the directory again | 668, 940 MB/s | 1,439, 1,334 MB/s | p50 6.7 and 9.7 ms, p99 37 and **153** ms |
+
+The warm-up of 12 s was too short, so only the last row shows a cluster that kept up; a backup's threads yield to an overload. The backup that followed
+a full one took 0.06 to 1.6 s with 30M events, and 0.13 to 0.92 s with 3M.
+
+That row misses the target of at most twice the p99. Two suspects were then removed, without a profile to confirm them: low-priority threads hashed up to
+16 MiB without a safepoint, and the first pass over a file allocated it in arrays that bypass the young generation. Parts are still such arrays.

@@ -3,6 +3,7 @@ package com.caravel.adrollup.metadata;
 import com.caravel.adrollup.model.Checksums;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -32,7 +33,9 @@ public record DocumentId(String kind, String name, long version, String digest) 
 
   /** Returns the SHA-256 of content as hexadecimal digits. */
   public static String computeDigest(byte[] content) {
-    return HexFormat.of().formatHex(Checksums.createSha256().digest(content));
+    MessageDigest digest = Checksums.createSha256();
+    Checksums.updateDigest(digest, content);
+    return HexFormat.of().formatHex(digest.digest());
   }
 
   static boolean isValid(String text) {

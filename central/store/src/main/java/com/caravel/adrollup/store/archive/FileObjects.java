@@ -3,7 +3,6 @@ package com.caravel.adrollup.store.archive;
 import com.caravel.adrollup.model.Checksums;
 import com.caravel.adrollup.store.ArchiveId;
 import com.caravel.adrollup.store.archive.PartScheduler.PartConsumer;
-import com.caravel.adrollup.store.archive.PartScheduler.PartTask;
 import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.transport.ObjectStorage;
 import java.io.IOException;
@@ -25,6 +24,9 @@ import java.util.stream.IntStream;
  */
 public record FileObjects(ObjectStorage storage, String directory, ArchiveId.WholeFile id) {
   public static final int PART_BYTES = 8 << 20;
+
+  /** Unlike a part, an array of this size is allocated in the young generation. */
+  private static final int SLICE_BYTES = 256 << 10;
 
   private static final String UPLOADER = "uploaded";
   private static final String READER_PREFIX = "read-by-";
@@ -60,7 +62,7 @@ public record FileObjects(ObjectStorage storage, String directory, ArchiveId.Who
         listParts(firstIndex),
         index -> storage.getObject(getKey(index)),
         part -> {
-          digest.update(part);
+          Checksums.updateDigest(digest, part);
           consumer.acceptPart(part);
         });
     checkHash(digest, directory);
@@ -128,19 +130,28 @@ public record FileObjects(ObjectStorage storage, String directory, ArchiveId.Who
       return 0;
     }
     // A corrupt copy must not replace a part that others rely on.
-    PartTask reader = index -> copy.readBytes((long) index * PART_BYTES, getPartLength(index));
-    MessageDigest digest = Checksums.createSha256();
-    scheduler.processParts(listParts(0), reader, digest::update);
-    checkHash(digest, "the local copy of " + id);
+    verifyCopy(copy, scheduler);
     scheduler.processParts(
         indexes,
         index -> {
-          byte[] part = reader.processPart(index);
+          byte[] part = copy.readBytes((long) index * PART_BYTES, getPartLength(index));
           storage.putObject(getKey(index), part);
           return part;
         },
         _ -> {});
     return Arrays.stream(indexes).mapToLong(this::getPartLength).sum();
+  }
+
+  private void verifyCopy(LocalCopy copy, PartScheduler scheduler) throws IOException {
+    MessageDigest digest = Checksums.createSha256();
+    scheduler.processParts(
+        IntStream.range(0, (int) Math.ceilDiv(id.sizeBytes(), SLICE_BYTES)).toArray(),
+        index -> {
+          long offset = (long) index * SLICE_BYTES;
+          return copy.readBytes(offset, (int) Math.min(SLICE_BYTES, id.sizeBytes() - offset));
+        },
+        digest::update);
+    checkHash(digest, "the local copy of " + id);
   }
 
   private boolean isIntact(PartScheduler scheduler) throws IOException {

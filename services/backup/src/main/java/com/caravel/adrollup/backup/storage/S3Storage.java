@@ -82,7 +82,8 @@ final class S3Storage implements ObjectStorage {
 
   @Override
   public void putObject(String key, byte[] contents) throws IOException {
-    String checksum = Md5Utils.md5AsBase64(contents);
+    // A stream is hashed in slices, which does not delay safepoints.
+    String checksum = Md5Utils.md5AsBase64(new ByteArrayInputStream(contents));
     RequestBody body =
         RequestBody.fromContentProvider(
             () -> new ByteArrayInputStream(contents), contents.length, "application/octet-stream");
