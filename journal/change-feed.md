@@ -15,7 +15,7 @@ Only the last one was built.
 | A cutoff on the time of saving, which travels with each row | Misses rows from a slow clock, a stalled append, a site at feature level 1, or a repair. |
 | The cutoff, and a list of late batches in each manifest | The first design. Every path that copies rows or files must carry the list, and one omission is a silent miss. |
 | A stored digest per pair for each cursor | 29M pairs for 13 months, replicated. |
-| The cutoff, and a checksum of everything saved before it | Chosen. The cutoff is only an optimization, and the checksum verifies it. No node keeps state. |
+| The cutoff, and a checksum of everything saved before it | Chosen. The cutoff is only an optimization, and the checksum verifies it. No node keeps state for a cursor. |
 
 The cutoff is the minimum watermark less 2 s. The checksum is a sketch of 128 sums of hour digests: one for each of the last 56 hours,
 and three shared ones for an older hour. Digests are in the segments' footers and add up over shards, so no file layout matters.
@@ -25,13 +25,23 @@ and three shared ones for an older hour. Digests are in the segments' footers an
 - **A correction changes the digest of an old body,** because a superseded body hashes differently. Every void would have listed all
   advertisers. Footers now store the difference, and the sketch ignores which body wins.
 - **A row repair stores rows before their coverage.** The feed can see a row that its `min_watermark` does not name, and the refetch can
-  miss it on another replica. After a checksum difference, the feed therefore waits for a later watermark and returns that coverage. If
-  there is none, it invalidates those hours in the next cursor. A first cursor invalidates only the recent hours, or a cut-off site would
-  cause a full listing on every call. So the first load can still miss a backfill that has a wrong time of saving, if a row repair
-  is copying it while a site is delayed.
+  miss it on another replica. Whenever the next sketch gains or loses a row, the feed therefore waits for a later watermark and returns
+  that coverage. If there is none, it invalidates those hours in the next cursor. Waiting only after a checksum difference missed a row
+  that a slow clock had stamped between the two cutoffs.
+- **A first cursor cannot tell which hours have such rows.** Invalidating only the recent hours missed a backfill. Invalidating all
+  would list everything on every call while a site is cut off. The cursor instead holds a hash of the delayed groups' coverage, and all
+  hours are invalidated when that changes. Until then no replica that the feed has read claims the row's batch.
 - **A wrong rollup changes no digest,** and a client may have read the faulty replica while the feed read a good one. Reconciliation
-  records repaired days in a replicated document, whose tokens are added to the sketch. Added rows are recorded just after their fold,
-  so a periodic flush and a crash between the two lose the record. Wrong figures that a merge or a rebuild corrects before reconciliation has found them are not recorded.
+  records repaired days in a replicated document, whose tokens are added to the sketch. A fold's days are recorded before it, and
+  withdrawn if it adds nothing, because the audit also sends batches that are complete. After a crash they are listed until the next
+  reconciliation. A replica also records each day before replacing it, because a merge can detect wrong rows too.
+- **A fault that nothing detects cannot be listed.** A file with valid checksums and wrong sums is the only evidence of the answers that
+  it gave. Recounting every input before a merge would narrow the gap at the cost of a recount per merge, but a lost disk, or a fault
+  in memory during one query, leaves nothing to recount. Only verifying each answer on a second replica would help, and not against a
+  bug that both have. That is a property of reports, not of the feed.
+- **A store forgets an advertiser with its last dictionary,** so expiry had no id to list. The ids do not fit in a cursor, and a 410 for
+  each raised floor means a full load every day. A node therefore adds new advertisers to a replicated document before it returns a
+  cursor. An advertiser that no call has seen had no figures at either cursor.
 - **Pages read different snapshots.** Each page checks the first page's sketch again, and invalidates the hours that differ.
 - **A purge removes digests that nobody can recompute,** so it hides any other difference in those hours, and they are listed for all
   advertisers. Skipping the check would be cheap and almost always right. Avoiding both needs digests by advertiser, or a record of the purged ones.

@@ -3,11 +3,13 @@ package com.caravel.adrollup.replica;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.store.DamagedDay;
 import com.caravel.adrollup.store.ImportScope;
+import com.caravel.adrollup.transport.Futures;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,11 +48,17 @@ final class DamagePlanner {
     REBUILD_DAY
   }
 
-  private record Attempt(long dayStartMs, Method method, @Nullable PeerMonitor source) {}
+  private record Attempt(long dayStartMs, Method method, @Nullable PeerMonitor source) {
+    boolean replacesRows() {
+      return method == Method.COPY_DAY || method == Method.REBUILD_DAY;
+    }
+  }
 
   private final ReplicaContext context;
   private final Collection<PeerMonitor> peers;
   private final Map<Attempt, Long> retryTimesMs = new HashMap<>();
+  private final Set<Long> recordedDays = new HashSet<>();
+  private CompletableFuture<Boolean> recording = CompletableFuture.completedFuture(true);
   private @Nullable Attempt lastAttempt;
 
   DamagePlanner(ReplicaContext context, Collection<PeerMonitor> peers) {
@@ -82,6 +91,12 @@ final class DamagePlanner {
         attempts.stream()
             .filter(attempt -> retryTimeMs.applyAsLong(attempt) <= nowMs)
             .min(Comparator.comparingLong(retryTimeMs));
+    recordedDays.retainAll(daysByStart.keySet());
+    if (next.isPresent()
+        && next.get().replacesRows()
+        && !recordDays(List.copyOf(daysByStart.keySet()))) {
+      return Optional.empty();
+    }
     lastAttempt = next.orElse(null);
     return next.map(attempt -> createRepair(attempt, daysByStart));
   }
@@ -97,7 +112,18 @@ final class DamagePlanner {
     retryTimesMs.put(attempt, context.getNowMs() + delayMs);
     if (!context.isCorrupt()) {
       retryTimesMs.clear();
+      recordedDays.clear();
     }
+  }
+
+  /** Starts recording the days if necessary, and returns whether that has finished. */
+  private boolean recordDays(List<Long> dayStartsMs) {
+    if (recording.isDone() && !recordedDays.containsAll(dayStartsMs)) {
+      recording =
+          Futures.invokeSafely(() -> context.replacementRecorder().recordDays(dayStartsMs))
+              .thenApply(_ -> recordedDays.addAll(dayStartsMs));
+    }
+    return recordedDays.containsAll(dayStartsMs);
   }
 
   private List<Attempt> listAttempts(DamagedDay day) {

@@ -27,6 +27,7 @@ public final class Replica {
   private volatile @Nullable ReplicaNode node;
   private volatile ReplicaStatus status;
   private volatile AdvertiserZones zones = AdvertiserZones.UTC;
+  private volatile ReplacementRecorder replacementRecorder = ReplacementRecorder.NONE;
 
   /** Creates a replica that cannot reach an archive. */
   public Replica(NodeEnvironment environment) {
@@ -75,7 +76,12 @@ public final class Replica {
               store.connectArchivePeers();
               ReplicaNode started =
                   new ReplicaNode(
-                      new ReplicaContext(environment, shard.id(), shard.range(), store),
+                      new ReplicaContext(
+                          environment,
+                          shard.id(),
+                          shard.range(),
+                          store,
+                          days -> replacementRecorder.recordDays(days)),
                       corrections,
                       newStatus -> status = newStatus);
               node = started;
@@ -87,6 +93,10 @@ public final class Replica {
   /** Works like {@link ShardStore#setAdvertiserZones}, also before the store is open. */
   public void setAdvertiserZones(AdvertiserZones newZones) {
     zones = newZones;
+  }
+
+  public void setReplacementRecorder(ReplacementRecorder recorder) {
+    replacementRecorder = recorder;
   }
 
   /**

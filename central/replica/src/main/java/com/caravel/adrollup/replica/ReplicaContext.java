@@ -23,7 +23,12 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What the parts of one replica share. */
-record ReplicaContext(NodeEnvironment environment, int shardId, HashRange range, ShardStore store) {
+record ReplicaContext(
+    NodeEnvironment environment,
+    int shardId,
+    HashRange range,
+    ShardStore store,
+    ReplacementRecorder replacementRecorder) {
   private static final long NOTIFICATION_TIMEOUT_MS = 1_000;
   private static final long MAX_TIMEOUT_DELAY_MS = 5_000;
 

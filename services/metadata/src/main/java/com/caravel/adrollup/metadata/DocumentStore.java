@@ -94,6 +94,25 @@ public final class DocumentStore implements AutoCloseable {
     writeRevision(kind, name, version, content, WRITE_STRAGGLER_TIMEOUT_MS);
   }
 
+  /**
+   * Broadcasts the next version of the document of kind that has this node's name. It succeeds
+   * without a peer. The caller has listed the document, and serializes its writes.
+   */
+  public void publishOwnDocument(String kind, byte[] content)
+      throws IOException, InterruptedException {
+    String name = environment.nodeName();
+    long version = findStoredRevision(kind, name).map(DocumentId::version).orElse(0L);
+    try {
+      broadcastDocument(kind, name, version + 1, content);
+    } catch (ServiceException e) {
+      if (content.length > Message.MAX_PAYLOAD_BYTES) {
+        throw e;
+      }
+      LOGGER.warn(
+          "The document of kind={} is on this node's disk only, until a peer copies it", kind, e);
+    }
+  }
+
   private void writeRevision(
       String kind, String name, long version, byte[] content, long stragglerTimeoutMs)
       throws IOException, InterruptedException {

@@ -7,6 +7,7 @@ import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.store.StoreSnapshot;
+import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.Rpc;
@@ -48,6 +49,7 @@ final class ReplicaReconciler implements AutoCloseable {
     passes = new TaskQueue(environment.loop());
     audits = new TaskQueue(environment.loop());
     verified = VerifiedContents.read(environment.disk());
+    replica.setReplacementRecorder(this::recordDays);
     Rpc rpc = environment.rpc();
     rpc.register(
         ReconcileProtocol.PASS,
@@ -128,32 +130,41 @@ final class ReplicaReconciler implements AutoCloseable {
   }
 
   private CompletableFuture<Message<Long>> foldMissingRows(EventBatch batch) {
-    return replica
-        .getStore()
-        .fold(List.of(batch), Coverage.EMPTY, Map.of())
+    return SnapshotOperation.runTask(
+            environment.loop(),
+            lookupExecutor,
+            () ->
+                repairs.recordFold(
+                    listDays(batch),
+                    () ->
+                        Futures.composeOn(
+                            environment.loop(),
+                            () ->
+                                replica.getStore().fold(List.of(batch), Coverage.EMPTY, Map.of()))))
         .thenCompose(
             result -> {
               Message<Long> missingCount = Message.of(result.addedCount() + result.replacedCount());
               // No coverage names repaired rows, so no replay would restore them after a crash.
-              return missingCount.body() + result.historyCount() == 0
-                  ? CompletableFuture.completedFuture(missingCount)
-                  : recordRepair(batch)
-                      .thenComposeAsync(_ -> replica.getStore().flush(), environment.loop())
-                      .thenApply(_ -> missingCount);
+              return RepairRecords.hasAddedRows(result)
+                  ? replica.getStore().flush().thenApply(_ -> missingCount)
+                  : CompletableFuture.completedFuture(missingCount);
             });
   }
 
-  private CompletableFuture<Boolean> recordRepair(EventBatch batch) {
+  private static List<Long> listDays(EventBatch batch) {
+    return Arrays.stream(batch.getEventTimesMs())
+        .map(timeMs -> timeMs - Math.floorMod(timeMs, ReplicaPass.DAY_MS))
+        .distinct()
+        .boxed()
+        .toList();
+  }
+
+  private CompletableFuture<Boolean> recordDays(List<Long> dayStartsMs) {
     return SnapshotOperation.runTask(
         environment.loop(),
         lookupExecutor,
         () -> {
-          repairs.addClosedRepairs(
-              Arrays.stream(batch.getEventTimesMs())
-                  .map(timeMs -> timeMs - Math.floorMod(timeMs, ReplicaPass.DAY_MS))
-                  .distinct()
-                  .boxed()
-                  .toList());
+          repairs.addRepairs(dayStartsMs);
           return true;
         });
   }

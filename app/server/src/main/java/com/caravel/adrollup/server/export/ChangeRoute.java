@@ -22,12 +22,26 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** {@code GET /v1/changes}. */
-record ChangeRoute(ChangeFeed feed, RepairRecords repairs, ResponseMemory responseMemory) {
+record ChangeRoute(
+    ChangeFeed feed,
+    RepairRecords repairs,
+    AdvertiserRecords advertisers,
+    ResponseMemory responseMemory) {
   private static final long HEAP_BYTES_PER_PAIR = 64;
 
   void sendPage(Exchange exchange) throws IOException, InterruptedException {
     exchange.checkQueryParameters("cursor", "limit", "min_watermark", "integers_as_strings");
     boolean integersAsStrings = ReportRequests.readFlag(exchange, "integers_as_strings");
+    ChangePage page = fetchPage(exchange);
+    advertisers.addAdvertisers(page.knownAdvertisers());
+    responseMemory.sendResponse(
+        exchange,
+        HEAP_BYTES_PER_PAIR * page.advertisersByHour().values().stream().mapToInt(Set::size).sum(),
+        "application/json",
+        output -> writePage(page, integersAsStrings, Json.MAPPER.createGenerator(output)));
+  }
+
+  private ChangePage fetchPage(Exchange exchange) throws IOException, InterruptedException {
     ChangeRequest request =
         new ChangeRequest(
             exchange.getQueryParameter("cursor"),
@@ -38,13 +52,13 @@ record ChangeRoute(ChangeFeed feed, RepairRecords repairs, ResponseMemory respon
             CompletenessRequirement.NONE.withMinWatermark(
                 QueryRoutes.readParameter(exchange, "min_watermark"),
                 time -> time.asTimeMs(Zone.UTC)),
-            repairs.readTokensByDay());
+            repairs.readTokensByDay(),
+            advertisers.readAdvertisers());
     ChangePage page = exchange.awaitResult(feed.listChanges(request));
-    responseMemory.sendResponse(
-        exchange,
-        HEAP_BYTES_PER_PAIR * page.advertisersByHour().values().stream().mapToInt(Set::size).sum(),
-        "application/json",
-        output -> writePage(page, integersAsStrings, Json.MAPPER.createGenerator(output)));
+    return page.rollupFloorMs() != RetentionSettings.NO_FLOOR
+            && advertisers.hasAdvertisersBeyond(request.earlierAdvertisers())
+        ? fetchPage(exchange)
+        : page;
   }
 
   private static void writePage(ChangePage page, boolean integersAsStrings, JsonGenerator json)

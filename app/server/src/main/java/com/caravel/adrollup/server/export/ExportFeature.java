@@ -44,6 +44,7 @@ public final class ExportFeature implements Feature {
         new ChangeRoute(
             new ChangeFeed(node.getEnvironment(), queries),
             new RepairRecords(node.getEnvironment(), node.getComponent(DocumentStore.class)),
+            new AdvertiserRecords(node.getComponent(DocumentStore.class)),
             responseMemory);
     node.getRouter().addRoute("GET", "/v1/changes", Scope.REPORT, changes::sendPage);
     node.getMetrics()

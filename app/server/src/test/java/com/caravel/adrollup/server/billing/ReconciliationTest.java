@@ -1,12 +1,17 @@
 package com.caravel.adrollup.server.billing;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.StreamId;
+import com.caravel.adrollup.reconcile.RepairRecords;
 import com.caravel.adrollup.server.Features;
 import com.caravel.adrollup.server.TestCluster;
+import com.caravel.adrollup.server.export.AdvertiserRecords;
+import com.caravel.adrollup.server.node.NodeContext;
 import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.store.SnapshotDescriptor;
 import com.caravel.adrollup.store.version.Manifest;
@@ -124,9 +129,49 @@ class ReconciliationTest {
     assertRepaired("raw_rows");
   }
 
+  @Test
+  void listsADayWhoseRepairWasInterruptedAfterItsFold() throws Exception {
+    waitUntilFolded();
+    String cursor = fetchCursor();
+    NodeContext node = cluster.nodes.getContext(FAULTY_NODE);
+    var repairs = new RepairRecords(node.getEnvironment(), node.getComponent(DocumentStore.class));
+    assertThatThrownBy(
+            () ->
+                repairs.recordFold(
+                    List.of(BillingCluster.MARCH_MS),
+                    () -> {
+                      throw new IllegalStateException("A simulated crash");
+                    }))
+        .hasMessage("A simulated crash");
+
+    JsonNode changes = fetchChanges(cursor);
+    assertThat(changes.findValuesAsText("hour")).contains("2026-03-01T23:00:00Z");
+    cluster.reconcile(false);
+    assertDayListedOnce(changes.get("cursor").asText());
+  }
+
+  @Test
+  void listsADayThatIsReplacedWithoutReconciliation() throws Exception {
+    waitUntilFolded();
+    String cursor = fetchCursor();
+    cluster
+        .getStore(FAULTY_NODE)
+        .reportWrongRows(BillingCluster.MARCH_MS, "Merged segments have other digests");
+    waitUntilFolded();
+    assertDayListedOnce(cursor);
+  }
+
+  @Test
+  void replicatesTheAdvertisersThatACursorDescribes() throws Exception {
+    fetchCursor();
+    NodeContext node = cluster.nodes.getContext("central-2");
+    assertThat(new AdvertiserRecords(node.getComponent(DocumentStore.class)).readAdvertisers())
+        .contains(BillingCluster.createEvent(0, BillingCluster.MARCH_MS, 10).advertiser());
+  }
+
   private static void assertRepaired(String expectedKind) throws Exception {
     waitUntilFolded();
-    String cursor = cluster.fetchJson("central-1", "/v1/changes", null).get("cursor").asText();
+    String cursor = fetchCursor();
     JsonNode run = cluster.reconcile(true);
     assertThat(run.findValuesAsText("kind")).as("%s", run).contains(expectedKind);
     assertThat(run.get("repaired").asBoolean()).as("%s", run).isTrue();
@@ -136,7 +181,14 @@ class ReconciliationTest {
     assertThat(cluster.getStore(FAULTY_NODE).getStatus().eventCount())
         .isEqualTo(cluster.getStore("central-1").getStatus().eventCount())
         .isBetween((long) EVENT_COUNT, EVENT_COUNT + 2L);
+    assertDayListedOnce(cursor);
+  }
 
+  private static String fetchCursor() throws Exception {
+    return cluster.fetchJson("central-1", "/v1/changes", null).get("cursor").asText();
+  }
+
+  private static void assertDayListedOnce(String cursor) throws Exception {
     // The day's last hour has no event, so only the repair can list it.
     JsonNode changes = fetchChanges(cursor);
     assertThat(changes.findValuesAsText("hour"))

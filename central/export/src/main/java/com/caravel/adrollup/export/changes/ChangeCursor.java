@@ -2,6 +2,7 @@ package com.caravel.adrollup.export.changes;
 
 import com.caravel.adrollup.export.ExportSettings;
 import com.caravel.adrollup.model.Checksums;
+import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.error.UnsupportedFormatException;
@@ -18,14 +19,19 @@ import org.jspecify.annotations.Nullable;
  * The decoded {@code cursor} of the change feed. It names no node, shard or file.
  *
  * <p>Format version 1, big-endian and then base64url: int8 version; int32 history id; int64
- * issuedAtMs; the previous {@link Summary}; within a listing, int64 nextHourMs and the next
- * summary; int32 CRC-32C of all preceding bytes.
+ * issuedAtMs; two int64 of {@link UnconfirmedGroups}; the previous {@link Summary}; within a
+ * listing, int64 nextHourMs and the next summary; int32 CRC-32C of all preceding bytes.
  *
  * @param previous what the client has fetched
  * @param next what it will have fetched at the end of a listing of several pages; otherwise null
  * @param nextHourMs the first hour of the next page
  */
-record ChangeCursor(long issuedAtMs, Summary previous, @Nullable Summary next, long nextHourMs) {
+record ChangeCursor(
+    long issuedAtMs,
+    UnconfirmedGroups unconfirmedGroups,
+    Summary previous,
+    @Nullable Summary next,
+    long nextHourMs) {
   private static final byte FORMAT_VERSION = 1;
   private static final int MAX_BYTES = 4_096;
 
@@ -59,10 +65,22 @@ record ChangeCursor(long issuedAtMs, Summary previous, @Nullable Summary next, l
     }
   }
 
+  /** Invalidates all hours if a listing starts with new batches of the unconfirmed groups. */
+  ChangeCursor checkCoverage(Topology topology, Coverage coverage) {
+    if (next != null || !unconfirmedGroups.hasCoverageChanged(topology, coverage)) {
+      return this;
+    }
+    HourSketch sketch = previous.sketch().copy();
+    sketch.invalidateAllHours();
+    return new ChangeCursor(
+        issuedAtMs, UnconfirmedGroups.NONE, new Summary(sketch, previous.retained()), null, 0);
+  }
+
   String encode(Topology topology) {
     ByteBuffer bytes = ByteBuffer.allocate(MAX_BYTES);
+    bytes.put(FORMAT_VERSION).putInt(computeHistoryId(topology)).putLong(issuedAtMs);
     previous.writeTo(
-        bytes.put(FORMAT_VERSION).putInt(computeHistoryId(topology)).putLong(issuedAtMs));
+        bytes.putLong(unconfirmedGroups.groupMask()).putLong(unconfirmedGroups.checksum()));
     if (next != null) {
       next.writeTo(bytes.putLong(nextHourMs));
     }
@@ -86,10 +104,15 @@ record ChangeCursor(long issuedAtMs, Summary previous, @Nullable Summary next, l
       throw createExpiredError("is from before a restore, or from another cluster");
     }
     long issuedAtMs = bytes.getLong();
+    var unconfirmedGroups = new UnconfirmedGroups(bytes.getLong(), bytes.getLong());
     Summary previous = Summary.readFrom(bytes);
     long nextHourMs = bytes.hasRemaining() ? bytes.getLong() : 0;
     return new ChangeCursor(
-        issuedAtMs, previous, bytes.hasRemaining() ? Summary.readFrom(bytes) : null, nextHourMs);
+        issuedAtMs,
+        unconfirmedGroups,
+        previous,
+        bytes.hasRemaining() ? Summary.readFrom(bytes) : null,
+        nextHourMs);
   }
 
   /** Every restore starts a new lineage. */

@@ -8,6 +8,7 @@ import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.query.CompletenessRequirement;
 import com.caravel.adrollup.model.query.ReportOptions;
 import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.query.QueryService;
 import com.caravel.adrollup.query.coordinator.QueryAttempt;
@@ -17,12 +18,13 @@ import com.caravel.adrollup.query.result.SnapshotWatermarks;
 import com.caravel.adrollup.query.result.Timestamp;
 import com.caravel.adrollup.query.session.ClusterSession;
 import com.caravel.adrollup.query.session.ShardRequest;
+import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,9 @@ public final class ChangeFeed {
 
   /** The usual upper bound of the time from a batch's time of saving to its acknowledgement. */
   private static final long CUTOFF_MARGIN_MS = 2_000;
+
+  /** The usual upper bound of the age of a reachable site's watermark. */
+  private static final long WATERMARK_DELAY_MS = 3_000;
 
   private record Comparison(
       ChangeListing listing,
@@ -64,23 +69,30 @@ public final class ChangeFeed {
             query,
             QueryKind.MULTIPLE_CALLS,
             attempt ->
-                readProgress(query, attempt)
+                readProgress(query, attempt, /* listsAdvertisers= */ true)
                     .thenCompose(
-                        progress -> compareSnapshots(request, cursor, query, attempt, progress)));
+                        progress ->
+                            compareSnapshots(
+                                request,
+                                cursor == null
+                                    ? null
+                                    : cursor.checkCoverage(topology, progress.coverage()),
+                                query,
+                                attempt,
+                                progress)));
     CompletableFuture<ChangePage> page =
         comparison.thenCompose(
             result ->
-                (cursor == null || result.listing().hasUntimedChanges()
-                        ? fetchLaterCoverage(request, result)
-                        : CompletableFuture.completedFuture(Optional.of(Coverage.EMPTY)))
-                    .thenApply(
-                        laterCoverage -> createPage(result, laterCoverage, topology, nowMs)));
+                confirmComparison(request, result)
+                    .thenApply(confirmation -> createPage(result, confirmation, topology, nowMs)));
     var _ = page.whenComplete((_, _) -> comparison.cancel(false));
     return page;
   }
 
-  private CompletableFuture<StoreProgress> readProgress(ReportQuery query, QueryAttempt attempt) {
-    return operations.progress.gatherResult(new ShardRequest<>(query, true), attempt.getSession());
+  private CompletableFuture<StoreProgress> readProgress(
+      ReportQuery query, QueryAttempt attempt, boolean listsAdvertisers) {
+    return operations.progress.gatherResult(
+        new ShardRequest<>(query, listsAdvertisers), attempt.getSession());
   }
 
   private CompletableFuture<Comparison> compareSnapshots(
@@ -129,7 +141,7 @@ public final class ChangeFeed {
 
   private CompletableFuture<Advertisers> readAdvertisers(
       ChangeListing listing, ReportQuery query, ClusterSession session) {
-    return listing.hasUntimedChanges()
+    return !listing.listAlteredHours().isEmpty()
         ? operations.advertisers.gatherResult(
             new ShardRequest<>(
                 query, new AdvertiserRequest(listing.listAlteredHours(), MAX_PAGE_PAIRS)),
@@ -140,12 +152,25 @@ public final class ChangeFeed {
   /**
    * A replica that is copying a peer's rows holds some that its coverage does not name yet, so a
    * query at that position could miss them on another replica. Snapshots whose watermarks have
-   * passed the comparison do name them. The result is empty if there are no such snapshots soon.
+   * passed the comparison do name them.
    */
-  private CompletableFuture<Optional<Coverage>> fetchLaterCoverage(
+  private CompletableFuture<Confirmation> confirmComparison(
+      ChangeRequest request, Comparison comparison) {
+    if (!comparison.listing().needsConfirmation()) {
+      return CompletableFuture.completedFuture(Confirmation.of(Coverage.EMPTY));
+    }
+    return confirmAllGroups(request, comparison)
+        .thenCompose(
+            confirmation ->
+                confirmation.isConfirmed() || request.cursor() != null
+                    ? CompletableFuture.completedFuture(confirmation)
+                    : confirmReachableGroups(request, comparison.pinnedAtMs()));
+  }
+
+  private CompletableFuture<Confirmation> confirmAllGroups(
       ChangeRequest request, Comparison comparison) {
     if (comparison.completeness().status() == Completeness.Status.PARTIAL) {
-      return CompletableFuture.completedFuture(Optional.empty());
+      return CompletableFuture.completedFuture(Confirmation.FAILED);
     }
     ReportQuery query =
         createQuery(
@@ -153,27 +178,58 @@ public final class ChangeFeed {
             comparison.pinnedAtMs(),
             new CompletenessRequirement(false, false, comparison.pinnedAtMs()));
     return queries
-        .runQuery(query, QueryKind.SINGLE_CALL, attempt -> readProgress(query, attempt))
+        .runQuery(
+            query,
+            QueryKind.SINGLE_CALL,
+            attempt -> readProgress(query, attempt, /* listsAdvertisers= */ false))
         .handle(
             (progress, failure) ->
-                failure == null ? Optional.of(progress.coverage()) : Optional.empty());
+                failure == null ? Confirmation.of(progress.coverage()) : Confirmation.FAILED);
+  }
+
+  /** Without this, a first cursor would list everything on each call while a site is cut off. */
+  private CompletableFuture<Confirmation> confirmReachableGroups(
+      ChangeRequest request, long pinnedAtMs) {
+    ReportQuery query = createQuery(request, pinnedAtMs, CompletenessRequirement.NONE);
+    CompletableFuture<Boolean> delay = new CompletableFuture<>();
+    EventLoop loop = environment.loop();
+    loop.execute(() -> loop.schedule(WATERMARK_DELAY_MS, () -> delay.complete(true)));
+    return delay.thenCompose(
+        _ ->
+            queries.runQuery(
+                query,
+                QueryKind.SINGLE_CALL,
+                attempt ->
+                    readProgress(query, attempt, /* listsAdvertisers= */ false)
+                        .thenApply(
+                            progress ->
+                                createConfirmation(
+                                    progress.coverage(), attempt.getSession(), pinnedAtMs))));
+  }
+
+  private Confirmation createConfirmation(
+      Coverage coverage, ClusterSession session, long pinnedAtMs) {
+    Predicate<SiteGroup> isUnconfirmed =
+        group ->
+            session.getWatermarks().stream()
+                .anyMatch(watermarks -> watermarks.getWatermarkMs(group) < pinnedAtMs);
+    return new Confirmation(
+        true, coverage, UnconfirmedGroups.of(environment.topology(), isUnconfirmed, coverage));
   }
 
   private static ChangePage createPage(
-      Comparison comparison, Optional<Coverage> laterCoverage, Topology topology, long nowMs) {
+      Comparison comparison, Confirmation confirmation, Topology topology, long nowMs) {
     ChangeListing.Pairs pairs = comparison.pairs();
     return new ChangePage(
         pairs.advertisersByHour(),
         comparison.listing().listPurgedAdvertisers(),
         comparison.progress().retention().rawFloorMs(),
         comparison.progress().retention().rollupFloorMs(),
-        comparison
-            .listing()
-            .createNextCursor(pairs, laterCoverage.isPresent(), nowMs)
-            .encode(topology),
+        comparison.listing().createNextCursor(pairs, confirmation, nowMs).encode(topology),
         pairs.hasMore(),
-        comparison.progress().coverage().union(laterCoverage.orElse(Coverage.EMPTY)),
-        comparison.completeness());
+        comparison.progress().coverage().union(confirmation.coverage()),
+        comparison.completeness(),
+        comparison.progress().knownAdvertisers());
   }
 
   private <T> CompletableFuture<T> runOnWorker(Callable<T> task) {

@@ -42,6 +42,7 @@ final class ChangeListing {
   private final Summary current;
   private final ChangeCursor cursor;
   private final Set<Long> purgedAdvertisers;
+  private final Set<Long> knownAdvertisers;
 
   /** The days that have data, or had some at the cursor. */
   private final NavigableSet<Long> candidateDays = new TreeSet<>();
@@ -62,6 +63,7 @@ final class ChangeListing {
     this.request = request;
     this.scannedHours = scannedHours;
     retention = progress.retention();
+    knownAdvertisers = progress.knownAdvertisers();
     NavigableSet<Long> days = new TreeSet<>(progress.dayStartsMs());
     days.addAll(request.repairTokensByDay().keySet());
     scannedHours.keySet().forEach(hour -> days.add(hour - Math.floorMod(hour, DAY_MS)));
@@ -72,7 +74,7 @@ final class ChangeListing {
             RetainedData.of(retention, days));
     cursor =
         requestCursor == null
-            ? new ChangeCursor(nowMs, current, null, Long.MAX_VALUE)
+            ? new ChangeCursor(nowMs, UnconfirmedGroups.NONE, current, null, Long.MAX_VALUE)
             : requestCursor;
     purgedAdvertisers = cursor.previous().retained().findPurgedSince(retention);
 
@@ -95,9 +97,11 @@ final class ChangeListing {
     return alteredHours.stream().filter(scannedHours::containsKey).toList();
   }
 
-  /** Returns whether something has changed that times of saving do not show. */
-  boolean hasUntimedChanges() {
-    return !alteredHours.isEmpty() || !cursor.previous().retained().hasRetention(retention);
+  /** Returns whether the next cursor describes rows or deletions that the request's does not. */
+  boolean needsConfirmation() {
+    return request.cursor() == null
+        || candidateHours.stream().anyMatch(this::hasNewDigest)
+        || !cursor.previous().retained().hasRetention(retention);
   }
 
   List<Long> listPurgedAdvertisers() {
@@ -107,7 +111,11 @@ final class ChangeListing {
   /** Returns the next page, given the advertisers of {@link #listAlteredHours}. */
   Pairs listPairs(Advertisers stored) {
     NavigableMap<Long, NavigableSet<Long>> advertisersByHour = new TreeMap<>();
-    List<Long> known = stored.known().stream().filter(request.advertiserFilter()).toList();
+    List<Long> known =
+        Stream.concat(knownAdvertisers.stream(), request.earlierAdvertisers().stream())
+            .distinct()
+            .filter(request.advertiserFilter())
+            .toList();
     int pairCount = 0;
     for (long hour : candidateHours) {
       NavigableSet<Long> advertisers = listAdvertisers(hour, stored, known);
@@ -122,24 +130,20 @@ final class ChangeListing {
     return new Pairs(advertisersByHour, Long.MAX_VALUE);
   }
 
-  /**
-   * Returns the cursor that follows pairs.
-   *
-   * @param isConfirmed whether the page's log position is known to include the untimed changes
-   */
-  ChangeCursor createNextCursor(Pairs pairs, boolean isConfirmed, long nowMs) {
+  /** Returns the cursor that follows pairs. */
+  ChangeCursor createNextCursor(Pairs pairs, Confirmation confirmation, long nowMs) {
+    boolean isConfirmed = confirmation.isConfirmed();
     Summary firstPage = getFirstPageSummary();
     HourSketch sketch = firstPage.sketch().copy();
     for (long hour : candidateHours.headSet(pairs.endMs())) {
       // A later page may have read replicas that lack rows which the first one saw.
-      if ((!isConfirmed && alteredHours.contains(hour))
+      if ((!isConfirmed && hasNewDigest(hour))
           || firstPage.sketch().mayDiffer(hour, current.sketch())) {
         sketch.invalidateHour(hour);
       }
     }
-    if (!isConfirmed && request.cursor() == null) {
-      scannedHours.keySet().stream().filter(sketch::isRecent).forEach(sketch::invalidateHour);
-    }
+    UnconfirmedGroups groups =
+        request.cursor() == null ? confirmation.unconfirmedGroups() : cursor.unconfirmedGroups();
     boolean isRetentionListed = isConfirmed && firstPage.retained().hasRetention(retention);
     Summary next =
         new Summary(
@@ -148,8 +152,14 @@ final class ChangeListing {
                 ? firstPage.retained()
                 : cursor.previous().retained().withDays(candidateDays));
     return pairs.hasMore()
-        ? new ChangeCursor(nowMs, cursor.previous(), next, pairs.endMs())
-        : new ChangeCursor(nowMs, next, null, 0);
+        ? new ChangeCursor(nowMs, groups, cursor.previous(), next, pairs.endMs())
+        : new ChangeCursor(nowMs, groups, next, null, 0);
+  }
+
+  private boolean hasNewDigest(long hour) {
+    SavedTimeScan.Hour scanned = scannedHours.get(hour);
+    return alteredHours.contains(hour)
+        || (scanned != null && scanned.previousDigest() != scanned.nextDigest());
   }
 
   private NavigableSet<Long> listAdvertisers(long hour, Advertisers stored, List<Long> known) {

@@ -35,8 +35,10 @@ final class ChangeOperations {
    *
    * @param coverage the batches that any of them has
    * @param retention what all of them have dropped
+   * @param knownAdvertisers also has advertisers without rows; empty unless the request is true
    */
-  record StoreProgress(Coverage coverage, Retention retention, Set<Long> dayStartsMs) {
+  record StoreProgress(
+      Coverage coverage, Retention retention, Set<Long> dayStartsMs, Set<Long> knownAdvertisers) {
     private StoreProgress merge(StoreProgress other) {
       Set<Long> purged = new HashSet<>(retention.purgedAdvertisers());
       purged.retainAll(other.retention.purgedAdvertisers());
@@ -46,7 +48,8 @@ final class ChangeOperations {
               Math.min(retention.rawFloorMs(), other.retention.rawFloorMs()),
               Math.min(retention.rollupFloorMs(), other.retention.rollupFloorMs()),
               purged),
-          uniteSets(dayStartsMs, other.dayStartsMs));
+          uniteSets(dayStartsMs, other.dayStartsMs),
+          uniteSets(knownAdvertisers, other.knownAdvertisers));
     }
   }
 
@@ -72,16 +75,14 @@ final class ChangeOperations {
    * The answer to an {@link AdvertiserRequest}.
    *
    * @param byHour is complete for the requested hours before endMs
-   * @param known also has advertisers without rows
    */
-  record Advertisers(Map<Long, Set<Long>> byHour, long endMs, Set<Long> known) {
-    static final Advertisers NONE = new Advertisers(Map.of(), Long.MAX_VALUE, Set.of());
+  record Advertisers(Map<Long, Set<Long>> byHour, long endMs) {
+    static final Advertisers NONE = new Advertisers(Map.of(), Long.MAX_VALUE);
 
     private Advertisers merge(Advertisers other) {
       return new Advertisers(
           mergeMaps(byHour, other.byHour, ChangeOperations::uniteSets),
-          Math.min(endMs, other.endMs),
-          uniteSets(known, other.known));
+          Math.min(endMs, other.endMs));
     }
   }
 
@@ -101,13 +102,14 @@ final class ChangeOperations {
             "change_progress",
             Boolean.class,
             StoreProgress.class,
-            (_, snapshot) ->
+            (listsAdvertisers, snapshot) ->
                 createTask(
                     () ->
                         new StoreProgress(
                             snapshot.getCoverage(),
                             snapshot.getRetention(),
-                            snapshot.listFlushedDays())),
+                            snapshot.listFlushedDays(),
+                            listsAdvertisers ? snapshot.listKnownAdvertisers() : Set.of())),
             StoreProgress::merge);
     savedTimes =
         registerOperation(
@@ -178,14 +180,14 @@ final class ChangeOperations {
     int pairCount = 0;
     for (long hourStartMs : request.hourStartsMs()) {
       if (pairCount >= request.pairLimit()) {
-        return new Advertisers(byHour, hourStartMs, snapshot.listKnownAdvertisers());
+        return new Advertisers(byHour, hourStartMs);
       }
       Set<Long> advertisers =
           snapshot.listAdvertisers(hourStartMs, hourStartMs + ChangeListing.HOUR_MS);
       byHour.put(hourStartMs, advertisers);
       pairCount += advertisers.size();
     }
-    return new Advertisers(byHour, Long.MAX_VALUE, snapshot.listKnownAdvertisers());
+    return new Advertisers(byHour, Long.MAX_VALUE);
   }
 
   private static Set<Long> uniteSets(Set<Long> left, Set<Long> right) {

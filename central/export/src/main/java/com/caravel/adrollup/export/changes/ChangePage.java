@@ -5,6 +5,7 @@ import com.caravel.adrollup.query.result.Completeness;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Set;
 
 /**
  * One response of the change feed.
@@ -14,6 +15,8 @@ import java.util.NavigableSet;
  * @param rawFloorMs the time before which raw events have expired, or Long.MIN_VALUE
  * @param rollupFloorMs the same for rollups
  * @param position the log batches that a query for the pairs must include
+ * @param knownAdvertisers all advertisers of the stores, for {@link
+ *     ChangeRequest#earlierAdvertisers}; not for the client
  */
 public record ChangePage(
     NavigableMap<Long, NavigableSet<Long>> advertisersByHour,
@@ -23,4 +26,5 @@ public record ChangePage(
     String cursor,
     boolean hasMore,
     Coverage position,
-    Completeness completeness) {}
+    Completeness completeness,
+    Set<Long> knownAdvertisers) {}

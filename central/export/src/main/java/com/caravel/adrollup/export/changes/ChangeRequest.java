@@ -2,6 +2,7 @@ package com.caravel.adrollup.export.changes;
 
 import com.caravel.adrollup.model.query.CompletenessRequirement;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param limit a page ends with the hour in which it reaches this number of pairs
  * @param callerAdvertiser the advertiser whose query limits apply; null for a caller that reads all
  * @param repairTokensByDay by the start of a UTC day, a value that each repair of it changes
+ * @param earlierAdvertisers the {@link ChangePage#knownAdvertisers} of all earlier pages, because a
+ *     store forgets an advertiser whose data has expired
  */
 public record ChangeRequest(
     @Nullable String cursor,
@@ -19,4 +22,5 @@ public record ChangeRequest(
     Predicate<Long> advertiserFilter,
     @Nullable Long callerAdvertiser,
     CompletenessRequirement requirement,
-    Map<Long, Long> repairTokensByDay) {}
+    Map<Long, Long> repairTokensByDay,
+    Set<Long> earlierAdvertisers) {}

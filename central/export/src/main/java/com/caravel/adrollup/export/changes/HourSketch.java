@@ -61,6 +61,10 @@ final class HourSketch {
     listCells(hourStartMs).forEach(index -> cells[index] = INVALID_SUM);
   }
 
+  void invalidateAllHours() {
+    Arrays.fill(cells, INVALID_SUM);
+  }
+
   /** Returns whether the hour may have another digest in other, which has the same cutoff. */
   boolean mayDiffer(long hourStartMs, HourSketch other) {
     return listCells(hourStartMs).allMatch(index -> cells[index] != other.cells[index]);

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.caravel.adrollup.export.StoreCluster;
+import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.query.CompletenessRequirement;
@@ -18,6 +20,7 @@ import com.caravel.adrollup.store.ShardStore;
 import com.caravel.adrollup.store.StoreSnapshot;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -34,6 +37,9 @@ class ChangeFeedTest {
           .map(event -> event.withSavedAtMs(event.eventTimeMs() + 500))
           .toList();
 
+  private static final Coverage REPAIRED_COVERAGE =
+      Coverage.of(new StreamId("east", "east-1", 1), 0, 1);
+
   private record Pair(long advertiser, long hourStartMs) {
     static Pair of(Event event) {
       return new Pair(event.advertiser(), event.eventTimeMs() / HOUR_MS * HOUR_MS);
@@ -47,7 +53,9 @@ class ChangeFeedTest {
           .map(node -> new ChangeFeed(node.environment(), node.queries()))
           .toList();
   private final Map<Long, Long> repairTokens = new HashMap<>();
+  private final Set<Long> earlierAdvertisers = new HashSet<>();
   private int requestCount;
+  private boolean isSiteDelayed;
   private ChangePage lastPage = fetchPage(null);
 
   @Test
@@ -92,6 +100,58 @@ class ChangeFeedTest {
         assertThat(listChanges()).isEmpty();
       }
     }
+  }
+
+  @Test
+  void listsAnUncoveredBackfillThatAFirstCursorSawWhileASiteWasDelayed() {
+    Event backfill = Event.builder("backfill", START_MS, EventType.CLICK, 5).build();
+    saveEvents(List.of(backfill), START_MS);
+    isSiteDelayed = true;
+    advanceWatermarks(600_000);
+    lastPage = fetchPage(null);
+    assertThat(listChanges()).isEmpty();
+
+    addCoverage();
+    assertThat(listChanges()).contains(Pair.of(backfill));
+    assertThat(lastPage.position()).isEqualTo(REPAIRED_COVERAGE);
+
+    isSiteDelayed = false;
+    assertThat(listChanges()).contains(Pair.of(backfill));
+    assertThat(listChanges()).isEmpty();
+  }
+
+  @Test
+  void listsAnUncoveredRowAgainAfterTheCutoffHasPassedIt() {
+    Event event = Event.builder("copied", START_MS, EventType.CLICK, 5).build();
+    saveEvents(List.of(event), cluster.simulation.getTimeMs());
+    isSiteDelayed = true;
+    advanceWatermarks(600_000);
+    assertThat(listChanges()).containsExactly(Pair.of(event));
+
+    addCoverage();
+    assertThat(listChanges()).contains(Pair.of(event));
+  }
+
+  @Test
+  void listsAnAdvertiserWhoseDataHasAllExpired() {
+    long floorMs = (cluster.simulation.getTimeMs() / DAY_MS + 1) * DAY_MS;
+    // The dictionary generation ends at midnight.
+    advanceWatermarks(DAY_MS);
+    Retention retention = new Retention(floorMs, floorMs, Set.of());
+    for (int index = 0; index < 2; index++) {
+      Event event = Event.builder("new-" + index, floorMs, EventType.CLICK, 5).build();
+      callStores(store -> store.applyRetention(retention));
+      callStores(ShardStore::flush);
+      callStores(ShardStore::compact);
+      saveEvents(List.of(event), cluster.simulation.getTimeMs());
+    }
+    for (StoreCluster.Node node : cluster.getNodes()) {
+      try (StoreSnapshot snapshot = node.store().pinSnapshot()) {
+        assertThat(snapshot.listKnownAdvertisers()).doesNotContain(1L, 2L);
+      }
+    }
+
+    assertThat(listChanges()).containsAll(selectPairs(_ -> true));
   }
 
   @Test
@@ -183,7 +243,14 @@ class ChangeFeedTest {
 
   private void advanceWatermarks(long durationMs) {
     cluster.simulation.runFor(durationMs);
-    cluster.simulation.await(cluster.foldEvents(List.of()));
+    if (!isSiteDelayed) {
+      cluster.simulation.await(cluster.foldEvents(List.of()));
+    }
+  }
+
+  /** Ends a row repair, which folds the coverage after the rows. */
+  private void addCoverage() {
+    callStores(store -> store.fold(List.of(), REPAIRED_COVERAGE, Map.of()));
   }
 
   private void callStores(Function<ShardStore, CompletableFuture<?>> action) {
@@ -211,10 +278,18 @@ class ChangeFeedTest {
             .get(requestCount++ % feeds.size())
             .listChanges(
                 new ChangeRequest(
-                    cursor, 40, _ -> true, null, CompletenessRequirement.NONE, repairTokens));
+                    cursor,
+                    40,
+                    _ -> true,
+                    null,
+                    CompletenessRequirement.NONE,
+                    repairTokens,
+                    earlierAdvertisers));
     while (!page.isDone()) {
       advanceWatermarks(100);
     }
-    return cluster.simulation.await(page);
+    ChangePage result = cluster.simulation.await(page);
+    earlierAdvertisers.addAll(result.knownAdvertisers());
+    return result;
   }
 }

@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -98,7 +99,8 @@ final class SimulatedWarehouse {
             _ -> true,
             null,
             CompletenessRequirement.NONE,
-            Map.of());
+            Map.of(),
+            Set.of());
     CompletableFuture<Runnable> update =
         feed.listChanges(request)
             .thenCompose(
