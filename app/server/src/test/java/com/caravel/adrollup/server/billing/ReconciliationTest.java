@@ -78,19 +78,19 @@ class ReconciliationTest {
 
   @Test
   void rebuildsARollupWithAWrongCell() throws Exception {
+    // A day that was copied from a peer keeps its dictionary, so new rows get another partition.
+    sendRevision(1);
     Disk disk = compactFaultyNode();
     SnapshotDescriptor.FileEntry staleRollups =
-        Manifest.FILE.read(disk).partitions().getFirst().rollups();
+        Manifest.FILE.read(disk).partitions().getLast().rollups();
     byte[] staleBytes = disk.readAll("store/" + staleRollups.name());
-    cluster.sendEvents(
-        List.of(
-            BillingCluster.createEvent(0, BillingCluster.MARCH_MS, 11).toBuilder()
-                .setRevision(1)
-                .build()));
+    sendRevision(2);
     compactFaultyNode();
     cluster.nodes.stopNode(FAULTY_NODE);
+    assertThat(Manifest.FILE.read(disk).partitions().getLast().rollups())
+        .isNotEqualTo(staleRollups);
     disk.writeAtomically("store/" + staleRollups.name(), staleBytes);
-    replaceFirstPartition(
+    replaceLastPartition(
         disk,
         partition ->
             List.of(
@@ -109,12 +109,12 @@ class ReconciliationTest {
     Disk disk = compactFaultyNode();
     cluster.nodes.stopNode(FAULTY_NODE);
     SnapshotDescriptor.FileEntry segment =
-        Manifest.FILE.read(disk).partitions().getFirst().segments().getFirst();
+        Manifest.FILE.read(disk).partitions().getLast().segments().getFirst();
     var copy =
         new SnapshotDescriptor.FileEntry(
             "00000000" + segment.name().substring(8), segment.sizeBytes());
     disk.writeAtomically("store/" + copy.name(), disk.readAll("store/" + segment.name()));
-    replaceFirstPartition(
+    replaceLastPartition(
         disk,
         partition ->
             List.of(
@@ -184,6 +184,14 @@ class ReconciliationTest {
     assertDayListedOnce(cursor);
   }
 
+  private static void sendRevision(int revision) throws Exception {
+    cluster.sendEvents(
+        List.of(
+            BillingCluster.createEvent(0, BillingCluster.MARCH_MS, 10 + revision).toBuilder()
+                .setRevision(revision)
+                .build()));
+  }
+
   private static String fetchCursor() throws Exception {
     return cluster.fetchJson("central-1", "/v1/changes", null).get("cursor").asText();
   }
@@ -201,12 +209,12 @@ class ReconciliationTest {
     return cluster.fetchJson("central-2", "/v1/changes?cursor=" + cursor, null);
   }
 
-  private static void replaceFirstPartition(
+  private static void replaceLastPartition(
       Disk disk, Function<Manifest.PartitionEntry, List<Manifest.PartitionEntry>> change)
       throws Exception {
     Manifest manifest = Manifest.FILE.read(disk);
     List<Manifest.PartitionEntry> partitions = new ArrayList<>(manifest.partitions());
-    partitions.addAll(0, change.apply(partitions.removeFirst()));
+    partitions.addAll(change.apply(partitions.removeLast()));
     Manifest.FILE.write(
         disk, new Manifest(manifest.progress(), manifest.dictionaries(), partitions));
     startFaultyNode();
