@@ -1,5 +1,8 @@
 package com.caravel.adrollup.benchmarks.load;
 
+import java.io.InputStream;
+import java.io.OutputStream;
+
 import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.client.ApiClient;
 import com.caravel.adrollup.client.ApiException;
@@ -136,7 +139,15 @@ public final class ClusterClient implements EventSink, QueryTarget, AutoCloseabl
     }
   }
 
-  /** Reads the metrics of the nodes with the given role, all of which must be up. */
+  /** Receives the whole answer without storing it, and returns an empty string. */
+public String discardAnswer(JsonNode request) throws IOException, InterruptedException {
+ try (InputStream body = selectClient(getCentralNodes()).openStream(ApiRequest.of("POST", "/v1/query").withJsonBody(request)).body()) {
+  body.transferTo(OutputStream.nullOutputStream());
+  return "";
+ }
+}
+
+/** Reads the metrics of the nodes with the given role, all of which must be up. */
   public ClusterMetrics readMetrics(NodeRole role) throws IOException, InterruptedException {
     List<String> pages = new ArrayList<>();
     for (ClusterFile.Node node :

@@ -1,5 +1,8 @@
 package com.caravel.adrollup.benchmarks.scenario;
 
+import com.caravel.adrollup.benchmarks.load.QueryTarget;
+import java.util.function.Function;
+
 import com.caravel.adrollup.benchmarks.load.ClosedLoop;
 import com.caravel.adrollup.benchmarks.load.ClusterClient;
 import com.caravel.adrollup.benchmarks.load.ClusterMetrics;
@@ -76,7 +79,7 @@ final class SkewScenarios {
             .mapToObj(index -> load.queries.getQuery(index, QueryClass.AD_HOC))
             .filter(GeneratedQuery::isLargeAdvertiser)
             .toList();
-    return runFlood(load, baseline, queries, FLOOD_FACTOR * load.workload.queryRate);
+    return runFlood(load, baseline, queries, FLOOD_FACTOR * load.workload.queryRate, client -> client);
   }
 
   /** Sends the large advertiser's reports of a million rows. */
@@ -92,16 +95,18 @@ final class SkewScenarios {
         load,
         baseline,
         List.of(new GeneratedQuery(QueryClass.AD_HOC, true, request)),
-        LARGE_RESULTS_PER_SECOND);
+        LARGE_RESULTS_PER_SECOND,
+// Stored answers would fill the driver's heap.
+client -> client::discardAnswer);
   }
 
   private static Supplier<String> runFlood(
-      ScenarioLoad load, TimeWindow baseline, List<GeneratedQuery> queries, double queriesPerSecond)
+      ScenarioLoad load, TimeWindow baseline, List<GeneratedQuery> queries, double queriesPerSecond, Function<ClusterClient, QueryTarget> targetFactory)
       throws IOException, InterruptedException, TimeoutException {
     try (ClusterClient client = new ClusterClient(load.cluster.readClusterFile());
         QueryDriver flood =
             new QueryDriver(
-                client, index -> queries.get((int) (index % queries.size())), (_, _) -> {})) {
+                targetFactory.apply(client), index -> queries.get((int) (index % queries.size())), (_, _) -> {})) {
       flood.setRate(queriesPerSecond);
       TimeWindow window = load.runPhase();
       flood.drainQueries(ScenarioLoad.TIMEOUT);
