@@ -149,3 +149,57 @@ flood is below that cost, and probably filled those permits. The current version
 keeps small merges and the cheapest of those queries at the normal priority, and needs eight tasks for a backlog again. The late
 refusals in G presumably came from the limits on merge and response memory, which apply after the work. Later runs, and
 the cause of the lower capacity, are in [small installations](small-installations.md).
+
+## Two flows per advertiser
+
+**Problem.** On 32 cores, refusal p99 was 59 to 260 ms, a flood raised the others' p99 2.4 to 4.5 times, and a fifth of its own dashboards were answered.
+
+I recorded each request's refusal reason, the safepoints, and CPU by thread name. With two shards on 16 shared cores, that showed:
+
+- 29% of a flood's refusals, and 91% of those of million-row reports, came from the replicas, after up to three of them had been tried. Their
+  median was 22 and 75 ms, against 5 and 10 ms at the coordinator. The eight further permits sent most of the flood there.
+- The flood's first second admitted 234 queries, which took 3 s. Its dashboards were refused for the wait behind them.
+- Cost cannot tell the two apart: on small data, hundreds of the flood's queries per second cost no more than a dashboard.
+
+| Version and machine | Flood: others' p99, ms | Own dashboards | Refusal p99, ms |
+|---|---|---|---|
+| Before; two shards on 16 shared cores | 50 to 166 | 3% | 85 |
+| H; the same | 36 to 300 | 30% | 81 |
+| I (current); one shard, each node on 4 cores of its own, three runs | 20 to 51; 30 to 35; 19 to 41 | All | 14 to 18 |
+| I; two shards on 32 shared cores, three runs | 27 to 102; 36 to 73; 42 to 72 | All | 11 to 22 |
+| Million-row reports: before; two shards on 16 shared cores | 51 to 1,843 | 18% | 2,144 |
+| Million-row reports: I; each node on 4 cores, two runs | 19 to 46; 20 to 42 | All | 23 and 36 |
+| Million-row reports: I; 32 shared cores, two runs | 31 to 976; 37 to 167 | All | 23 and 29 |
+
+The changes within a version were not measured separately, and version I was not run on H's machine.
+
+**H** divides an advertiser's queries into a simple and a complex flow by their shape. I had rejected that above, because a wide top-100 looks
+like a dashboard. Such a query still meets the cost limit of the further permits, which only simple flows now have. H also lets the coordinator
+honor a replica's refusal for a second, limits a flow to four queries under overload, and plans a complex backlog at the low priority. Refusals from
+replicas fell from 3% to under 0.3% of an overload's.
+
+H did not save the dashboards. The flood's slow tasks held half of the slots, which left every other flow one. After a million-row flood, 2 to 5 cores
+also ran at the normal priority for 30 s: its queries spent most of their time between rounds, so they never had eight tasks.
+
+**I** gives the two kinds of flow separate slots, counts open large queries as a backlog, and encodes their results at the low priority.
+That makes the low priority common for a busy advertiser, so its pool now reads the kernel's run-queue delay. Before, a collector pause or
+a page fault counted as a busy core, and could take the pool down to a sixteenth of the threads.
+
+**Measured thread time.** A byte costs 1 ns in the estimate, cached or not, and a hashed row 20 ns where it can take 300. A model of the page cache
+would fix only the first. The elapsed time of a query's tasks covers both. Only a simulated test covers this correction; no run had uncached data.
+
+**Wrong turns in measuring.**
+
+- Ten JVMs on 16 cores leave about 5 for scans during an overload. Compilers took 3, and the driver 2. A safepoint once waited 182 ms.
+- A driver that shares 4 cores with the site nodes cannot send 5,000 queries/s: it ran up to 425 ms behind its schedule, and measured a refusal p99 of 2 to 3 s. At 3,800
+  and 4,600/s it measured 80 and 248 ms, and 936 ms while the nodes were compiling.
+- The driver stored million-row answers. Its collector pauses counted toward the others' latency, and it twice ran out of its 3 GB heap before the final
+  check of totals, which the 32-core floods and overloads therefore lack. It now discards those answers.
+
+**Open.** On 32 shared cores, a million-row flood now raises the others' p99 more than in G (4.5 and 31 times, against 2.3 to 4.5). In its first 2 s, 65 reports were admitted, and
+scans had 13 cores at the normal priority. They then took up to 53 s. I suspect that their first scans are estimated as small, and that the refusal deadline, which now starts
+with planning, passes before they announce their rows. Letting measured thread time end the `small` class too is untried.
+
+Under five times the capacity, 72 to 95% of it is answered. Refusals and the driver use the same cores, but that share was not isolated. A flood of simple
+queries still competes with its advertiser's dashboards; a flow per token subject would separate them. A query whose first pass fits in `query_timeout`, but
+whose merge does not, learns that only after the pass: with a timeout of 5 s, after 0.9 to 1.2 s on one replica, and from 2.4 s up to the timeout itself on three.

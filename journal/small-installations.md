@@ -44,7 +44,7 @@ The next runs alternated, with 15 s of warm-up and phases of 4 s. Each had two o
 
 Other tenants of the host took 17, 14 and 6 of the 32 cores in D's three runs. The first exceeded its timeout of 140 s.
 In the second the answers' p99 was 4,366 and 2,256 ms, at 67% and 77% of capacity, and the flood raised the others' p99 4.4 times.
-Two later runs of D on another machine are in [Fault scenarios](../docs/scenarios.md#results). There a flood raised the others' p99 2.4 and 4.2 times, against 1.2 to 1.8 before
+Two later runs of D on another machine answered 79 to 150% of capacity, with a p99 of 759 to 1,123 ms for dashboards and 59 to 250 ms for refusals. There a flood raised the others' p99 2.4 and 4.2 times, against 1.2 to 1.8 before
 this change. Those floods came right after two overloads, and it is not known whether that or D is the cause.
 
 Fewer queries are answered under overload. In neighboring phases C answered 1,414/s and the unchanged version 1,649/s, but C answered 650 of the

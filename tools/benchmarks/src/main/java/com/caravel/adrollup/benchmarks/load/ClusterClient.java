@@ -1,8 +1,5 @@
 package com.caravel.adrollup.benchmarks.load;
 
-import java.io.InputStream;
-import java.io.OutputStream;
-
 import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.client.ApiClient;
 import com.caravel.adrollup.client.ApiException;
@@ -21,6 +18,8 @@ import com.caravel.adrollup.workload.DeliveryPlan;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -140,14 +139,17 @@ public final class ClusterClient implements EventSink, QueryTarget, AutoCloseabl
   }
 
   /** Receives the whole answer without storing it, and returns an empty string. */
-public String discardAnswer(JsonNode request) throws IOException, InterruptedException {
- try (InputStream body = selectClient(getCentralNodes()).openStream(ApiRequest.of("POST", "/v1/query").withJsonBody(request)).body()) {
-  body.transferTo(OutputStream.nullOutputStream());
-  return "";
- }
-}
+  public String discardAnswer(JsonNode request) throws IOException, InterruptedException {
+    try (InputStream body =
+        selectClient(getCentralNodes())
+            .openStream(ApiRequest.of("POST", "/v1/query").withJsonBody(request))
+            .body()) {
+      body.transferTo(OutputStream.nullOutputStream());
+      return "";
+    }
+  }
 
-/** Reads the metrics of the nodes with the given role, all of which must be up. */
+  /** Reads the metrics of the nodes with the given role, all of which must be up. */
   public ClusterMetrics readMetrics(NodeRole role) throws IOException, InterruptedException {
     List<String> pages = new ArrayList<>();
     for (ClusterFile.Node node :

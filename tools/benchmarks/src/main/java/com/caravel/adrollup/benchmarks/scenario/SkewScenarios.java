@@ -1,14 +1,12 @@
 package com.caravel.adrollup.benchmarks.scenario;
 
-import com.caravel.adrollup.benchmarks.load.QueryTarget;
-import java.util.function.Function;
-
 import com.caravel.adrollup.benchmarks.load.ClosedLoop;
 import com.caravel.adrollup.benchmarks.load.ClusterClient;
 import com.caravel.adrollup.benchmarks.load.ClusterMetrics;
 import com.caravel.adrollup.benchmarks.load.IngestDriver;
 import com.caravel.adrollup.benchmarks.load.QueryDriver;
 import com.caravel.adrollup.benchmarks.load.QuerySelection;
+import com.caravel.adrollup.benchmarks.load.QueryTarget;
 import com.caravel.adrollup.benchmarks.load.TimeWindow;
 import com.caravel.adrollup.benchmarks.load.Timing;
 import com.caravel.adrollup.model.Json;
@@ -24,6 +22,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -79,7 +78,8 @@ final class SkewScenarios {
             .mapToObj(index -> load.queries.getQuery(index, QueryClass.AD_HOC))
             .filter(GeneratedQuery::isLargeAdvertiser)
             .toList();
-    return runFlood(load, baseline, queries, FLOOD_FACTOR * load.workload.queryRate, client -> client);
+    return runFlood(
+        load, baseline, queries, FLOOD_FACTOR * load.workload.queryRate, client -> client);
   }
 
   /** Sends the large advertiser's reports of a million rows. */
@@ -96,17 +96,23 @@ final class SkewScenarios {
         baseline,
         List.of(new GeneratedQuery(QueryClass.AD_HOC, true, request)),
         LARGE_RESULTS_PER_SECOND,
-// Stored answers would fill the driver's heap.
-client -> client::discardAnswer);
+        // Stored answers would fill the driver's heap.
+        client -> client::discardAnswer);
   }
 
   private static Supplier<String> runFlood(
-      ScenarioLoad load, TimeWindow baseline, List<GeneratedQuery> queries, double queriesPerSecond, Function<ClusterClient, QueryTarget> targetFactory)
+      ScenarioLoad load,
+      TimeWindow baseline,
+      List<GeneratedQuery> queries,
+      double queriesPerSecond,
+      Function<ClusterClient, QueryTarget> targetFactory)
       throws IOException, InterruptedException, TimeoutException {
     try (ClusterClient client = new ClusterClient(load.cluster.readClusterFile());
         QueryDriver flood =
             new QueryDriver(
-                targetFactory.apply(client), index -> queries.get((int) (index % queries.size())), (_, _) -> {})) {
+                targetFactory.apply(client),
+                index -> queries.get((int) (index % queries.size())),
+                (_, _) -> {})) {
       flood.setRate(queriesPerSecond);
       TimeWindow window = load.runPhase();
       flood.drainQueries(ScenarioLoad.TIMEOUT);
