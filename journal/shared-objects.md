@@ -40,6 +40,7 @@ Cubes have absolute offsets, so the negative offsets of archived row blocks did 
 - A filter in the archive is not probed. That would cost a random page per event, while the rows of a correction or a replay lie close together.
 - An archived day cannot be adopted. In a backfill, the builder would archive it at once, and each peer would build and archive its own. So a replica asks its peers first.
 - Reconciliation knew cubes by their file names, so each stub would have caused a download of its day. It now knows sealed cubes by their hashes.
+  The first version missed the step that drops the names of deleted files, so no sealed cube stayed verified and statements were refused. The history check found that.
 
 Archiving itself uses one stream per replica, which suffices for 110 GB a day.
 
@@ -61,4 +62,4 @@ The warm-up of 12 s was too short, so only the last row shows a cluster that kep
 a full one took 0.06 to 1.6 s with 30M events, and 0.13 to 0.92 s with 3M.
 
 That row misses the target of at most twice the p99. Two suspects were then removed, without a profile to confirm them: low-priority threads hashed up to
-16 MiB without a safepoint, and the first pass over a file allocated it in arrays that bypass the young generation. Parts are still such arrays.
+16 MiB without a safepoint, and the first pass over a file allocated it in arrays that bypass the young generation. Parts are still such arrays. The effect is not measured.

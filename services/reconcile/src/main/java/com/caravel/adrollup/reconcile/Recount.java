@@ -1,12 +1,10 @@
 package com.caravel.adrollup.reconcile;
 
 import com.caravel.adrollup.query.result.Timestamp;
-import com.caravel.adrollup.store.FileSnapshot;
 import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.RollupSet;
 import com.caravel.adrollup.store.RollupVerifier;
 import com.caravel.adrollup.store.ShardStore;
-import com.caravel.adrollup.store.SnapshotDescriptor;
 import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.ArrayList;
@@ -87,9 +85,10 @@ final class Recount {
 
   /** Returns those present files of store whose rollups this pass or an earlier one verified. */
   Set<String> listVerifiedFiles(ShardStore store) {
-    try (FileSnapshot files = store.pinFiles()) {
-      return files.getDescriptor().files().stream()
-          .map(SnapshotDescriptor.FileEntry::name)
+    try (StoreSnapshot snapshot = store.pinSnapshot()) {
+      return snapshot
+          .listRollupFiles(Reconciler.ALL_TIME.fromMs(), Reconciler.ALL_TIME.toMs())
+          .stream()
           .filter(verifiedRollupFiles::contains)
           .collect(Collectors.toSet());
     }

@@ -31,6 +31,7 @@ import com.caravel.adrollup.server.setup.HostList;
 import com.caravel.adrollup.store.ArchiveId;
 import com.caravel.adrollup.store.archive.ArchiveRepository;
 import com.caravel.adrollup.store.archive.ArchiveRepository.Use;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -79,6 +80,16 @@ class SharedStorageTest {
       ArchiveRepository archive = storage.openArchive();
       sendEvents(original, 0, EVENT_COUNT);
       waitUntilArchived(original);
+      // A statement needs the sealed and archived cube to stay verified.
+      assertThat(
+              original
+                  .fetchJson("central-1", "/v1/statements", RecoverySteps.MARCH)
+                  .get("rows")
+                  .findValues("clicks")
+                  .stream()
+                  .mapToLong(JsonNode::asLong)
+                  .sum())
+          .isEqualTo(EVENT_COUNT);
       assertThat(createBackup(original, "central-1").requestError()).isNull();
 
       // The drill's cleanup runs four times a second, and it lacks the day that is archived next.
