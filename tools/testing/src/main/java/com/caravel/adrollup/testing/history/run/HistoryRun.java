@@ -17,7 +17,8 @@ import java.util.function.IntSupplier;
 
 /** Records a history under load and faults, on a new local cluster or a deployed one. */
 public final class HistoryRun {
-  private static final Duration REPORT_INTERVAL = Duration.ofMillis(100);
+  private static final Duration REPORT_INTERVAL = Duration.ofMillis(500);
+  private static final int REPORT_CLIENT_COUNT = 4;
   private static final Duration CLIENT_INTERVAL = Duration.ofSeconds(1);
 
   private final RunOptions options;
@@ -122,7 +123,9 @@ public final class HistoryRun {
         load.repeatTask(CLIENT_INTERVAL, active::get, counters::sampleCounters);
         if (options.hasClosedDays()) {
           var constantDays = new ConstantDayReads(cluster, client, days, seeds.nextLong());
-          load.repeatTask(REPORT_INTERVAL, active::get, constantDays::readReport);
+          for (int index = 0; index < REPORT_CLIENT_COUNT; index++) {
+            load.repeatTask(REPORT_INTERVAL, active::get, constantDays::readReport);
+          }
           load.repeatTask(CLIENT_INTERVAL, active::get, constantDays::readFullMerge);
           load.repeatTask(CLIENT_INTERVAL, active::get, constantDays::exportDay);
           load.repeatTask(CLIENT_INTERVAL, active::get, reads::exportRecentEvents);
