@@ -33,4 +33,16 @@ Thread CPU time per generated event, at 2,000 events a request. These are single
 
 The client's target of 1 µs is not met in either run. The first was still getting faster, probably because the background compiler had little CPU time;
 the two runs differ in too many ways to prove that. In the second, tuple dictionaries are the largest part of the calling thread's profile.
-The other threads take over a millisecond per request, which points to the JDK's HTTP client. Larger batches should reduce that share, and were not measured.
+The other threads take over a millisecond per request, which points to the JDK's HTTP client.
+
+## Larger batches
+
+`ProducerBenchmark` sent 100,000 events a pass to a real site, on 16 cores of a shared 32-core machine. Cells are the medians of the last 31 of 130 passes, in two alternating runs.
+
+| `maxBatchEvents` | All threads, µs per event | Calling thread | Other threads |
+|---|---|---|---|
+| 2,000 | 1.51, 1.53 | 0.94, 1.01 | 0.57, 0.52 |
+| 8,192, so that batches close at 1 MiB (chosen) | 1.48, 1.34 | 1.11, 0.97 | 0.38, 0.37 |
+
+**The target is still missed.** In a profile with 500,000 events a pass, half of the calling thread's time went to reading and encoding the events' strings.
+The benchmark's prepared events do not fit the CPU's caches, so a program that sends each event as it creates it may pay less.

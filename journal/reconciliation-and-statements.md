@@ -126,7 +126,7 @@ Each replica read all columns of every audited event. For late events those are 
 | Lookups on one replica, chosen at random for each window; its peers skip the hours whose digests have equalled its own since then | Chosen. It needs no new format. An hour without equal digests is looked up as before. |
 
 Equal digests were expected to be rare under load, as equal coverages are. But replicas fold the same deliveries within milliseconds, and any of four samples may match any other.
-At 29,000 events/s, four audits of 2.2M events made exactly one lookup per event. Each audit logs that count; it was not measured at the peak rate.
+At 29,000 events/s, four audits of 2.2M events made exactly one lookup per event. Each audit logs that count; it was not measured at the peak rate. The gain in CPU time was not measured either.
 
 A peer whose digest is right and whose rows are wrong passes the audit. The `raw_rows` check finds it, which happens before any statement, but in scheduled runs only once the day is closed.
 
