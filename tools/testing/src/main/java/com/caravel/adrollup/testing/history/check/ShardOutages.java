@@ -11,7 +11,7 @@ final class ShardOutages {
   private long lastEndMs = Long.MIN_VALUE;
 
   void recordAction(HistoryEntry.Action action) {
-    if (action.name().equals("CENTRAL KILL_SEVERAL")
+    if (Set.of("CENTRAL KILL_SEVERAL", "CENTRAL CORRUPT_ALL").contains(action.name())
         && action.detail().split(",", -1).length == Topology.REPLICATION_FACTOR) {
       openOutages.add(action.detail());
     } else if (action.name().equals("recovered") && openOutages.remove(action.detail())) {

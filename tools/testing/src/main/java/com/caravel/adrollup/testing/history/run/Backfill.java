@@ -40,6 +40,19 @@ final class Backfill {
     return parts;
   }
 
+  /** Returns a new block and a void for each day that has had a turn. */
+  List<Part> createAdjustments(IntSupplier blockIds) {
+    List<Part> parts = new ArrayList<>();
+    blocksByDay.forEach(
+        (dayIndex, dayBlocks) -> {
+          Block block =
+              days.createBlock(blockIds.getAsInt(), dayIndex, Block.MAX_SLICE_SIZE, random);
+          parts.add(new Part(block, Variant.ORIGINAL, Part.ALL_SLICES));
+          parts.add(new Part(dayBlocks.getFirst(), Variant.VOID, Part.ALL_SLICES));
+        });
+    return parts;
+  }
+
   /** Returns a new block of the day whose turn it is, and at times a variant of an earlier one. */
   List<Part> createParts(int blockId, int sliceSize) {
     List<Part> parts = new ArrayList<>();

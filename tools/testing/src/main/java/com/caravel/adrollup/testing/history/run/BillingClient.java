@@ -41,23 +41,30 @@ final class BillingClient {
     this.billedUntilMs = days.fromMs();
   }
 
-  /** Tries to bill one more day. The last two are left to {@link #finishChain}. */
+  /** Tries to bill one more day. The last three are left for the end of the run. */
   void billNextDay() throws IOException, InterruptedException {
-    if (billedUntilMs < days.getStartMs(ClosedDays.DAY_COUNT - 2)) {
+    if (billedUntilMs < days.getStartMs(ClosedDays.DAY_COUNT - 3)) {
       tryStatement(billedUntilMs + ClosedDays.DAY_MS);
     }
   }
 
-  /** Bills the remaining days and every adjustment, and then reads all statements again. */
+  /** Bills all days but the last. */
+  void billEarlierDays() throws IOException, InterruptedException {
+    // A failed request may have created the next day's statement.
+    createStatement(billedUntilMs + ClosedDays.DAY_MS);
+    createStatement(days.getStartMs(ClosedDays.DAY_COUNT - 1));
+  }
+
+  /** Bills the last day and every adjustment, and then reads all statements again. */
   void finishChain() throws IOException, InterruptedException {
-    // A failed request may have created the next day's statement before the last write.
-    for (long toMs :
-        List.of(billedUntilMs + ClosedDays.DAY_MS, days.getStartMs(ClosedDays.DAY_COUNT))) {
-      Polling.waitUntil("a statement is created", () -> tryStatement(toMs));
-    }
+    createStatement(days.getStartMs(ClosedDays.DAY_COUNT));
     for (String id : statementIds) {
       Polling.waitUntil("statement " + id + " is read", () -> recordStatement(fetchStatement(id)));
     }
+  }
+
+  private void createStatement(long toMs) throws IOException, InterruptedException {
+    Polling.waitUntil("a statement is created", () -> tryStatement(toMs));
   }
 
   private boolean tryStatement(long toMs) throws IOException, InterruptedException {

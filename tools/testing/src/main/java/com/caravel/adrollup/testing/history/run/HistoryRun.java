@@ -141,10 +141,14 @@ public final class HistoryRun {
       // Acknowledged events are not sent again, because that would conceal their loss.
       writes.sendUntilAcknowledged(WriteIndex.readHistory(historyPath).findFinalParts());
       cluster.waitUntilReady(cluster.readClusterFile().nodes(), client);
-      history.appendEntry(warehouse.finishCopy());
+
       if (options.hasClosedDays()) {
+        // Faults can refuse every statement of the load, which would leave nothing to adjust.
+        billing.billEarlierDays();
+        writes.adjustClosedDays();
         billing.finishChain();
       }
+      history.appendEntry(warehouse.finishCopy());
       counters.sampleCounters();
       history.appendEntry(counters.getCounters());
       new FinalReads(cluster, client, history, seeds.nextLong())

@@ -103,6 +103,11 @@ final class WriteLoad {
         CONSTANT_BLOCKS_PER_REQUEST);
   }
 
+  /** Saves a change of each backfilled day. {@link #loadClosedDays} must have been called. */
+  void adjustClosedDays() throws IOException, InterruptedException {
+    sendUntilAcknowledged(Objects.requireNonNull(backfill).createAdjustments(() -> nextBlockId++));
+  }
+
   /**
    * Sends blocks while isActive. The schedule is open-loop: requests that are overdue start as soon
    * as others end, unless eventRate has changed meanwhile.
