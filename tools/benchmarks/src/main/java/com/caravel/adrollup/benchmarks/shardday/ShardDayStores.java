@@ -1,5 +1,7 @@
 package com.caravel.adrollup.benchmarks.shardday;
 
+import java.util.concurrent.atomic.AtomicLong;
+
 import com.caravel.adrollup.benchmarks.scale.InMemoryNetwork;
 import com.caravel.adrollup.benchmarks.store.CpuMeter;
 import com.caravel.adrollup.benchmarks.store.StandaloneStore;
@@ -124,8 +126,13 @@ final class ShardDayStores implements AutoCloseable {
       meter.printCpuTime(sample.name() + " load", events.count());
     }
     if (options.keepsDayOpen) {
-      waitUntil(
-          () -> shard.store().getStatus().runningJobCount() == 0 && hasCommonCodes(shard.store()));
+      AtomicLong nextIndex = new AtomicLong(events.count());
+      waitUntil(() -> {
+        // Without further events the day would become idle, and get a single cube.
+        Event event = events.factory().apply(nextIndex.decrementAndGet());
+        shard.foldEvents(0, 1, _ -> copyWithNewId(event));
+        return shard.store().getStatus().runningJobCount() == 0 && hasCommonCodes(shard.store());
+      });
       return shard.store();
     }
     if (options.rebuildsCubes) {
@@ -158,7 +165,7 @@ final class ShardDayStores implements AutoCloseable {
           shard,
           events,
           options.backfillPercent,
-          event -> event.toBuilder().setEventId(event.eventId() + "b").build());
+          ShardDayStores::copyWithNewId);
     }
     double eventCount = (double) status.eventCount();
     System.out.printf(
@@ -219,6 +226,10 @@ final class ShardDayStores implements AutoCloseable {
     try (StoreSnapshot snapshot = store.pinSnapshot()) {
       return snapshot.planScans(request).stream().map(Scan::getDictionary).distinct().count() <= 1;
     }
+  }
+
+  private static Event copyWithNewId(Event event) {
+    return event.toBuilder().setEventId(event.eventId() + "b").build();
   }
 
   private static void waitUntil(BooleanSupplier condition) {
