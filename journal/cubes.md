@@ -62,7 +62,7 @@ The first builder computed each rollup from its smallest stored parent, at 2.7 Â
 - A rollup that replaced a slightly smaller one could be replaced in turn, until a narrow query read a far wider table. A second round now spends the last 2% of the budget on those queries.
 - The first outliers were code that was not yet compiled, which is far slower on 32 threads than on one.
 
-## What limits it
+## What limited it
 
 In the final run the median ad hoc query takes 0.13 CPU seconds and the mean of the cheapest 99% takes 2.0, so the cost is in the tail: 66 of 2,000
 took over a second on 32 cores. The mean query reads 135M rows, within the roofline, but at 15 ns each. The tail has three kinds of query:
@@ -70,6 +70,8 @@ took over a second on 32 cores. The mean query reads 135M rows, within the roofl
 - An order by a descending ratio, or a `having` that small groups satisfy, has no bound. Every group is hashed, at up to 300 ns a row.
 - Keys and filters on three or more axes find no rollup, and a filter that most rows pass skips few leaves. They read 3 to 15 billion rows.
 - A failed proof reads the same rows again.
+
+[A later entry](ad-hoc-tail.md) continues from here.
 
 ## Not tried
 

@@ -87,3 +87,20 @@ A cache of each memtable view's row selections had 14% hits with one shard, and 
 
 No part dominates. Sorting heap copies of the texts, which this profile includes, took a text from 821 to 511 ns, in calls chosen at random within one run.
 That is 4 of the 41 CPU seconds lost to 0.1.0, and does not show in the backfill's events per CPU second: 64,000 and 57,000, against 76,000 for 0.1.0 beside the first.
+
+## A later comparison
+
+The same benchmark ran again with sealed days and [cheaper scans](ad-hoc-tail.md), alternating with 0.1.0. The table has the medians and ranges of three runs. The host was busy:
+each run's cores waited for it for 86 to 270 s in all. So the p99 decides nothing, and cannot be compared with the figures above. No checked answer was wrong.
+
+| | 0.1.0 | Current |
+|---|---|---|
+| Mix p50, ms | 14 (13–16) | **19** (18–49) |
+| Mix p99, ms | 154 (100–227) | 120 (110–292) |
+| Slowest of 7 billing reports, ms | 191 (139–231) | **797** (323–888) |
+| Backfill, events per CPU second | 81,000 (69,000–87,000) | **63,000** (60,000–64,000) |
+| Live with reports, events per CPU second | 26,000 (25,000–28,000) | **20,000** (17,000–21,000) |
+
+So this size still loses. In a profile of one such run on 16 cores, the compilers took 41% of the replicas' CPU time, queries 8% and cube builds at least 7%.
+Two loops had 19% of the query threads' samples, probably because they ran in profiled code. They were moved into small methods before this comparison.
+Billing was not investigated, and 200M events were not run.

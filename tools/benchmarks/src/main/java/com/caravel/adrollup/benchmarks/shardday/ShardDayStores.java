@@ -1,7 +1,5 @@
 package com.caravel.adrollup.benchmarks.shardday;
 
-import java.util.concurrent.atomic.AtomicLong;
-
 import com.caravel.adrollup.benchmarks.scale.InMemoryNetwork;
 import com.caravel.adrollup.benchmarks.store.CpuMeter;
 import com.caravel.adrollup.benchmarks.store.StandaloneStore;
@@ -34,6 +32,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
@@ -127,12 +126,14 @@ final class ShardDayStores implements AutoCloseable {
     }
     if (options.keepsDayOpen) {
       AtomicLong nextIndex = new AtomicLong(events.count());
-      waitUntil(() -> {
-        // Without further events the day would become idle, and get a single cube.
-        Event event = events.factory().apply(nextIndex.decrementAndGet());
-        shard.foldEvents(0, 1, _ -> copyWithNewId(event));
-        return shard.store().getStatus().runningJobCount() == 0 && hasCommonCodes(shard.store());
-      });
+      waitUntil(
+          () -> {
+            // Without further events the day would become idle, and get a single cube.
+            Event event = events.factory().apply(nextIndex.decrementAndGet());
+            shard.foldEvents(0, 1, _ -> copyWithNewId(event));
+            return shard.store().getStatus().runningJobCount() == 0
+                && hasCommonCodes(shard.store());
+          });
       return shard.store();
     }
     if (options.rebuildsCubes) {
@@ -161,11 +162,7 @@ final class ShardDayStores implements AutoCloseable {
           events,
           options.voidPercent,
           event -> event.toBuilder().setRevision(1).setVoid(true).build());
-      foldChanges(
-          shard,
-          events,
-          options.backfillPercent,
-          ShardDayStores::copyWithNewId);
+      foldChanges(shard, events, options.backfillPercent, ShardDayStores::copyWithNewId);
     }
     double eventCount = (double) status.eventCount();
     System.out.printf(
