@@ -115,6 +115,22 @@ class AdmissionControllerTest {
   }
 
   @Test
+  void openComplexQueriesAreABacklogWithoutAnyTask() {
+    long flowKey = FlowKeys.getFlowKey(ReportQuery.builder(0, 1).advertiser(1L).build());
+    taskResult.complete(true);
+    while (sessions.size() < 8) {
+      assertThat(admission.selectPriority(flowKey)).isEqualTo(Priority.NORMAL);
+      var _ = startTask(flowKey);
+      simulation.runFor(10);
+    }
+
+    assertThat(admission.selectPriority(flowKey)).isEqualTo(Priority.LOW);
+    assertThat(admission.selectPriority(1)).isEqualTo(Priority.NORMAL);
+    sessions.getFirst().close();
+    assertThat(admission.selectPriority(flowKey)).isEqualTo(Priority.NORMAL);
+  }
+
+  @Test
   void complexFloodTakesNoSlotOfSimpleFlows() {
     int threadCount = environment.loop().getParallelism(WorkerPool.QUERY);
     addTasks(FlowKeys.getFlowKey(ReportQuery.builder(0, 1).advertiser(1L).build()), 50);
@@ -166,11 +182,15 @@ class AdmissionControllerTest {
 
   /** Starts a task of advertiser 1 whose plan has 100 s of work before pruning. */
   private JobControl startTask() {
+    return startTask(1);
+  }
+
+  private JobControl startTask(long flowKey) {
     List<JobControl> controls = new ArrayList<>();
     SessionOptions options =
         new SessionOptions(
             1L,
-            1,
+            flowKey,
             null,
             Coverage.EMPTY,
             false,
