@@ -182,14 +182,16 @@ public final class TestCluster implements AutoCloseable {
   }
 
   /**
-   * Returns ports below the ephemeral range, so that no outgoing connection takes one meanwhile.
+   * Returns ports below the ephemeral range, so that no outgoing connection takes one meanwhile. Of
+   * two concurrent test processes, one gets the odd ports.
    */
   public static Set<Integer> findFreePorts(int count) throws IOException {
     Set<Integer> ports = new LinkedHashSet<>();
     while (ports.size() < count) {
       try (ServerSocket socket =
           new ServerSocket(
-              ThreadLocalRandom.current().nextInt(20_000, 32_000),
+              2 * ThreadLocalRandom.current().nextInt(10_000, 16_000)
+                  + Integer.getInteger("test.fork", 0),
               1,
               InetAddress.getLoopbackAddress())) {
         ports.add(socket.getLocalPort());

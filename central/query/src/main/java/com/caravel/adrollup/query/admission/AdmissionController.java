@@ -46,7 +46,7 @@ public final class AdmissionController {
   private final Map<Flow, Long> backlogEndMsByFlow = new ConcurrentHashMap<>();
   private final Map<Long, Integer> largeQueryCountByFlow = new ConcurrentHashMap<>();
   private final Map<Long, Integer> complexQueryCountByFlow = new ConcurrentHashMap<>();
-private final int largeSlotsPerFlow;
+  private final int largeSlotsPerFlow;
   private volatile long overloadEndMs = Long.MIN_VALUE;
   private boolean warmingUp;
 
@@ -116,16 +116,21 @@ private final int largeSlotsPerFlow;
   }
 
   /** Adds {@code change} to the flow's open queries that have had a large task. */
-  void countLargeQueries(long flowKey, int change) { addCount(largeQueryCountByFlow, flowKey, change); }
+  void countLargeQueries(long flowKey, int change) {
+    addCount(largeQueryCountByFlow, flowKey, change);
+  }
 
-/** Adds {@code change} to the flow's open queries, which can have no task between their rounds. */
-void countOpenQueries(long flowKey, int change) {
-if (!FlowKeys.isSimpleFlow(flowKey)) { addCount(complexQueryCountByFlow, flowKey, change); }
-}
+  /**
+   * Adds {@code change} to the flow's open queries, which can have no task between their rounds.
+   */
+  void countOpenQueries(long flowKey, int change) {
+    if (!FlowKeys.isSimpleFlow(flowKey)) {
+      addCount(complexQueryCountByFlow, flowKey, change);
+    }
+  }
 
-private static void addCount(Map<Long, Integer> countByFlow, long flowKey, int change) {
-countByFlow.merge(
-        flowKey, change, (count, added) -> count + added == 0 ? null : count + added);
+  private static void addCount(Map<Long, Integer> countByFlow, long flowKey, int change) {
+    countByFlow.merge(flowKey, change, (count, added) -> count + added == 0 ? null : count + added);
   }
 
   /** Starts or extends the flow's backlog if it has too many tasks now. */
@@ -154,7 +159,9 @@ countByFlow.merge(
    */
   boolean hasBacklog(QueryClass queryClass, long flowKey) {
     long nowMs = environment.clock().getMonotonicMs();
-    return nowMs < overloadEndMs || complexQueryCountByFlow.getOrDefault(flowKey, 0) >= BACKLOG_SIZE || (queryClass == QueryClass.LARGE
+    return nowMs < overloadEndMs
+        || complexQueryCountByFlow.getOrDefault(flowKey, 0) >= BACKLOG_SIZE
+        || (queryClass == QueryClass.LARGE
             && largeQueryCountByFlow.getOrDefault(flowKey, 0)
                 >= largeSlotsPerFlow + LARGE_BACKLOG_SIZE)
         || nowMs < backlogEndMsByFlow.getOrDefault(new Flow(queryClass, flowKey), Long.MIN_VALUE);

@@ -67,7 +67,7 @@ public final class SessionAdmission {
     this.abortAction = abortAction;
     arrivalTimeMs = environment.clock().getMonotonicMs();
     largeCostNanos = 1_000 * controller.getLargeCostMicros();
-controller.countOpenQueries(options.flowKey(), 1);
+    controller.countOpenQueries(options.flowKey(), 1);
   }
 
   /** Runs {@code planner} once it has a slot. */
@@ -114,7 +114,9 @@ controller.countOpenQueries(options.flowKey(), 1);
 
   /** Cancels the tasks that wait for a slot, now or later. */
   public void close() {
-if (!closed) { controller.countOpenQueries(getFlowKey(), -1); }
+    if (!closed) {
+      controller.countOpenQueries(getFlowKey(), -1);
+    }
     if (isLarge && !closed) {
       controller.countLargeQueries(getFlowKey(), -1);
     }

@@ -10,10 +10,13 @@ import com.caravel.adrollup.testing.simulation.cluster.SimulatedCluster;
 import com.caravel.adrollup.testing.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** All clocks jump together, and are corrected while a site is cut off. */
+@Execution(ExecutionMode.CONCURRENT)
 class ClockJumpTest {
   private static final int BURST_TICKS = 24;
   private static final long JUMP_MS = Duration.ofHours(1).toMillis();

@@ -15,11 +15,14 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /**
  * Runs the promised durations with the default settings. Idle time between bursts of traffic is
  * skipped, unless the system property {@code simulation.run_idle_time} is true.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class LongOutageTest {
   private static final Duration BURST_INTERVAL = Duration.ofMinutes(20);
   private static final int BURST_TICKS = 8;
