@@ -37,3 +37,12 @@ Raw rows grew from 11.9 to 12.9 bytes for that advertiser, and from 13.2 to 13.3
 |---|---|---|---|---|---|
 | The manifest in two parts | 112 | 0.36 s | 3.3 ms | 2,815 | 31 MiB |
 | | 1,126 | 1.3 s | 19.4 ms | 25,120 | 101 MiB |
+| Versions share the files of old days; at most 4,096 mappings | 112 | 0.33 s | 0.9 ms | 2,826 | 32 MiB |
+| | 1,126 | 3.5 s | 5.6 ms | 4,438 | 172 MiB |
+| Footers are read without a mapping (2,000 commits instead of 300) | 112 | 0.24 s | 0.4 ms | 2,816 | 32 MiB |
+| | 1,126 | 1.2 s | 3.1 ms | 4,437 | 94 MiB |
+
+The limit first made the start slower, because every file was mapped to read its footer and then unmapped. A commit writes 269 bytes at either size, but
+still makes several passes over the list of days, and each file keeps its footer on the heap. Both grow linearly. At 3 ms every 10 s, and 60 MiB of 38 GB, I left them.
+
+At full density the largest advertiser's 750M events took 271 s and 1.3 µs each on 4 background threads, in a build that skipped the verification. I first took that for the gain of the divided recount, which has not been timed by itself.
