@@ -20,6 +20,7 @@ public final class HistoryRun {
   private static final Duration REPORT_INTERVAL = Duration.ofMillis(500);
   private static final int REPORT_CLIENT_COUNT = 4;
   private static final Duration CLIENT_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration SHORT_RUN_POLL_INTERVAL = Duration.ofSeconds(5);
 
   private final RunOptions options;
   private final TargetCluster cluster;
@@ -116,11 +117,14 @@ public final class HistoryRun {
       }
       history.appendAction("load started", "every node is ready");
       AtomicBoolean active = new AtomicBoolean(true);
+      // The warehouse needs its cursor before the load, or it would learn nothing from the feed.
+      Polling.waitUntil("the warehouse has a cursor", warehouse::applyNextPage);
       try (TaskGroup load = new TaskGroup(Integer.MAX_VALUE)) {
         load.startTask(() -> writes.sendBlocks(createEventRate(), active::get));
         load.startTask(() -> reads.sendQueries(options.queriesPerSecond, active::get));
-        load.repeatTask(CLIENT_INTERVAL, active::get, warehouse::applyNextPage);
-        load.repeatTask(CLIENT_INTERVAL, active::get, counters::sampleCounters);
+        Duration pollInterval = options.hasClosedDays() ? CLIENT_INTERVAL : SHORT_RUN_POLL_INTERVAL;
+        load.repeatTask(pollInterval, active::get, warehouse::applyNextPage);
+        load.repeatTask(pollInterval, active::get, counters::sampleCounters);
         if (options.hasClosedDays()) {
           var constantDays = new ConstantDayReads(cluster, client, days, seeds.nextLong());
           for (int index = 0; index < REPORT_CLIENT_COUNT; index++) {

@@ -15,6 +15,8 @@ final class TaskGroup implements AutoCloseable {
     void run() throws IOException, InterruptedException;
   }
 
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
   private final ExecutorService executor = Executors.newCachedThreadPool();
   private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
   private final Semaphore permits;
@@ -43,8 +45,12 @@ final class TaskGroup implements AutoCloseable {
       throws InterruptedException {
     startTask(
         () -> {
-          for (Thread.sleep(interval); isActive.getAsBoolean(); Thread.sleep(interval)) {
-            step.run();
+          long dueNanos = System.nanoTime() + interval.toNanos();
+          for (; isActive.getAsBoolean(); Thread.sleep(POLL_INTERVAL)) {
+            if (System.nanoTime() - dueNanos >= 0) {
+              step.run();
+              dueNanos = System.nanoTime() + interval.toNanos();
+            }
           }
         });
   }
