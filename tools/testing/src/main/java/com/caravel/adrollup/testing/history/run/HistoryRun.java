@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntSupplier;
 
@@ -99,7 +100,10 @@ public final class HistoryRun {
   private void runClients(Path historyPath) throws IOException, InterruptedException {
     WriteIndex previous = WriteIndex.readHistory(historyPath);
     ClusterFile clusterFile = cluster.readClusterFile();
-    try (var client = new RecordingClient(clusterFile, history, previous.getNextWriteId())) {
+    Set<NodeRole> http2Roles =
+        options.hasClosedDays() ? Set.of(NodeRole.values()) : Set.of(NodeRole.SITE);
+    try (var client =
+        new RecordingClient(clusterFile, history, previous.getNextWriteId(), http2Roles)) {
       cluster.waitUntilReady(clusterFile.nodes(), client);
       var writes =
           new WriteLoad(
