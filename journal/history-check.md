@@ -248,3 +248,46 @@ The check had two days of events, NDJSON over HTTP/1.1 and at most 100,000 group
 | Damage on all three replicas at once | Flipped bits, and then files deleted while all three are stopped | Flipped bits alone were found up to 40 s apart, so the repairs did not overlap. Files chosen before the kill were noticed in only 3 of 9 cases, probably because compaction had replaced them. |
 
 The first run reported five wrong rankings. The checker was wrong: it ordered ties by advertiser and hour as text.
+
+Each of these runs had a split, TLS and its data on a memory file system. The first four had two sites, and the others three.
+
+| Commit | Seed | Cores, heap, events/s | Outcome |
+|---|---|---|---|
+| Before 9ed6b477 | 2619798662433140041 | 16, 1 GB, 200,000 | **Two parents of the split ran out of heap.** Stopped. Commit 9ed6b477 then bounded the readers that a source serves. |
+| The same | 3483021383867848153 | 16, 1 GB, 200,000 | Stopped after three minutes, without reproducing that. |
+| 51b6aa67 | -7181045516786681361 | 16, 1 GB, 100,000 | **No statement could be created for a sealed day.** Reconciliation named a sealed cube by its hash, but remembered only local file names as verified. Fixed. |
+| b2544ba1 | -1419910532908944127 | 16, 1 GB, 100,000 | No wrong answer, but no statement before the last write, and so no adjustment. The run now changes billed days before its last statement. |
+| be36e1e5 | 1610236987904076699 | 32, 1 GB, 300,000 | **Two parents ran out of heap again**, while repairing damaged days. Stopped. Not fixed. |
+| be36e1e5 | 1930575917420631801 | 32, default, 300,000 | No wrong answer. The checker did not recognize one injected corruption, which a backup had reported by the file's hash. A command left from the previous run split the shard while it was nearly empty. |
+| 1158915e | -7189457112186340984 | 32, 1.6 GB, 300,000 | Passed. The larger heap makes this another configuration, and no evidence that the fault is gone. |
+
+The one heap dump had 779 MB of reachable objects, and no single owner: about 190 MB of memtables, of which snapshots of queries and exports
+pinned 85; 120 MB of batches waiting for folds; 83 MB in the mirror; and at least 85 MB in the engine. The remedy is probably one budget that also counts pinned memtables.
+
+### The cost in CI
+
+The short run's seconds on two cores, with three seeds. The runs of one row were concurrent, on a machine with other work.
+
+| Version | Before | After |
+|---|---|---|
+| The warehouse and the counters every second, and HTTP/2 to all nodes | 133 to 151 | 161 to 169 |
+| Every 5 s | 94 to 110 | 107 to 124 |
+| The same without bytecode verification, which was not kept | 90 to 105 | 103 to 110 |
+| Every 5 s, and HTTP/2 only to site nodes | 137 to 164 | 129 to 151 |
+
+## Review of the fault tests that changed after commit ad1682ef
+
+Somebody who had not written the changes compared them, up to commit 1158915e.
+
+| Change | Verdict |
+|---|---|
+| `DictionaryPurgeTest` searched the bytes of dictionaries that had become compressed | **Weaker**, and repaired. It now decodes them and their union, and must find the value there before the purge. |
+| `ObjectStorageTest` uses SeaweedFS | Stricter where that is installed, as CI does, because it adds faults. **Skipped** elsewhere. |
+| The short history check stripes every report that it can | **Narrower** for reports on one replica. The run with closed days and the simulator have both kinds. |
+| `CorruptionAndTransferTest` expects a refusal only for the damaged day, and no watermark after a reduced coverage | The promise changed. The assertions of the three removed tests are in `reducesCoverageOnlyOnRequestAndThenDropsItsWatermarks`. |
+| `ArchiveRecoveryTest` and `SharedStorageTest` create their own unreferenced objects | As strict. Replicas now share objects, so none arise otherwise. |
+| `OwnershipTest` and its model | Stricter. They also protect the shared files of backups. |
+| `ReconciliationTest` damages the last partition | Stricter. It asserts that the planted cube is stale, and checks the change feed. |
+| `TimedCluster` queries a day instead of a millisecond | The same assertions. |
+| `MutationTest` tries known seeds first | As strict. A mutation must still fail. |
+| The simulator's `ANSWER`, `WATERMARK` and `RELEASE` | Stricter. They check totals, and the watermarks of a damaged store, which counts toward no release. |
