@@ -203,3 +203,12 @@ with planning, passes before they announce their rows. Letting measured thread t
 Under five times the capacity, 72 to 95% of it is answered. Refusals and the driver use the same cores, but that share was not isolated. A flood of simple
 queries still competes with its advertiser's dashboards; a flow per token subject would separate them. A query whose first pass fits in `query_timeout`, but
 whose merge does not, learns that only after the pass: with a timeout of 5 s, after 0.9 to 1.2 s on one replica, and from 2.4 s up to the timeout itself on three.
+
+## Open complex queries as a backlog
+
+A flood's reports can be open without a task, and before any of them is known to be large. So eight open queries of one complex flow now count as a backlog.
+
+I ran `query-results` alternately without and with that rule, three times each, on a 32-core machine with six sites and 800,000 events/s. The host disturbed three runs, and my
+limit of 170 s ended all six before their check of totals. In the first flood of the other three, the other advertisers' p99 rose from 68 to 844 ms without the rule, and from 63 to 237 and 76 to 462 ms with it.
+That is weak evidence of a gain, and still misses the target. In both versions almost none of the admitted reports was answered: 31 to 48 failed, probably at the query timeout, and so did 7 to 16 reports of the ordinary mix.
+The flood is admitted far beyond what idle cores can finish, so the next thing to try is to count the expected result rows before planning.
