@@ -85,7 +85,7 @@ class UpgradeIT {
   private void assertOldBuildRefusesToStart(String nodeName) throws Exception {
     cluster.stopNodes(nodeName);
     assertThat(oldBuild.runCommand("local", "up", "--detach").output())
-        .contains(nodeName + " is not running", "formatVersion=2");
+        .contains(nodeName + " is not running", "formatVersion=3");
     startStoppedNodes(newBuild);
   }
 
