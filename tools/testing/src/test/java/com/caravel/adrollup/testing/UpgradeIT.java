@@ -58,7 +58,7 @@ class UpgradeIT {
       for (String nodeName : List.of("east-1", "east-2", "east-3")) {
         restartNode(nodeName, newBuild);
       }
-      assertOldBuildRefusesToStart("central-3");
+      assertOldBuildRefusesToStart("central-3", 3);
       // The old nodes of the other site must read a topology that the new build wrote.
       assertThat(newBuild.runSuccessfully("topology", "set", "max_lag=45s"))
           .doesNotContain("except");
@@ -72,7 +72,7 @@ class UpgradeIT {
       assertThat(newBuild.runCommand("status").output()).contains("raise-feature-level");
       newBuild.runSuccessfully("topology", "raise-feature-level");
       assertNewWritesAreReported();
-      assertOldBuildRefusesToStart("east-2");
+      assertOldBuildRefusesToStart("east-2", 2);
       load.stopAndVerify();
       newBuild.runSuccessfully("reconcile", "--full");
       assertThat(newBuild.runCommand("status").output())
@@ -82,10 +82,10 @@ class UpgradeIT {
     }
   }
 
-  private void assertOldBuildRefusesToStart(String nodeName) throws Exception {
+  private void assertOldBuildRefusesToStart(String nodeName, int formatVersion) throws Exception {
     cluster.stopNodes(nodeName);
     assertThat(oldBuild.runCommand("local", "up", "--detach").output())
-        .contains(nodeName + " is not running", "formatVersion=3");
+        .contains(nodeName + " is not running", "formatVersion=" + formatVersion);
     startStoppedNodes(newBuild);
   }
 
