@@ -18,7 +18,9 @@ for 1,000. LF rows after 32 KiB of CRLF rows became one rejection.
 `event_id`, or at a row's edge in a string, gives `ambiguous_line_ending` until the new option `line_ending` is stated. An escaped line ending, which
 only MySQL writes and 0.2.0 misread, shows that a break at the edge is text. That never applies to `event_id`, nor to consecutive rows.
 
-**Cost.** Some valid MySQL files need `--line-ending`. If CRLF rows follow a MySQL dump that has an escaped LF, the first one keeps its CR in a last string
-column other than `event_id`; the others are rejected. Speed was not measured again.
+**Cost.** Some valid MySQL files need `--line-ending`. Speed was not measured again.
+
+**Appended rows.** At first only the previous row was consulted, so the first of several CRLF rows after a MySQL dump kept its CR while the others were rejected.
+The next row now counts too. One such row alone cannot be told apart: the file has the bytes that MySQL writes for a value that ends with CR, and is read so.
 
 **Tests.** `DumpLineEndingTest`. Two cases of `DumpQuotingTest` now state the ending, since their input has two readings.

@@ -15,6 +15,6 @@ reads the new topic from its start.
 **Rejected.** Seeking in the running consumer: it can still hold a fetch of the old topic at the same offset. The consumer is replaced instead.
 
 **Cost.** One admin client, and one metadata request a second. An offset of 0.2.0 has no id, and is trusted. A topic that is recreated while no
-source runs loses its offsets in Kafka, so it is read from its start, but the old topic's unread records are not reported.
+source runs needed [a further fix](kafka-recreation-without-a-source.md).
 
 **Tests.** `PollLoopTest`; `KafkaSourceIT` with a real broker and a paused source.

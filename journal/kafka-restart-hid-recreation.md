@@ -13,6 +13,6 @@ if that failed.
 **Rejected.** Storing the ids in an offset of the dead-letter topic would also cover a source that is down meanwhile. It needs a further permission, and
 gives the group a false lag.
 
-**Cost.** None measured. A source that is stopped before the topic exists again still reports nothing.
+**Cost.** None measured. A source that is stopped before the topic exists again reported nothing, until [that option was built](kafka-recreation-without-a-source.md) with a separate group.
 
 **Test.** `PollLoopTest.keepsTheOldIdOfARecreatedTopicThatIsNoLongerAssigned`.

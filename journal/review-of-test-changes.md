@@ -50,4 +50,4 @@ need feature level 2), and **Restore** (the storage keeps its objects). The latt
 
 Two independent tests, run by a model, read the later changes. `StatementGateTest`, `RecipeChecks`, `ChainOwnershipTest` and `BillingModelTest` are as strict, though the model's stored chains
 overlap in about 75% of its seeds instead of 87%. `ZoneTest` and `ChangeFeedTest` keep their assertions, but `SharedZoneRulesTest` and `RetentionTest` now show the wiring.
-**`DumpQuotingTest` is weaker:** its exhaustive cases state the line ending. An assertion that each is equal or rejected without it would restore that, and has not been written.
+`DumpQuotingTest` had become weaker, since its exhaustive cases state the line ending. It has gained the assertion that the review asked for: each is equal or rejected without it.

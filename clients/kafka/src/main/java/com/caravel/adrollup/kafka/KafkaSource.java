@@ -85,8 +85,15 @@ public final class KafkaSource {
                   deadLetters,
                   config.acceptGapsUntil(),
                   () -> TopicIds.fetch(admin, config.topics(), TOPIC_ID_TIMEOUT));
+          StoredTopicIds storedIds =
+              new StoredTopicIds(
+                  admin,
+                  consumer.groupMetadata().groupId(),
+                  config.deadLetterTopic(),
+                  loop.getTopicIds());
+          storedIds.checkAndStore(config.acceptGapsUntil());
           consumer.subscribe(config.topics(), loop);
-          pollUntilStopped(loop, () -> statsListener.accept(producer.getStats()));
+          pollUntilStopped(loop, storedIds, () -> statsListener.accept(producer.getStats()));
         }
       } while (!isStopRequested);
     } catch (KafkaException e) {
@@ -105,10 +112,11 @@ public final class KafkaSource {
     isStopRequested = true;
   }
 
-  private void pollUntilStopped(PollLoop loop, Runnable statsReporter) {
+  private void pollUntilStopped(PollLoop loop, StoredTopicIds storedIds, Runnable statsReporter) {
     long statsTimeNanos = System.nanoTime();
     while (!isStopRequested && !loop.isTopicRecreated()) {
       loop.pollOnce();
+      storedIds.renewIfDue();
       if (System.nanoTime() - statsTimeNanos >= STATS_INTERVAL.toNanos()) {
         statsTimeNanos = System.nanoTime();
         statsReporter.run();

@@ -72,7 +72,7 @@ final class OffsetGaps {
         acceptGapsUntil);
   }
 
-  private static void checkAccepted(String gaps, Instant acceptGapsUntil) {
+  static void checkAccepted(String gaps, Instant acceptGapsUntil) {
     Instant now = Instant.now();
     if (now.isAfter(acceptGapsUntil)) {
       throw new KafkaException(

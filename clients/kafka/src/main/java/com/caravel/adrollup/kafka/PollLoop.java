@@ -81,6 +81,10 @@ final class PollLoop implements ConsumerRebalanceListener {
     return isTopicRecreated;
   }
 
+  TopicIds getTopicIds() {
+    return topicIds;
+  }
+
   void pollOnce() {
     committableOffsets.putAll(pendingRecords.removeCompletedPolls(deadLetters));
     boolean isIdle = pendingRecords.getByteCount() == 0;

@@ -6,12 +6,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -29,14 +27,12 @@ record TopicIds(Map<String, Uuid> idsByTopic) {
     DescribeTopicsOptions options = new DescribeTopicsOptions().timeoutMs((int) timeout.toMillis());
     for (var future : admin.describeTopics(topics, options).topicNameValues().values()) {
       try {
-        TopicDescription topic = future.toCompletionStage().toCompletableFuture().join();
+        TopicDescription topic = AdminResults.waitForResult(future);
         if (topic.topicId() != null && !topic.topicId().equals(Uuid.ZERO_UUID)) {
           ids.put(topic.name(), topic.topicId());
         }
-      } catch (CompletionException e) {
-        if (!(e.getCause() instanceof UnknownTopicOrPartitionException)) {
-          throw e.getCause() instanceof KafkaException cause ? cause : new KafkaException(e);
-        }
+      } catch (UnknownTopicOrPartitionException _) {
+        // The topic is between its deletion and its creation.
       }
     }
     return new TopicIds(ids);

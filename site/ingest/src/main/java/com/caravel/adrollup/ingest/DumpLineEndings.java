@@ -26,6 +26,9 @@ final class DumpLineEndings {
 
   private boolean isPreviousRowAmbiguous;
 
+  /** Set before the first of these rows is resolved, since the text is split ahead of its rows. */
+  private boolean hasConsecutiveCrlfRows;
+
   /** Determines the line ending from prefix, the start of the text, unless it is stated. */
   DumpLineEndings(String prefix, CsvHeader header, LineEnding statedEnding) {
     this.statedEnding = statedEnding;
@@ -80,6 +83,9 @@ final class DumpLineEndings {
    * @param rowIndex the index of the current row, which counts title and header rows
    */
   int getEndingLength(String text, int position, long rowIndex, int cellIndex) {
+    if (mainEnding.equals("\n") && text.startsWith("\r\n", position)) {
+      hasConsecutiveCrlfRows |= endsWithCrlf(text, position + 2);
+    }
     boolean isEnding =
         text.startsWith(mainEnding, position)
             || rowIndex < header.line()
@@ -91,6 +97,18 @@ final class DumpLineEndings {
       return 0;
     }
     return text.startsWith("\r\n", position) ? 2 : 1;
+  }
+
+  /** Returns whether the first unescaped LF from rowStart follows an unescaped CR. */
+  private static boolean endsWithCrlf(String text, int rowStart) {
+    int position = rowStart;
+    while (position < text.length() && text.charAt(position) != '\n') {
+      if (text.startsWith("\r\n", position)) {
+        return true;
+      }
+      position += text.charAt(position) == '\\' ? 2 : 1;
+    }
+    return false;
   }
 
   /** Returns whether all cells of a row, or the end of the input, precede the next mainEnding. */
@@ -119,7 +137,7 @@ final class DumpLineEndings {
    * @return a rejection if a stored value depends on whether a line break is text, or else null
    */
   @Nullable Rejection resolveLineBreaks(CsvRow row, InputColumn[] columns) {
-    boolean isMysqlRow = hasMysqlEscape && !isPreviousRowAmbiguous;
+    boolean isMysqlRow = hasMysqlEscape && !isPreviousRowAmbiguous && !hasConsecutiveCrlfRows;
     isPreviousRowAmbiguous = false;
     if (statedEnding != LineEnding.UNSPECIFIED || !row.hasLineBreak()) {
       return null;

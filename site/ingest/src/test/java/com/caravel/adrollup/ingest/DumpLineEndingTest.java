@@ -94,13 +94,26 @@ class DumpLineEndingTest {
 
   @Test
   void escapedLineFeedShowsThatASingleCarriageReturnIsText() throws IOException {
-    String text = HEADER + "\tos\n" + ROW_START + "a\tx\\\n\n" + formatRows(0, 2, "\ty\r\n");
+    String text = HEADER + "\tos\n" + ROW_START + "a\tx\\\n\n" + formatRows(0, 1, "\ty\r\n");
     FileResult result = FileResult.readFile(text, DUMP);
     assertThat(result.getEvents()).map(Event::os).containsExactly("x\n", "y\r");
-    assertThat(result.getErrorCodes()).containsExactly(AMBIGUOUS);
+    assertThat(result.getErrorCodes()).isEmpty();
 
     assertThat(FileResult.readFile(text.replace("\\\n", ""), DUMP).getErrorCodes())
-        .containsExactly(AMBIGUOUS, AMBIGUOUS);
+        .containsExactly(AMBIGUOUS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2000})
+  void rejectsEveryCrlfRowThatFollowsAMysqlDump(int mysqlRowCount) throws IOException {
+    String text =
+        HEADER
+            + "\tos\n"
+            + formatRows(0, mysqlRowCount, "\tx\\\n\n")
+            + formatRows(mysqlRowCount, mysqlRowCount + 2, "\ty\r\n");
+    FileResult result = FileResult.readFile(text, DUMP);
+    assertThat(result.getEvents()).hasSize(mysqlRowCount).map(Event::os).containsOnly("x\n");
+    assertThat(result.getErrorCodes()).containsExactly(AMBIGUOUS, AMBIGUOUS);
   }
 
   @Test

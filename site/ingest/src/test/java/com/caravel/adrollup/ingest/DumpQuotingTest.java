@@ -48,9 +48,7 @@ class DumpQuotingTest {
         .replace(lineEnding.substring(0, 1), "\\" + lineEnding.charAt(0));
   }
 
-  @ParameterizedTest
-  @MethodSource("listTerminators")
-  void readsMysqlOutfiles(String delimiter, String lineEnding) throws IOException {
+  private static List<String> listValues() {
     List<String> values = new ArrayList<>();
     for (String first : CHARACTERS) {
       for (String second : CHARACTERS) {
@@ -58,6 +56,38 @@ class DumpQuotingTest {
             List.of(first + second, "top" + first + second, first + "top" + second + "left"));
       }
     }
+    return values;
+  }
+
+  @ParameterizedTest
+  @MethodSource("listTerminators")
+  void eachRowIsEqualOrRejectedWithoutAStatedLineEnding(String delimiter, String lineEnding)
+      throws IOException {
+    List<String> values = listValues();
+    StringBuilder text = new StringBuilder();
+    for (int index = 0; index < 5 * values.size(); index++) {
+      String cell = escapeAsMysql(values.get(index % values.size()), delimiter, lineEnding);
+      text.append(
+          index + ROW_START.replace("\t", delimiter) + cell + delimiter + cell + lineEnding);
+    }
+
+    FileResult result = FileResult.readFile(text.toString(), PARAMETERS);
+
+    assertThat(result.getEvents()).hasSizeGreaterThan(4 * values.size());
+    for (Event event : result.getEvents()) {
+      int index = Integer.parseInt(event.eventId().replace("a", ""));
+      assertThat(List.of(event.publisher(), event.placement()))
+          .containsOnly(values.get(index % values.size()));
+    }
+    assertThat(result.getErrorCodes())
+        .hasSize(5 * values.size() - result.getEvents().size())
+        .allMatch("ambiguous_line_ending"::equals);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listTerminators")
+  void readsMysqlOutfiles(String delimiter, String lineEnding) throws IOException {
+    List<String> values = listValues();
     StringBuilder text = new StringBuilder();
     for (String value : values) {
       String cell = escapeAsMysql(value, delimiter, lineEnding);

@@ -33,7 +33,14 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
@@ -122,7 +129,45 @@ class KafkaSourceIT {
           IntStream.of(validIndexes).asLongStream().sum()
               + countValid(RECORD_COUNT, RECORD_COUNT + 300).getSum());
       assertDividesOversizedDeadLetter(broker, admin);
+      assertReportsRecreationWhileNoSourceRuns(broker, admin);
+      assertNeedsOffsetsWithoutAccessToTopicIds(broker, admin);
     }
+  }
+
+  private void assertReportsRecreationWhileNoSourceRuns(KafkaBroker broker, Admin admin)
+      throws Exception {
+    killSource();
+    produceRecords(broker, 0, 30);
+    recreateTopic(admin);
+    startSource(broker.getAddress(), "", Instant.EPOCH);
+    assertStopsAtRecreatedTopic();
+
+    startSource(broker.getAddress(), "", Instant.now().plusSeconds(3600));
+    produceRecords(broker, 0, 30);
+    waitUntil(() -> sumCommittedOffsets(admin) == 30);
+  }
+
+  private void assertNeedsOffsetsWithoutAccessToTopicIds(KafkaBroker broker, Admin admin)
+      throws Exception {
+    killSource();
+    admin
+        .createAcls(
+            List.of(
+                new AclBinding(
+                    new ResourcePattern(ResourceType.GROUP, "adrollup.", PatternType.PREFIXED),
+                    new AccessControlEntry(
+                        "User:*", "*", AclOperation.ALL, AclPermissionType.DENY))))
+        .all()
+        .get();
+    startSource(broker.getAddress(), "", Instant.EPOCH);
+    produceRecords(broker, 30, 60);
+    waitUntil(() -> sumCommittedOffsets(admin) == 60);
+
+    killSource();
+    recreateTopic(admin);
+    startSource(broker.getAddress(), "", Instant.EPOCH);
+    assertStopsAtRecreatedTopic();
+    assertThat(readSourceLog()).contains("adrollup.topic-id.events");
   }
 
   private static IntSummaryStatistics countValid(int startIndex, int endIndex) {
