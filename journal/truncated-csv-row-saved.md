@@ -8,8 +8,8 @@ lost to that copy.
 **Cause.** CSV may end without a line break, so the row was accepted.
 
 **Fix.** `LastRowCheck` rejects such a row with `unterminated_row` unless no longer cell could have another value. The other rows are saved.
-`--assume-complete` accepts the row, for files that cannot be edited. An HTTP body has a length and a compressed file has a trailer, so
-neither is checked.
+`--assume-complete` accepts the row, for files that cannot be edited. An HTTP body has a length, so it is not checked.
+Nor was a compressed file, [wrongly](truncated-csv-in-compressed-file.md).
 
 Two rules that looked safe are not. A closing quote does not prove a string whole, because `"a"` is the start of `"a""b"`. Nor does an offset
 `+05` prove a time whole, because it is the start of `+05:30`.

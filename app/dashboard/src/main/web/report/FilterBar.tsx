@@ -3,7 +3,7 @@ import { listCyclicFilters, useReportView } from "./context";
 import { createFilter, FilterEditor } from "./FilterEditor";
 import { getFieldLabel } from "./fields";
 import { formatValue } from "./format";
-import { describeRange, getNextBucket, isWholeDays, serializeRange } from "./ranges";
+import { describeRange, getDayStart, getNextBucket, isWholeDays, serializeRange } from "./ranges";
 import { type Filter, OPERATOR_LABELS, type ReportState } from "./state";
 
 /** Shows every restriction of the report that the date controls do not, as a removable chip. */
@@ -44,7 +44,7 @@ export function FilterBar(): ReactNode {
     </span>
   );
   const wholeDays = {
-    from: range.from.startOf("day"),
+    from: getDayStart(range.from),
     to: getNextBucket(range.to.minus(1).startOf("day"), "day"),
   };
   return (

@@ -1,6 +1,7 @@
 import { DateTime } from "luxon";
 import type { Report, Row } from "../api/types";
 import {
+  getDayStart,
   getNextBucket,
   isAligned,
   isWholeDays,
@@ -22,7 +23,7 @@ export function createComparison(range: TimeRange, now: DateTime): object {
     const shifted = now.minus({ months });
     // On 30 March, all of February has elapsed.
     const end = shifted.day === now.day ? shifted : getNextBucket(shifted.startOf("day"), "day");
-    return { compare: serializeBounds({ from: from.minus({ months }).startOf("day"), to: end }) };
+    return { compare: serializeBounds({ from: getDayStart(from.minus({ months })), to: end }) };
   }
   const length = isWholeDays(range)
     ? { days: Math.round(to.diff(from, "days").days) }
@@ -30,7 +31,10 @@ export function createComparison(range: TimeRange, now: DateTime): object {
   // The server would shift ranges of different lengths by months if they start on the same date.
   return {
     to: now.toISO(),
-    compare: serializeBounds({ from: from.minus(length), to: now.minus(length) }),
+    compare: serializeBounds({
+      from: isWholeDays(range) ? getDayStart(from.minus(length)) : from.minus(length),
+      to: now.minus(length),
+    }),
   };
 }
 

@@ -26,28 +26,39 @@ export const PRESETS = new Map<string, Preset>([
   ["last_12_months", { label: "Last 12 months", unit: "month", length: { months: 12 } }],
 ]);
 
+/** Returns the first instant of the day of time. Where midnight repeats, Luxon may select either. */
+export function getDayStart(time: DateTime): DateTime {
+  const start = time.startOf("day");
+  return DateTime.min(start, ...start.getPossibleOffsets());
+}
+
+/** Like the server's, an hour bucket starts at a full hour or at a change of the offset. */
+function findHourBound(time: DateTime, stepMinutes: 1 | -1): DateTime {
+  let bound = time;
+  while (bound.minute > 0 && bound.minus({ minutes: 1 }).offset === bound.offset)
+    bound = bound.plus({ minutes: stepMinutes });
+  return bound;
+}
+
 /** Returns the start of the bucket after the one that starts at start. */
 export function getNextBucket(start: DateTime, grain: TimeGrain): DateTime {
-  const next = start.plus({ [grain]: 1 });
-  // startOf can select the first of two repeated daylight saving hours.
-  if (grain === "hour" && next.minute === 0) return next;
-  return (
-    DateTime.max(next.startOf(grain === "hour" ? "hour" : "day"), start.plus({ minutes: 30 })) ??
-    next
-  );
+  return grain === "hour"
+    ? findHourBound(start.plus({ minutes: 1 }), 1)
+    : getDayStart(start.plus({ [grain]: 1 }));
 }
 
 /** Resolves a preset or an ISO 8601 interval. today is the server's date in zone. */
 export function resolveRange(range: string, zone: Zone, today: string): TimeRange {
   const preset = PRESETS.get(range || DEFAULT_PRESET);
   if (preset) {
-    const current = DateTime.fromISO(today, { zone }).startOf(preset.unit);
+    const current = getDayStart(DateTime.fromISO(today, { zone }).startOf(preset.unit));
     const to = preset.isPrevious ? current : getNextBucket(current, preset.unit);
-    return { from: to.minus(preset.length).startOf("day"), to };
+    return { from: getDayStart(to.minus(preset.length)), to };
   }
   const { start, end } = Interval.fromISO(range, { zone });
   if (!start || !end) throw new SyntaxError(`range=${range} is not a time range`);
-  return { from: start, to: end };
+  const [isStartDate, isEndDate] = range.split("/").map((text) => /^[-\d]+$/.test(text));
+  return { from: isStartDate ? getDayStart(start) : start, to: isEndDate ? getDayStart(end) : end };
 }
 
 export function isAligned({ from, to }: TimeRange, unit: "day" | "month"): boolean {
@@ -87,8 +98,9 @@ export function selectChartGrain({ from, to }: TimeRange): ChartGrain {
 
 export function listBuckets({ from, to }: TimeRange, grain: ChartGrain): DateTime[] {
   const buckets = [];
-  for (let start = from.startOf(grain); start < to; start = getNextBucket(start, grain))
-    buckets.push(start);
+  const first =
+    grain === "hour" ? findHourBound(from.startOf("minute"), -1) : getDayStart(from.startOf(grain));
+  for (let start = first; start < to; start = getNextBucket(start, grain)) buckets.push(start);
   return buckets;
 }
 

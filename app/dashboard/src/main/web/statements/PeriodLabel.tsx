@@ -1,7 +1,7 @@
 import { DateTime } from "luxon";
 import type { ReactNode } from "react";
 import { useCalendar } from "../report/calendar";
-import { describeRange } from "../report/ranges";
+import { describeRange, getDayStart } from "../report/ranges";
 
 export interface Period {
   from: string;
@@ -19,5 +19,5 @@ export function PeriodLabel({ period }: { period: Period }): ReactNode {
   const from = DateTime.fromISO(period.from, { zone });
   if (period.to) return describeRange({ from, to: DateTime.fromISO(period.to, { zone }) });
   // A period from before a change of zone does not start at midnight, nor always on that date.
-  return from.toFormat(+from === +from.startOf("day") ? "d LLL yyyy" : "d LLL yyyy HH:mm ZZ");
+  return from.toFormat(+from === +getDayStart(from) ? "d LLL yyyy" : "d LLL yyyy HH:mm ZZ");
 }

@@ -45,6 +45,10 @@ public final class EventFiles {
   private static final int PREFIX_BYTES = 512;
   private static final int BUFFER_BYTES = 64 << 10;
 
+  private interface PathReader {
+    void readFile(Path file) throws IOException;
+  }
+
   private final @Nullable InputFormat textFormat;
   private final Charset charset;
   private final ReadOptions options;
@@ -83,48 +87,83 @@ public final class EventFiles {
       InputStream content, @Nullable Path file, EventSink sink, Consumer<String> warningHandler)
       throws IOException {
     try (BufferedInputStream rawInput = new BufferedInputStream(content, BUFFER_BYTES)) {
-      ReadOptions fileOptions =
-          file == null ? options : PartitionColumns.addToOptions(file, options);
-      ContentEncoding encoding = detectEncoding(peekPrefix(rawInput));
-      try (BufferedInputStream input = new BufferedInputStream(encoding.decompressFile(rawInput))) {
-        String prefix = peekPrefix(input);
-        checkSupported(prefix);
-        if (!prefix.startsWith(PARQUET_MAGIC)) {
-          InputFormat format = textFormat != null ? textFormat : detectTextFormat(file, prefix);
-          // JSON and the compression formats detect truncation themselves.
-          boolean mayBeTruncated =
-              format == InputFormat.CSV
-                  && encoding == ContentEncoding.IDENTITY
-                  && !areFilesComplete;
-          EventReader.readEvents(
-              mayBeTruncated ? new UnterminatedLineCheck(input, file, warningHandler) : input,
-              mayBeTruncated,
-              format,
-              charset,
-              fileOptions,
-              EventRules.UNRESTRICTED,
-              sink,
-              warningHandler);
-        } else if (encoding == ContentEncoding.IDENTITY
-            && file != null
-            && Files.isRegularFile(file)) {
-          ParquetEventReader.readFile(file, fileOptions, sink);
-        } else {
-          readParquetStream(input, fileOptions, sink);
-        }
+      if (file != null && Files.isRegularFile(file)) {
+        readContent(rawInput, file, file, sink, warningHandler);
+      } else if (detectEncoding(peekPrefix(rawInput)) == ContentEncoding.IDENTITY) {
+        readContent(rawInput, file, null, sink, warningHandler);
+      } else {
+        readFromCopy(
+            rawInput,
+            copy -> {
+              try (BufferedInputStream input =
+                  new BufferedInputStream(Files.newInputStream(copy), BUFFER_BYTES)) {
+                readContent(input, file, copy, sink, warningHandler);
+              }
+            });
       }
     }
   }
 
-  /** Parquet needs random access, because its metadata is at the end. */
-  private static void readParquetStream(InputStream input, ReadOptions options, EventSink sink)
+  /** Reads rawInput, whose bytes regularFile has. That is null only for an uncompressed stream. */
+  private void readContent(
+      BufferedInputStream rawInput,
+      @Nullable Path file,
+      @Nullable Path regularFile,
+      EventSink sink,
+      Consumer<String> warningHandler)
       throws IOException {
-    Path temporaryFile = Files.createTempFile("adrollup-load-", ".parquet");
+    ReadOptions fileOptions = file == null ? options : PartitionColumns.addToOptions(file, options);
+    ContentEncoding encoding = detectEncoding(peekPrefix(rawInput));
+    Path uncompressedFile = encoding == ContentEncoding.IDENTITY ? regularFile : null;
+    try (BufferedInputStream input = new BufferedInputStream(encoding.decompressFile(rawInput))) {
+      String prefix = peekPrefix(input);
+      checkSupported(prefix);
+      if (encoding != ContentEncoding.IDENTITY && regularFile != null) {
+        verifyCompressedFile(regularFile, encoding);
+      }
+      if (!prefix.startsWith(PARQUET_MAGIC)) {
+        InputFormat format = textFormat != null ? textFormat : detectTextFormat(file, prefix);
+        // JSON detects truncation itself. A compressor writes its trailer after a cut text too.
+        boolean mayBeTruncated = format == InputFormat.CSV && !areFilesComplete;
+        EventReader.readEvents(
+            mayBeTruncated
+                ? new UnterminatedLineCheck(input, uncompressedFile, warningHandler)
+                : input,
+            mayBeTruncated,
+            format,
+            charset,
+            fileOptions,
+            EventRules.UNRESTRICTED,
+            sink,
+            warningHandler);
+      } else if (uncompressedFile != null) {
+        ParquetEventReader.readFile(uncompressedFile, fileOptions, sink);
+      } else {
+        // Parquet needs random access, because its metadata is at the end.
+        readFromCopy(input, copy -> ParquetEventReader.readFile(copy, fileOptions, sink));
+      }
+    }
+  }
+
+  /** The checksum follows the rows, and an event that a corrupt row has created stays saved. */
+  private static void verifyCompressedFile(Path file, ContentEncoding encoding) throws IOException {
+    try (InputStream rawInput = Files.newInputStream(file);
+        InputStream input = encoding.decompressFile(rawInput)) {
+      input.transferTo(OutputStream.nullOutputStream());
+    } catch (IOException e) {
+      throw new IOException(
+          "No row was read, because the compressed data is corrupt or truncated: " + e.getMessage(),
+          e);
+    }
+  }
+
+  private static void readFromCopy(InputStream input, PathReader reader) throws IOException {
+    Path temporaryFile = Files.createTempFile("adrollup-load-", null);
     try {
       try (OutputStream output = Files.newOutputStream(temporaryFile)) {
         input.transferTo(output);
       }
-      ParquetEventReader.readFile(temporaryFile, options, sink);
+      reader.readFile(temporaryFile);
     } finally {
       Files.delete(temporaryFile);
     }

@@ -216,6 +216,7 @@ public final class CorrectCommand {
     ObjectNode selection = range.createSelection(zoneName);
     try (StoredEvents stored = options.openStoredEvents();
         Corrector corrector = options.createCorrector(stored)) {
+      var _ = stored.resolveBounds(selection);
       boolean truncated;
       do {
         truncated = stored.visitRepeats(selection, event -> corrector.voidEvent(event, ""));

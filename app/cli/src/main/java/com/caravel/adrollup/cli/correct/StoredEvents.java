@@ -204,15 +204,27 @@ public final class StoredEvents implements AutoCloseable {
     }
   }
 
-  /** Visits the events of selection that have one of eventIds, void ones included. */
-  void visitIds(ObjectNode selection, Collection<String> eventIds, Visitor visitor)
-      throws IOException, InterruptedException {
+  /**
+   * Replaces the bounds of selection by instants, so that {@code today} keeps its meaning in later
+   * requests, and returns the number of events between them.
+   */
+  long resolveBounds(ObjectNode selection) throws IOException, InterruptedException {
     ObjectNode countRequest = selection.deepCopy().without("type");
     countRequest.putArray("metrics").add("events");
     JsonNode report = sendRequest(ApiRequest.of("POST", "/v1/query").withJsonBody(countRequest));
-    long fromMs = Instant.parse(report.at("/range/from").asText()).toEpochMilli();
-    long toMs = Instant.parse(report.at("/range/to").asText()).toEpochMilli();
-    if (toMs - fromMs > 1 && report.at("/rows/0/events").asLong() > MAX_SCANNED_EVENT_COUNT) {
+    selection.set("from", report.at("/range/from"));
+    selection.set("to", report.at("/range/to"));
+    return report.at("/rows/0/events").asLong();
+  }
+
+  /** Visits the events of range that have one of eventIds, void ones included. */
+  void visitIds(ObjectNode range, Collection<String> eventIds, Visitor visitor)
+      throws IOException, InterruptedException {
+    ObjectNode selection = range.deepCopy();
+    long eventCount = resolveBounds(selection);
+    long fromMs = Instant.parse(selection.path("from").asText()).toEpochMilli();
+    long toMs = Instant.parse(selection.path("to").asText()).toEpochMilli();
+    if (toMs - fromMs > 1 && eventCount > MAX_SCANNED_EVENT_COUNT) {
       String middle = Instant.ofEpochMilli((fromMs + toMs) / 2).toString();
       visitIds(selection.deepCopy().put("to", middle), eventIds, visitor);
       visitIds(selection.deepCopy().put("from", middle), eventIds, visitor);

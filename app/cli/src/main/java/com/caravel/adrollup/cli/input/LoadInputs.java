@@ -147,10 +147,15 @@ public final class LoadInputs {
     List<Path> files = new ArrayList<>();
     try (Stream<Path> tree = Files.walk(directory, FileVisitOption.FOLLOW_LINKS)) {
       for (Path file :
-          tree.filter(Files::isRegularFile)
+          tree.filter(path -> Files.isRegularFile(path) || !Files.exists(path))
               .filter(path -> !isMetadata(directory.relativize(path)))
               .sorted()
               .toList()) {
+        if (!Files.exists(file)) {
+          throw new IllegalArgumentException(
+              "The target of the link %s does not exist; restore it, or remove the link"
+                  .formatted(file));
+        }
         if (EventFiles.hasKnownExtension(file)) {
           files.add(file);
         } else {

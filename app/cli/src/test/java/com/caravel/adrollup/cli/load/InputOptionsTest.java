@@ -31,6 +31,15 @@ class InputOptionsTest {
   }
 
   @Test
+  void refusesADirectoryWithADanglingLink(@TempDir Path directory) throws IOException {
+    Files.createFile(directory.resolve("a.csv"));
+    Files.createSymbolicLink(directory.resolve("b.csv"), directory.resolve("unmounted/b.csv"));
+    PrintWriter errorOutput = new PrintWriter(Writer.nullWriter());
+    assertThatThrownBy(() -> new InputOptions().findInputs(List.of(directory), null, errorOutput))
+        .hasMessageContaining("b.csv does not exist");
+  }
+
+  @Test
   void suggestsOptionsInsteadOfHttpParameters() {
     assertThat(InputOptions.nameOptions("list it in ignore_fields, or state null_text as NA"))
         .isEqualTo("list it in --ignore-fields, or state --null-text as NA");

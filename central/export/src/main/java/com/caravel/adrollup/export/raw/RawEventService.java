@@ -275,7 +275,7 @@ public final class RawEventService {
               .thenCompose(
                   hashes ->
                       resolveRepeatedHashes(request, hashes.value(), attempt)
-                          .thenApply(page -> page.withPosition(hashes.position())));
+                          .thenApply(page -> page.withPosition(request, hashes.position())));
         });
   }
 
@@ -334,7 +334,7 @@ public final class RawEventService {
                   result ->
                       pageFactory
                           .apply(result.value(), attempt.checkCompleteness())
-                          .withPosition(result.position()));
+                          .withPosition(request, result.position()));
         });
   }
 

@@ -13,10 +13,10 @@ import org.jspecify.annotations.Nullable;
 public record RawPage<T>(
     List<T> items, @Nullable String nextCursor, Completeness completeness, long byteCount) {
   /** Returns this page with a cursor that also carries position. */
-  RawPage<T> withPosition(ListingPosition position) {
+  RawPage<T> withPosition(RawRequest request, ListingPosition position) {
     return nextCursor == null
         ? this
         : new RawPage<>(
-            items, RawRequest.appendPosition(nextCursor, position), completeness, byteCount);
+            items, request.appendPosition(nextCursor, position), completeness, byteCount);
   }
 }

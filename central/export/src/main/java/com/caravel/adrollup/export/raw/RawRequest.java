@@ -16,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,12 +25,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param query the advertiser, range, filters and options, without keys
  * @param cursor the {@code next_cursor} of the previous page, which may be absent
+ * @param nowMs the time for {@code today}, which is that of the listing's first page
  */
 public record RawRequest(
-    ReportQuery query, EventSelector selector, int limit, RequestValue cursor) {
+    ReportQuery query,
+    EventSelector selector,
+    int limit,
+    RequestValue cursor,
+    @Nullable Long nowMs) {
   private static final int DEFAULT_LIMIT = 100;
   private static final int MAX_LIMIT = 10_000;
-  private static final char POSITION_SEPARATOR = '.';
+  private static final String PART_SEPARATOR = ".";
+  private static final int POSITION_PART_INDEX = 1;
+  private static final int TIME_PART_INDEX = 2;
   private static final List<String> SELECTOR_FIELDS =
       List.of(
           "type",
@@ -57,7 +65,17 @@ public record RawRequest(
 
   private static RawRequest parseFields(
       RequestValue request, List<String> fields, RequestContext context) {
-    ReportQuery query = ReportQueryParser.parseSelection(request, fields, context);
+    RequestValue cursor = request.getField("cursor");
+    String firstPageTime = getCursorPart(cursor, TIME_PART_INDEX);
+    if (firstPageTime != null && !firstPageTime.matches("[0-9]{1,13}")) {
+      throw createCursorError(cursor);
+    }
+    Long nowMs = firstPageTime == null ? context.nowMs() : Long.valueOf(firstPageTime);
+    ReportQuery query =
+        ReportQueryParser.parseSelection(
+            request,
+            fields,
+            new RequestContext(nowMs, context.currencies(), context.resolvedZone()));
     RequestValue type = request.getField("type");
     EventSelector selector =
         new EventSelector(
@@ -71,7 +89,8 @@ public record RawRequest(
         query,
         selector,
         request.getField("limit").asCount(DEFAULT_LIMIT, MAX_LIMIT),
-        request.getField("cursor"));
+        cursor,
+        nowMs);
   }
 
   /** Returns the opaque text of a JSON-mapped {@code position}. */
@@ -79,41 +98,46 @@ public record RawRequest(
     return Base64.getUrlEncoder().withoutPadding().encodeToString(Json.toBytes(position));
   }
 
-  static String appendPosition(String encodedCursor, ListingPosition position) {
-    return encodedCursor + POSITION_SEPARATOR + position.encodeText();
+  /** Returns encodedCursor with what all pages of the listing share. */
+  String appendPosition(String encodedCursor, ListingPosition position) {
+    return encodedCursor
+        + PART_SEPARATOR
+        + position.encodeText()
+        + (nowMs == null ? "" : PART_SEPARATOR + nowMs);
   }
 
   /** Returns null for the first page, and for a cursor of release 0.2.0. */
   @Nullable ListingPosition decodeListingPosition() {
-    int separatorIndex = cursor.isPresent() ? cursor.asText().indexOf(POSITION_SEPARATOR) : -1;
+    String text = getCursorPart(cursor, POSITION_PART_INDEX);
     try {
-      return separatorIndex < 0
-          ? null
-          : ListingPosition.decodeText(cursor.asText().substring(separatorIndex + 1));
+      return text == null ? null : ListingPosition.decodeText(text);
     } catch (IOException | IllegalArgumentException e) {
-      throw createCursorError();
+      throw createCursorError(cursor);
     }
   }
 
-  private ServiceException createCursorError() {
+  private static @Nullable String getCursorPart(RequestValue cursor, int index) {
+    if (!cursor.isPresent()) {
+      return null;
+    }
+    String[] parts = cursor.asText().split(Pattern.quote(PART_SEPARATOR), TIME_PART_INDEX + 1);
+    return index < parts.length ? parts[index] : null;
+  }
+
+  private static ServiceException createCursorError(RequestValue cursor) {
     return cursor.createMismatchError("the next_cursor of the previous page");
   }
 
   /** Returns the position that {@link #encodeCursor} encoded, or null for the first page. */
   <T> @Nullable T decodeCursor(Class<T> positionType, Predicate<T> isValid) {
-    if (!cursor.isPresent()) {
+    String text = getCursorPart(cursor, 0);
+    if (text == null) {
       return null;
     }
-    ServiceException error = createCursorError();
-    String text = cursor.asText();
-    int separatorIndex = text.indexOf(POSITION_SEPARATOR);
+    ServiceException error = createCursorError(cursor);
     try {
       T position =
-          Json.fromBytes(
-              ByteBuffer.wrap(
-                  Base64.getUrlDecoder()
-                      .decode(separatorIndex < 0 ? text : text.substring(0, separatorIndex))),
-              positionType);
+          Json.fromBytes(ByteBuffer.wrap(Base64.getUrlDecoder().decode(text)), positionType);
       if (!isValid.test(position)) {
         throw error;
       }

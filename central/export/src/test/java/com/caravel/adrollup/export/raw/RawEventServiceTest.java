@@ -11,6 +11,7 @@ import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.model.event.ConflictOrder;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.query.RequestContext;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.simulation.SimulatedMachine;
@@ -45,6 +46,28 @@ class RawEventServiceTest {
                       node.environment().loop(), node.queries(), 200, MAX_PAGE_BYTES))
           .toList()
           .getFirst();
+
+  @Test
+  void todayKeepsItsMeaningAfterMidnight() {
+    long midnightMs = StoreCluster.START_MS + StoreCluster.DAY_MS;
+    List<Event> events = new ArrayList<>();
+    String cursor = null;
+    do {
+      RawRequest request =
+          RawRequest.parse(
+              StoreCluster.createRequest(
+                  "'from': 'today', 'to': 'today+1d', 'limit': 20"
+                      + (cursor == null ? "" : ", 'cursor': '" + cursor + "'")),
+              new RequestContext(cursor == null ? midnightMs - 1 : midnightMs, Map::of, null));
+      RawPage<Event> page = cluster.simulation.await(service.listEvents(request));
+      events.addAll(page.items());
+      cursor = page.nextCursor();
+    } while (cursor != null);
+    assertThat(events)
+        .hasSizeGreaterThan(20)
+        .containsExactlyInAnyOrderElementsOf(
+            EVENTS.stream().filter(event -> event.eventTimeMs() < midnightMs).toList());
+  }
 
   @Test
   void pagesReturnEachMatchingEventOnceInTimeOrder() {

@@ -13,7 +13,8 @@ import java.util.Objects;
 
 /**
  * Writes RFC 4180 CSV in UTF-8, with a header. Strings are exact. A null is an empty field, and an
- * empty string is {@code ""}.
+ * empty string is {@code ""}. So is a null that is alone in its row, since readers skip empty
+ * lines.
  */
 public final class CsvRowWriter implements RowWriter {
   private final CsvWriter writer;
@@ -39,7 +40,7 @@ public final class CsvRowWriter implements RowWriter {
         record.writeField(
             column.type() == ReportColumn.Type.INSTANT && value instanceof Long timeMs
                 ? timeFormatter.formatTime(timeMs)
-                : Objects.toString(value, null));
+                : Objects.toString(value, columns.size() == 1 ? "" : null));
       }
       record.endRecord();
     } catch (UncheckedIOException e) {

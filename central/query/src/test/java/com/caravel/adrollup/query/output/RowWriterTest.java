@@ -35,6 +35,22 @@ class RowWriterTest {
   }
 
   @Test
+  void csvRowOfOneNullIsNotAnEmptyLine() throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    RowWriter writer =
+        new CsvRowWriter(
+            createMetadata("{\"from\": 0, \"to\": 1, \"metrics\": [\"cpc_micros\"]}", true),
+            output);
+    SumColumn zero = new SumColumn(new long[] {0});
+    writer.writeRows(
+        ResultRow.listRows(
+            new PartialResult(
+                1, List.of(), Map.of(Metric.COST_MICROS, zero, Metric.CLICKS, zero))));
+    writer.finishOutput();
+    assertThat(output.toString(StandardCharsets.UTF_8)).isEqualTo("cpc_micros\r\n\"\"\r\n");
+  }
+
+  @Test
   void jsonIntegersAreExactNumbersOrStrings() throws IOException {
     assertThat(writeNdjson(false))
         .isEqualTo(
@@ -60,13 +76,18 @@ class RowWriterTest {
   }
 
   private static ReportMetadata createMetadata(boolean integersAsStrings, boolean allowsPartial) {
-    return new ReportMetadata(
-        ReportQueryParser.parseQuery(
-            """
+    return createMetadata(
+        """
       {"from": 0, "to": 1, "time_zone": "Asia/Kolkata", "group_by": ["day", "campaign", "publisher"],
        "metrics": ["cost_micros", "cpc_micros"], "integers_as_strings": %s}
       """
-                .formatted(integersAsStrings)),
+            .formatted(integersAsStrings),
+        allowsPartial);
+  }
+
+  private static ReportMetadata createMetadata(String request, boolean allowsPartial) {
+    return new ReportMetadata(
+        ReportQueryParser.parseQuery(request),
         Json.MAPPER.createObjectNode(),
         false,
         new Completeness(Completeness.Status.PARTIAL, null, null, List.of(), List.of()),
