@@ -65,7 +65,7 @@ class EventFilesTest implements EventSink {
   void readsZstandardWithALongWindow() throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (OutputStream output = new ZstdOutputStream(bytes)) {
-      output.write(CSV.getBytes(UTF_8));
+      output.write((CSV + "\n").getBytes(UTF_8));
     }
     byte[] content = bytes.toByteArray();
     // The frame header's window descriptor, as zstd --long=30 writes it.
