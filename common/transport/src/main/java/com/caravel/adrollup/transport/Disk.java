@@ -28,6 +28,12 @@ public interface Disk {
   /** Maps the file's present contents read-only. The mapping outlives deletion of the file. */
   MappedFile map(String path) throws IOException;
 
+  /**
+   * Maps a new file of byteCount zeros for reading and writing. The file is deleted from path at
+   * once, and its space is freed when the mapping is closed.
+   */
+  MappedFile mapTemporary(String path, long byteCount) throws IOException;
+
   /** Returns the sorted names of the entries of directory; empty if it does not exist. */
   List<String> list(String directory) throws IOException;
 

@@ -2,7 +2,7 @@ package com.caravel.adrollup.transport;
 
 import java.lang.foreign.MemorySegment;
 
-/** A read-only mapping that any thread may read, with unaligned layouts, until it is closed. */
+/** A mapping that any thread may read, with unaligned layouts, until it is closed. */
 public interface MappedFile extends AutoCloseable {
   MemorySegment segment();
 

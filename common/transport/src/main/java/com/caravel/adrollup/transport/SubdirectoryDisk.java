@@ -22,6 +22,11 @@ public record SubdirectoryDisk(Disk parent, String root) implements Disk {
   }
 
   @Override
+  public MappedFile mapTemporary(String path, long byteCount) throws IOException {
+    return parent.mapTemporary(resolvePath(path), byteCount);
+  }
+
+  @Override
   public List<String> list(String directory) throws IOException {
     return parent.list(resolvePath(directory));
   }

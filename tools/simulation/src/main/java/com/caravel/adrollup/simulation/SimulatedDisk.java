@@ -5,6 +5,7 @@ import com.caravel.adrollup.transport.DiskFile;
 import com.caravel.adrollup.transport.MappedFile;
 import com.caravel.adrollup.transport.UnreadableFileException;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.file.DirectoryNotEmptyException;
@@ -33,6 +34,13 @@ public final class SimulatedDisk implements Disk {
   private record Mapping(MemorySegment segment) implements MappedFile {
     @Override
     public void close() {}
+  }
+
+  private record TemporaryMapping(MemorySegment segment, Arena arena) implements MappedFile {
+    @Override
+    public void close() {
+      arena.close();
+    }
   }
 
   private final SplittableRandom random;
@@ -175,6 +183,16 @@ public final class SimulatedDisk implements Disk {
   public synchronized MappedFile map(String path) throws IOException {
     countOpen(path);
     return new Mapping(getFile(path).asSegment());
+  }
+
+  @Override
+  public synchronized MappedFile mapTemporary(String path, long byteCount) throws IOException {
+    countOpen(path);
+    if (byteCount > getUsableBytes()) {
+      throw new FileSystemException(path, null, "No space left on device");
+    }
+    Arena arena = Arena.ofShared();
+    return new TemporaryMapping(arena.allocate(byteCount, Long.BYTES), arena);
   }
 
   @Override

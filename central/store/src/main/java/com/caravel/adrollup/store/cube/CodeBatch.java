@@ -5,6 +5,7 @@ import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.Measure;
 import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Scan;
+import com.caravel.adrollup.store.file.IntArray;
 import java.util.Arrays;
 
 /** Up to 1,024 rows on their way into a table, in columns. Not thread-safe. */
@@ -61,10 +62,10 @@ final class CodeBatch {
   }
 
   /** Applies each axis's translation, unless it is empty. */
-  void translateAxes(int[][] translations) {
+  void translateAxes(IntArray[] translations) {
     for (int axis = 0; axis < Cuboid.AXIS_COUNT; axis++) {
-      if (translations[axis].length > 0) {
-        translateCodes(codes[axis], size, translations[axis]);
+      if (translations[axis].getLength() > 0) {
+        translations[axis].translateCodes(codes[axis], size);
       }
     }
   }

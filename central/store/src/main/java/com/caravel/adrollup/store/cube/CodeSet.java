@@ -1,5 +1,8 @@
 package com.caravel.adrollup.store.cube;
 
+import com.caravel.adrollup.store.file.IntArray;
+import com.caravel.adrollup.store.file.SpillArena;
+import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 
@@ -31,14 +34,14 @@ final class CodeSet {
   }
 
   /** Ends the additions, and returns the members in ascending order. */
-  int[] finishSet() {
+  IntArray finishSet(SpillArena arena) throws IOException {
     for (int index = 0; index < words.length; index++) {
       memberCounts[index + 1] = memberCounts[index] + Long.bitCount(words[index]);
     }
-    int[] members = new int[memberCounts[words.length]];
+    IntArray members = arena.allocateArray(memberCounts[words.length]);
     for (int index = 0, count = 0; index < words.length; index++) {
       for (long bits = words[index]; bits != 0; bits &= bits - 1) {
-        members[count++] = index * Long.SIZE + Long.numberOfTrailingZeros(bits);
+        members.set(count++, index * Long.SIZE + Long.numberOfTrailingZeros(bits));
       }
     }
     return members;

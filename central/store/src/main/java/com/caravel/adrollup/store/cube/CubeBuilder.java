@@ -11,6 +11,7 @@ import com.caravel.adrollup.store.column.TableWriter;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.file.DataFileWriter;
 import com.caravel.adrollup.store.file.ParallelTasks;
+import com.caravel.adrollup.store.file.SpillArena;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.row.Sections;
 import com.caravel.adrollup.store.segment.Segment;
@@ -44,6 +45,7 @@ final class CubeBuilder implements Closeable {
   private final StoreDirectory storeDirectory;
   private final CubeLimits limits;
   private final ParallelTasks tasks;
+  private final SpillArena arena;
   private final DataFileWriter file;
   private final List<Segment> segments;
   private final long dayStartMs;
@@ -65,11 +67,13 @@ final class CubeBuilder implements Closeable {
       StoreDirectory storeDirectory,
       CubeLimits limits,
       ParallelTasks tasks,
+      SpillArena arena,
       DataFileWriter file,
       List<Segment> segments) {
     this.storeDirectory = storeDirectory;
     this.limits = limits;
     this.tasks = tasks;
+    this.arena = arena;
     this.file = file;
     this.segments = segments;
     LongSummaryStatistics timesMs =
@@ -213,7 +217,7 @@ final class CubeBuilder implements Closeable {
         DimensionGroup.ALL,
         group ->
             axes[group.getIndex()] =
-                new LevelCodes(dictionary, group.getIndex(), usedTuples[group.getIndex()]));
+                new LevelCodes(dictionary, group.getIndex(), usedTuples[group.getIndex()], arena));
     return List.of(axes);
   }
 

@@ -3,9 +3,11 @@ package com.caravel.adrollup.store.cube;
 import com.caravel.adrollup.store.AdvertiserZones;
 import com.caravel.adrollup.store.file.DataFileWriter;
 import com.caravel.adrollup.store.file.ParallelTasks;
+import com.caravel.adrollup.store.file.SpillArena;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.segment.Segment;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 
 /**
@@ -42,11 +44,15 @@ public record CubeFactory(
    */
   public CubeFile buildCube(List<Segment> segments) throws IOException {
     try (DataFileWriter file = new DataFileWriter(directory, CubeFile.EXTENSION);
-        CubeBuilder builder = new CubeBuilder(directory, limits, createTasks(), file, segments)) {
+        SpillArena arena = new SpillArena(directory, limits.levelMemoryBytes());
+        CubeBuilder builder =
+            new CubeBuilder(directory, limits, createTasks(), arena, file, segments)) {
       return CubeFile.open(
           directory,
           file.finishFile(builder.writeBody(zones)),
           segments.getFirst().getDictionary());
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
   }
 }

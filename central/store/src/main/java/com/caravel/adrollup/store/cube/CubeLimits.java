@@ -3,13 +3,14 @@ package com.caravel.adrollup.store.cube;
 import com.caravel.adrollup.store.column.PackedColumn;
 
 /**
- * The sizes that decide which tables a section gets. All but the memory limit scale with
+ * The sizes that decide which tables a section gets. All but the memory limits scale with
  * minSectionRows, so that tests reach every path with few rows.
  *
  * @param minSectionRows the size of a section below which it has no tables; 256 by default
  * @param taskMemoryBytes the heap that one thread of a build may use
+ * @param levelMemoryBytes the heap for the {@link LevelCodes} of a build, beyond which they spill
  */
-public record CubeLimits(int minSectionRows, long taskMemoryBytes) {
+public record CubeLimits(int minSectionRows, long taskMemoryBytes, long levelMemoryBytes) {
   int getMaxLeafRows() {
     return Math.clamp(4L * minSectionRows, 8, PackedColumn.MAX_VALUE_COUNT);
   }

@@ -10,6 +10,7 @@ import com.caravel.adrollup.store.segment.TableScan;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Checks what plans rely on to skip rows of a cube: the order of codes, the bounds of tree nodes
@@ -17,6 +18,8 @@ import java.util.Optional;
  * difference.
  */
 public record CubeVerifier(CubeFile cube) {
+  private static final int CODES_PER_BATCH = 1 << 14;
+
   private static final class WrongStructureException extends IllegalStateException {
     private static final long serialVersionUID = 1;
 
@@ -44,10 +47,17 @@ public record CubeVerifier(CubeFile cube) {
     int axis = group.getIndex();
     for (int level = 0; level < Cuboid.countLevels(axis); level++) {
       List<Dimension> dimensions = Cuboid.listDimensions(axis, level);
-      int[] tuples = cube.getLevel(axis, level).getTuples();
-      for (int code = 1; code < tuples.length; code++) {
-        checkCondition(
-            compareTuples(dimensions, tuples[code - 1], tuples[code]) < 0, "order of codes");
+      Level codes = cube.getLevel(axis, level);
+      // Consecutive batches share one code.
+      for (int start = 0; start < codes.getCodeCount(); start += CODES_PER_BATCH - 1) {
+        int[] tuples =
+            IntStream.range(start, Math.min(codes.getCodeCount(), start + CODES_PER_BATCH))
+                .toArray();
+        codes.convertToTuples(tuples, tuples.length);
+        for (int index = 1; index < tuples.length; index++) {
+          checkCondition(
+              compareTuples(dimensions, tuples[index - 1], tuples[index]) < 0, "order of codes");
+        }
       }
     }
   }

@@ -8,12 +8,16 @@ import com.caravel.adrollup.store.column.Table;
 import com.caravel.adrollup.store.column.TableLocation;
 import com.caravel.adrollup.store.column.TableWriter;
 import com.caravel.adrollup.store.dictionary.Dictionary;
+import com.caravel.adrollup.store.file.IntArray;
+import com.caravel.adrollup.store.file.IntArraySorter;
+import com.caravel.adrollup.store.file.SpillArena;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 
 /** Numbers the values of one dimension group's {@link Level}s, for a file that is being built. */
@@ -29,91 +33,134 @@ final class LevelCodes {
   /** An array by tuple code may have this many elements for each used tuple. */
   private static final int MAX_CODES_PER_USED_TUPLE = 8;
 
-  private final int[][] tuplesByLevel;
+  private static final int BATCH_SIZE = 1 << 12;
+
+  private final SpillArena arena;
+  private final IntArray[] tuplesByLevel;
 
   /** For each level, the code of each of the last level's codes. */
-  private final int[][] codesByRank;
+  private final IntArray[] codesByRank;
 
   private final CodeSet usedTuples;
 
   /** The code on the last level of each of usedTuples, by its index. */
-  private final int[] ranksByIndex;
+  private final IntArray ranksByIndex;
 
   /** The same by tuple code, or empty if few tuples are used. */
-  private final int[] ranksByTuple;
+  private final IntArray ranksByTuple;
 
-  private final Map<Integer, int[]> translations = new ConcurrentHashMap<>();
+  private final Map<Integer, IntArray> translations = new ConcurrentHashMap<>();
 
-  /** Numbers usedTuples, which belong to the group of axis. */
-  LevelCodes(Dictionary dictionary, int axis, CodeSet usedTuples) {
+  /** Numbers usedTuples, which belong to the group of axis. Valid until arena is closed. */
+  LevelCodes(Dictionary dictionary, int axis, CodeSet usedTuples, SpillArena arena)
+      throws IOException {
+    this.arena = arena;
     this.usedTuples = usedTuples;
-    int[] tuples = usedTuples.finishSet();
-    List<IntUnaryOperator> valueRanks =
-        DimensionGroup.ALL.get(axis).getDimensions().stream()
-            .map(dimension -> rankValues(dictionary, dimension, tuples))
-            .toList();
+    IntArray tuples = usedTuples.finishSet(arena);
+    int tupleCount = tuples.getLength();
+    List<IntArray> valueRanks = new ArrayList<>();
+    for (Dimension dimension : DimensionGroup.ALL.get(axis).getDimensions()) {
+      valueRanks.add(rankValues(dictionary, dimension, tuples));
+    }
     int levelCount = Cuboid.countLevels(axis);
-    tuplesByLevel = new int[levelCount][];
-    codesByRank = new int[levelCount][tuples.length];
-    ranksByIndex = new int[tuples.length];
-    int[] fullOrder = DigitSorter.sortItems(tuples.length, valueRanks, tuples.length);
-    for (int rank = 0; rank < tuples.length; rank++) {
-      ranksByIndex[fullOrder[rank]] = rank;
+    tuplesByLevel = new IntArray[levelCount];
+    codesByRank = new IntArray[levelCount];
+    IntArray fullOrder =
+        IntArraySorter.sortIndexes(
+            arena, tupleCount, dictionary.isOrdered() ? List.of() : valueRanks);
+    ranksByIndex = arena.allocateArray(tupleCount);
+    for (int rank = 0; rank < tupleCount; rank++) {
+      ranksByIndex.set(fullOrder.get(rank), rank);
     }
     ranksByTuple = indexByTuple(tuples, ranksByIndex);
     for (int level = 0; level < levelCount; level++) {
-      List<IntUnaryOperator> digits =
+      List<IntArray> digits =
           Cuboid.listDimensions(axis, level).stream()
               .map(dimension -> valueRanks.get(dimension.getIndexInGroup()))
               .toList();
-      int[] order =
-          digits.equals(valueRanks.subList(0, digits.size()))
-              ? fullOrder
-              : DigitSorter.sortItems(tuples.length, digits, tuples.length);
-      int[] levelTuples = new int[tuples.length];
-      int codeCount = 0;
-      for (int index = 0; index < order.length; index++) {
-        if (index == 0 || DigitSorter.compareItems(digits, order[index - 1], order[index]) != 0) {
-          levelTuples[codeCount++] = tuples[order[index]];
-        }
-        codesByRank[level][ranksByIndex[order[index]]] = codeCount - 1;
+      if (Cuboid.isPrefix(axis, level)) {
+        numberLevel(level, tuples, digits, fullOrder);
+      } else {
+        IntArray order = IntArraySorter.sortIndexes(arena, tupleCount, digits);
+        numberLevel(level, tuples, digits, order);
+        arena.freeArray(order);
       }
-      tuplesByLevel[level] = Arrays.copyOf(levelTuples, codeCount);
     }
+    valueRanks.forEach(arena::freeArray);
+    arena.freeArray(fullOrder);
+    arena.freeArray(tuples);
+  }
+
+  /** Sets the arrays of level. The indexes of tuples are in order, sorted by digits. */
+  private void numberLevel(int level, IntArray tuples, List<IntArray> digits, IntArray order)
+      throws IOException {
+    List<IntUnaryOperator> readers =
+        digits.stream().<IntUnaryOperator>map(digit -> digit::get).toList();
+    codesByRank[level] = arena.allocateArray(tuples.getLength());
+    IntArray levelTuples = arena.allocateArray(tuples.getLength());
+    int codeCount = 0;
+    for (int position = 0; position < order.getLength(); position++) {
+      int index = order.get(position);
+      if (position == 0 || DigitSorter.compareItems(readers, order.get(position - 1), index) != 0) {
+        levelTuples.set(codeCount++, tuples.get(index));
+      }
+      codesByRank[level].set(ranksByIndex.get(index), codeCount - 1);
+    }
+    tuplesByLevel[level] = arena.truncateArray(levelTuples, codeCount);
   }
 
   /** Replaces the store's tuple codes in codes[0, count) by their codes on the last level. */
   void convertToRanks(int[] codes, int count) {
-    if (ranksByTuple.length > 0) {
-      CodeBatch.translateCodes(codes, count, ranksByTuple);
+    if (ranksByTuple.getLength() > 0) {
+      ranksByTuple.translateCodes(codes, count);
     } else {
       usedTuples.convertToIndexes(codes, count);
-      CodeBatch.translateCodes(codes, count, ranksByIndex);
+      ranksByIndex.translateCodes(codes, count);
     }
   }
 
   /** Returns the translation from one level to a level that it covers. Thread-safe. */
-  int[] getTranslation(int fromLevel, int toLevel) {
+  IntArray getTranslation(int fromLevel, int toLevel) {
     return fromLevel == codesByRank.length - 1
         ? codesByRank[toLevel]
         : translations.computeIfAbsent(
-            fromLevel * codesByRank.length + toLevel,
-            _ -> {
-              int[] codes = tuplesByLevel[fromLevel].clone();
-              convertToRanks(codes, codes.length);
-              CodeBatch.translateCodes(codes, codes.length, codesByRank[toLevel]);
-              return codes;
-            });
+            fromLevel * codesByRank.length + toLevel, _ -> createTranslation(fromLevel, toLevel));
+  }
+
+  private IntArray createTranslation(int fromLevel, int toLevel) {
+    try {
+      IntArray translation = arena.allocateArray(tuplesByLevel[fromLevel].getLength());
+      transformBatches(
+          tuplesByLevel[fromLevel],
+          translation,
+          codes -> {
+            convertToRanks(codes, codes.length);
+            codesByRank[toLevel].translateCodes(codes, codes.length);
+          });
+      return translation;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Copies source to target, which may be the same, and lets transformation modify each batch. */
+  private static void transformBatches(
+      IntArray source, IntArray target, Consumer<int[]> transformation) {
+    for (int start = 0; start < source.getLength(); start += BATCH_SIZE) {
+      int[] batch = source.copyRange(start, Math.min(source.getLength(), start + BATCH_SIZE));
+      transformation.accept(batch);
+      target.setRange(start, batch);
+    }
   }
 
   /** Appends a table of tuples for each level. */
   List<TableLocation> writeLevels(ByteSink file) throws IOException {
     List<TableLocation> locations = new ArrayList<>();
-    for (int[] tuples : tuplesByLevel) {
-      TableWriter writer = new TableWriter(1, tuples.length);
+    for (IntArray tuples : tuplesByLevel) {
+      TableWriter writer = new TableWriter(1, tuples.getLength());
       writer.startTable(file);
-      for (int tuple : tuples) {
-        writer.getColumn(Table.KEY_COLUMN)[writer.getPendingRowCount()] = tuple;
+      for (int code = 0; code < tuples.getLength(); code++) {
+        writer.getColumn(Table.KEY_COLUMN)[writer.getPendingRowCount()] = tuples.get(code);
         writer.commitRows(1);
       }
       locations.add(writer.finishTable());
@@ -121,22 +168,24 @@ final class LevelCodes {
     return locations;
   }
 
-  private static int[] indexByTuple(int[] tuples, int[] ranks) {
-    int codeCount = tuples.length == 0 ? 0 : tuples[tuples.length - 1] + 1;
-    int[] result = new int[codeCount / MAX_CODES_PER_USED_TUPLE <= tuples.length ? codeCount : 0];
-    for (int index = 0; index < tuples.length && result.length > 0; index++) {
-      result[tuples[index]] = ranks[index];
+  private IntArray indexByTuple(IntArray tuples, IntArray ranks) throws IOException {
+    int tupleCount = tuples.getLength();
+    int codeCount = tupleCount == 0 ? 0 : tuples.get(tupleCount - 1) + 1;
+    if (codeCount == tupleCount) {
+      return ranks;
+    }
+    if (codeCount / MAX_CODES_PER_USED_TUPLE > tupleCount) {
+      return IntArray.EMPTY;
+    }
+    IntArray result = arena.allocateArray(codeCount);
+    for (int index = 0; index < tupleCount; index++) {
+      result.set(tuples.get(index), ranks.get(index));
     }
     return result;
   }
 
   /** Returns the indexes of the distinct codes in the order of their values. */
   private static int[] sortValues(Dictionary dictionary, Dimension dimension, int[] codes) {
-    if (dictionary.isImmutable()) {
-      int[] ranks = new int[codes.length];
-      dictionary.getValueRanks(dimension).mapCodes(codes, codes.length, ranks);
-      return DigitSorter.sortItems(codes.length, List.of(item -> ranks[item]), codes.length);
-    }
     return dimension.isNumeric()
         ? DigitSorter.sortItems(
             codes.length,
@@ -160,20 +209,34 @@ final class LevelCodes {
         MAX_SORTED_BYTES);
   }
 
-  /** Returns a function from an index of tuples to the rank of that tuple's value of dimension. */
-  private static IntUnaryOperator rankValues(
-      Dictionary dictionary, Dimension dimension, int[] tuples) {
-    int[] codes = new int[tuples.length];
-    dictionary.projectCodes(dimension, tuples, tuples.length, codes);
+  /** Returns, for each of tuples, the rank of its value of dimension among those that are used. */
+  private IntArray rankValues(Dictionary dictionary, Dimension dimension, IntArray tuples)
+      throws IOException {
+    // The dictionary can become immutable meanwhile.
+    boolean hasRanks = dictionary.isImmutable();
+    IntArray result = arena.allocateArray(tuples.getLength());
     CodeSet usedCodes = new CodeSet(dictionary.getValueCount(dimension));
-    usedCodes.addCodes(codes, codes.length);
-    int[] order = sortValues(dictionary, dimension, usedCodes.finishSet());
-    int[] ranks = new int[order.length];
-    for (int rank = 0; rank < order.length; rank++) {
-      ranks[order[rank]] = rank;
+    transformBatches(
+        tuples,
+        result,
+        codes -> {
+          dictionary.projectCodes(dimension, codes, codes.length, codes);
+          if (hasRanks) {
+            dictionary.getValueRanks(dimension).mapCodes(codes, codes.length, codes);
+          }
+          usedCodes.addCodes(codes, codes.length);
+        });
+    IntArray members = usedCodes.finishSet(arena);
+    transformBatches(result, result, codes -> usedCodes.convertToIndexes(codes, codes.length));
+    if (!hasRanks) {
+      int[] order = sortValues(dictionary, dimension, members.copyRange(0, members.getLength()));
+      int[] ranks = new int[order.length];
+      for (int rank = 0; rank < order.length; rank++) {
+        ranks[order[rank]] = rank;
+      }
+      result.setAll(index -> ranks[result.get(index)]);
     }
-    usedCodes.convertToIndexes(codes, codes.length);
-    CodeBatch.translateCodes(codes, codes.length, ranks);
-    return index -> codes[index];
+    arena.freeArray(members);
+    return result;
   }
 }

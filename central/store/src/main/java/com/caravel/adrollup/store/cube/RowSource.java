@@ -5,6 +5,7 @@ import com.caravel.adrollup.store.ReadBuffers;
 import com.caravel.adrollup.store.Scan;
 import com.caravel.adrollup.store.column.ByteSource;
 import com.caravel.adrollup.store.column.PackedColumn;
+import com.caravel.adrollup.store.file.IntArray;
 import com.caravel.adrollup.store.segment.TableScan;
 import java.util.IntSummaryStatistics;
 import java.util.List;
@@ -40,7 +41,7 @@ sealed interface RowSource {
               + TimeCells.QUARTER_MS
                   * cells.getStartQuarter(
                       Math.min(cells.getCellCount() - 1, box.getHigh(Cuboid.TIME_AXIS)) + 1);
-      int[][] targetTranslations = translations.listTranslations(Cuboid.BASE, target);
+      IntArray[] targetTranslations = translations.listTranslations(Cuboid.BASE, target);
       ReadBuffers buffers = new ReadBuffers();
       CodeBatch batch =
           new CodeBatch(scans.stream().mapToInt(Scan::getRowCount).max().orElseThrow());
@@ -73,7 +74,7 @@ sealed interface RowSource {
     @Override
     public void readRows(
         Cuboid target, Box box, Translations translations, Consumer<CodeBatch> consumer) {
-      int[][] targetTranslations = translations.listTranslations(cuboid, target);
+      IntArray[] targetTranslations = translations.listTranslations(cuboid, target);
       CodeBatch batch = new CodeBatch(rows.size());
       for (int start = 0; start < rows.size(); start += Scan.MAX_BATCH_ROW_COUNT) {
         rows.readRows(start, Math.min(rows.size(), start + Scan.MAX_BATCH_ROW_COUNT), batch);
@@ -94,18 +95,19 @@ sealed interface RowSource {
     @Override
     public void readRows(
         Cuboid target, Box box, Translations translations, Consumer<CodeBatch> consumer) {
-      int[][] targetTranslations = translations.listTranslations(cuboid, target);
+      IntArray[] targetTranslations = translations.listTranslations(cuboid, target);
       int[] lows = new int[Cuboid.AXIS_COUNT];
       int[] highs = new int[Cuboid.AXIS_COUNT];
       for (int axis = 0; axis < Cuboid.AXIS_COUNT; axis++) {
-        int[] translation = targetTranslations[axis];
+        IntArray translation = targetTranslations[axis];
         int low = box.getLow(axis);
         int high = box.getHigh(axis);
         IntSummaryStatistics codes =
-            (translation.length == 0 || !box.isRestricted(axis)
+            (translation.getLength() == 0 || !box.isRestricted(axis)
                     ? IntStream.of(low, high)
-                    : IntStream.range(0, translation.length)
-                        .filter(code -> translation[code] >= low && translation[code] <= high))
+                    : IntStream.range(0, translation.getLength())
+                        .filter(
+                            code -> translation.get(code) >= low && translation.get(code) <= high))
                 .summaryStatistics();
         lows[axis] = codes.getMin();
         highs[axis] = codes.getMax();

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.cube;
 
+import com.caravel.adrollup.store.file.IntArray;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -78,11 +79,11 @@ final class SizeModel {
     return rowCounts;
   }
 
-  private static int[] readCodes(CubeRows sample, int axis, int[] translation) {
+  private static int[] readCodes(CubeRows sample, int axis, IntArray translation) {
     int[] codes = new int[sample.size()];
     for (int row = 0; row < codes.length; row++) {
       int code = sample.getCode(row, axis);
-      codes[row] = translation.length == 0 ? code : translation[code];
+      codes[row] = translation.getLength() == 0 ? code : translation.get(code);
     }
     return codes;
   }

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.cube;
 
+import com.caravel.adrollup.store.file.IntArray;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -13,24 +14,25 @@ record Translations(List<LevelCodes> axes, int midnightQuarter) {
     }
   }
 
-  int[][] listTranslations(Cuboid from, Cuboid to) {
-    int[][] translations = new int[Cuboid.AXIS_COUNT][];
+  IntArray[] listTranslations(Cuboid from, Cuboid to) {
+    IntArray[] translations = new IntArray[Cuboid.AXIS_COUNT];
     Arrays.setAll(
         translations, axis -> findTranslation(axis, from.getLevel(axis), to.getLevel(axis)));
     return translations;
   }
 
-  int[] findTranslation(int axis, int fromLevel, int toLevel) {
+  IntArray findTranslation(int axis, int fromLevel, int toLevel) {
     if (fromLevel == toLevel) {
-      return new int[0];
+      return IntArray.EMPTY;
     }
     if (axis != Cuboid.TIME_AXIS) {
       return axes.get(axis).getTranslation(fromLevel, toLevel);
     }
     TimeCells from = TimeCells.of(fromLevel, midnightQuarter);
-    return IntStream.range(0, from.getCellCount())
-        .map(from::getStartQuarter)
-        .map(TimeCells.of(toLevel, midnightQuarter)::findCell)
-        .toArray();
+    return IntArray.wrap(
+        IntStream.range(0, from.getCellCount())
+            .map(from::getStartQuarter)
+            .map(TimeCells.of(toLevel, midnightQuarter)::findCell)
+            .toArray());
   }
 }

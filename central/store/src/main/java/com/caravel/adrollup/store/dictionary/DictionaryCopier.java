@@ -3,15 +3,17 @@ package com.caravel.adrollup.store.dictionary;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.column.ByteSink;
 import com.caravel.adrollup.store.file.DataFileWriter;
+import com.caravel.adrollup.store.file.IntArray;
 import com.caravel.adrollup.store.file.ParallelTasks;
+import com.caravel.adrollup.store.file.SpillArena;
 import com.caravel.adrollup.store.file.StoreDirectory;
+import com.caravel.adrollup.transport.MemoryBudget;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntToLongFunction;
-import java.util.stream.IntStream;
 
 /**
  * Writes immutable copies of dictionaries that no longer grow, in which every tuple keeps its code.
@@ -23,7 +25,8 @@ public record DictionaryCopier(StoreDirectory directory, ParallelTasks tasks) {
 
   @FunctionalInterface
   private interface PartWriter {
-    MappedGroup.Location writePart(ByteSink file, int partIndex) throws IOException;
+    MappedGroup.Location writePart(ByteSink file, SpillArena arena, int partIndex)
+        throws IOException;
   }
 
   /**
@@ -34,16 +37,16 @@ public record DictionaryCopier(StoreDirectory directory, ParallelTasks tasks) {
       throws IOException {
     MappedDictionary copy =
         writeFile(
-            (file, index) ->
+            (file, arena, index) ->
                 index == DimensionGroup.AD.getIndex()
-                    ? copyAllTuples(file, ads, index)
-                    : copyUsedTuples(file, source, index, usedCodes.get(index)));
+                    ? copyAllTuples(file, arena, ads, index)
+                    : copyUsedTuples(file, arena, source, index, usedCodes.get(index)));
     return DictionaryFile.ofImmutable(new Dictionary(copy));
   }
 
   /** Returns a copy of source that also keeps its value codes. */
   MappedDictionary copyDictionary(Dictionary source) throws IOException {
-    return writeFile((file, index) -> copyAllTuples(file, source, index));
+    return writeFile((file, arena, index) -> copyAllTuples(file, arena, source, index));
   }
 
   private MappedDictionary writeFile(PartWriter partWriter) throws IOException {
@@ -51,32 +54,37 @@ public record DictionaryCopier(StoreDirectory directory, ParallelTasks tasks) {
         new DataFileWriter(directory, DictionaryFile.IMMUTABLE_EXTENSION)) {
       List<MappedGroup.Location> parts = new ArrayList<>();
       for (int index = 0; index < Dictionary.PART_COUNT; index++) {
-        parts.add(partWriter.writePart(writer, index));
+        try (SpillArena arena =
+            new SpillArena(directory, MemoryBudget.DICTIONARY_CONVERSION.getBytes())) {
+          parts.add(partWriter.writePart(writer, arena, index));
+        }
       }
       return MappedDictionary.finishFile(
           directory, writer, new MappedDictionary.Metadata(/* ordered= */ false, parts), tasks);
     }
   }
 
-  private MappedGroup.Location copyAllTuples(ByteSink file, Dictionary source, int partIndex)
-      throws IOException {
+  private MappedGroup.Location copyAllTuples(
+      ByteSink file, SpillArena arena, Dictionary source, int partIndex) throws IOException {
     GroupDictionary group = source.getPart(partIndex);
     List<MappedColumn.Location> columns = new ArrayList<>();
     for (int index = 0; index < TupleLayout.ofPart(partIndex).columnCount(); index++) {
       BitSet allCodes = new BitSet();
       allCodes.set(0, group.getColumn(index).getValueCount());
-      ValueMerger merger = new ValueMerger(tasks);
-      int[] ranksByCode = merger.addValues(group.getColumn(index), allCodes);
+      ValueMerger merger = new ValueMerger(tasks, arena);
+      IntArray ranksByCode = merger.addValues(group.getColumn(index), allCodes);
       SortedValues.Location values = merger.writeValues(file);
-      columns.add(
-          MappedColumn.writeColumn(file, values, ranksByCode, readProjection(group, index)));
+      IntArray projection = readProjection(group, index, arena);
+      columns.add(MappedColumn.writeColumn(file, values, ranksByCode, projection, arena));
+      List.of(ranksByCode, projection).forEach(arena::freeArray);
     }
     return new MappedGroup.Location(
-        writeHashes(file, group.getTupleCount(), group.getTupleHashes()), columns);
+        writeHashes(file, arena, group.getTupleCount(), group.getTupleHashes()), columns);
   }
 
   private MappedGroup.Location copyUsedTuples(
-      ByteSink file, Dictionary source, int partIndex, BitSet usedCodes) throws IOException {
+      ByteSink file, SpillArena arena, Dictionary source, int partIndex, BitSet usedCodes)
+      throws IOException {
     GroupDictionary group = source.getPart(partIndex);
     TupleLayout layout = TupleLayout.ofPart(partIndex);
     byte[][] placeholderValues = new byte[layout.columnCount()][];
@@ -86,38 +94,44 @@ public record DictionaryCopier(StoreDirectory directory, ParallelTasks tasks) {
     placeholderCodes.set(placeholder.internTuple(layout.encodeTuple(placeholderValues)));
     List<MappedColumn.Location> columns = new ArrayList<>();
     for (int index = 0; index < layout.columnCount(); index++) {
-      int[] projection = readProjection(group, index);
+      IntArray projection = readProjection(group, index, arena);
       BitSet usedValues = new BitSet();
-      usedCodes.stream().forEach(code -> usedValues.set(projection[code]));
-      ValueMerger merger = new ValueMerger(tasks);
-      int[] ranks = merger.addValues(group.getColumn(index), usedValues);
-      int[] placeholderRanks = merger.addValues(placeholder.getColumn(index), placeholderCodes);
+      usedCodes.stream().forEach(code -> usedValues.set(projection.get(code)));
+      ValueMerger merger = new ValueMerger(tasks, arena);
+      IntArray ranks = merger.addValues(group.getColumn(index), usedValues);
+      IntArray placeholderRanks = merger.addValues(placeholder.getColumn(index), placeholderCodes);
       SortedValues.Location values = merger.writeValues(file);
-      Arrays.setAll(
-          projection, code -> usedCodes.get(code) ? ranks[projection[code]] : placeholderRanks[0]);
-      columns.add(
-          MappedColumn.writeColumn(
-              file, values, IntStream.range(0, values.count()).toArray(), projection));
+      projection.setAll(
+          code -> usedCodes.get(code) ? ranks.get(projection.get(code)) : placeholderRanks.get(0));
+      columns.add(MappedColumn.writeOrderedColumn(file, values, projection, arena));
+      List.of(ranks, placeholderRanks, projection).forEach(arena::freeArray);
     }
     IntToLongFunction hashes = group.getTupleHashes();
     long placeholderHash = placeholder.getTupleHashes().applyAsLong(0);
     return new MappedGroup.Location(
         writeHashes(
             file,
+            arena,
             group.getTupleCount(),
             code -> usedCodes.get(code) ? hashes.applyAsLong(code) : placeholderHash),
         columns);
   }
 
-  private static int[] readProjection(GroupDictionary group, int columnIndex) {
-    int[] projection = new int[group.getTupleCount()];
-    group.getColumn(columnIndex).projectRange(0, projection.length, projection);
+  private static IntArray readProjection(GroupDictionary group, int columnIndex, SpillArena arena)
+      throws IOException {
+    IntArray projection = arena.allocateArray(group.getTupleCount());
+    for (CodeRange range : CodeRange.listRanges(projection.getLength())) {
+      int[] valueCodes = new int[range.getCount()];
+      group.getColumn(columnIndex).projectRange(range.start(), valueCodes.length, valueCodes);
+      projection.setRange(range.start(), valueCodes);
+    }
     return projection;
   }
 
   private static PackedInts.Location writeHashes(
-      ByteSink file, int tupleCount, IntToLongFunction hashes) throws IOException {
-    int[] halves = new int[2 * tupleCount];
+      ByteSink file, SpillArena arena, int tupleCount, IntToLongFunction hashes)
+      throws IOException {
+    IntArray halves = arena.allocateArray(2 * tupleCount);
     for (int code = 0; code < tupleCount; code++) {
       MappedGroup.setHash(halves, code, hashes.applyAsLong(code));
     }

@@ -2,9 +2,10 @@ package com.caravel.adrollup.store.dictionary;
 
 import com.caravel.adrollup.store.column.ByteSink;
 import com.caravel.adrollup.store.file.DataFileWriter;
+import com.caravel.adrollup.store.file.IntArray;
 import com.caravel.adrollup.store.file.ParallelTasks;
+import com.caravel.adrollup.store.file.SpillArena;
 import com.caravel.adrollup.store.file.StoreDirectory;
-import com.caravel.adrollup.transport.MemoryBudget;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -15,9 +16,6 @@ import java.util.List;
  * order of their values, and its bytes depend only on the set of tuples.
  */
 public final class DictionaryMerger {
-  /** The peak for each tuple of the sources. Each tuple of the result adds about twice as much. */
-  private static final int HEAP_BYTES_PER_TUPLE = 12;
-
   /**
    * The tuples to take from one dictionary.
    *
@@ -27,9 +25,9 @@ public final class DictionaryMerger {
   public record Source(Dictionary dictionary, List<BitSet> usedCodes) {}
 
   /** The new dictionary, and for each source and part the new code of each old one. */
-  public record Result(DictionaryFile file, List<int[][]> translations) {
+  public record Result(DictionaryFile file, List<IntArray[]> translations) {
     /** Returns the new tuple code of each used tuple code. Other elements are -1, or missing. */
-    public int[] getTranslation(int sourceIndex, int partIndex) {
+    public IntArray getTranslation(int sourceIndex, int partIndex) {
       return translations.get(sourceIndex)[partIndex];
     }
   }
@@ -41,18 +39,22 @@ public final class DictionaryMerger {
    *
    * @param threadCount the most background threads to use
    * @param cancellationCheck runs between steps, and throws to end the merge
-   * @throws IOException also if the merge would exceed {@link MemoryBudget#DICTIONARY_MERGE}
+   * @param arena holds the arrays of the merge, and then the translations of its result
    */
   public static Result mergeDictionaries(
-      StoreDirectory directory, List<Source> sources, int threadCount, Runnable cancellationCheck)
+      StoreDirectory directory,
+      List<Source> sources,
+      int threadCount,
+      Runnable cancellationCheck,
+      SpillArena arena)
       throws IOException {
     ParallelTasks tasks =
         new ParallelTasks(directory.environment().loop(), threadCount, cancellationCheck);
     try (DataFileWriter writer =
         new DataFileWriter(directory, DictionaryFile.IMMUTABLE_EXTENSION)) {
-      List<int[][]> translations = new ArrayList<>();
+      List<IntArray[]> translations = new ArrayList<>();
       MappedDictionary.Metadata metadata =
-          writeBody(writer, sources, /* storesHashes= */ true, tasks, translations);
+          writeBody(writer, sources, /* storesHashes= */ true, tasks, arena, translations);
       return new Result(
           DictionaryFile.ofImmutable(
               new Dictionary(MappedDictionary.finishFile(directory, writer, metadata, tasks))),
@@ -69,21 +71,13 @@ public final class DictionaryMerger {
       List<Source> sources,
       boolean storesHashes,
       ParallelTasks tasks,
-      List<int[][]> translations)
+      SpillArena arena,
+      List<IntArray[]> translations)
       throws IOException {
-    long tupleCount =
-        sources.stream()
-            .flatMap(source -> source.usedCodes().stream())
-            .mapToLong(BitSet::length)
-            .sum();
-    long maxTupleCount =
-        Math.min(
-            MemoryBudget.DICTIONARY_MERGE.getBytes() / HEAP_BYTES_PER_TUPLE, Integer.MAX_VALUE / 2);
-    GroupMerger.checkCount(tupleCount, maxTupleCount);
-    sources.forEach(_ -> translations.add(new int[Dictionary.PART_COUNT][]));
+    sources.forEach(_ -> translations.add(new IntArray[Dictionary.PART_COUNT]));
     List<MappedGroup.Location> parts = new ArrayList<>();
     for (int partIndex = 0; partIndex < Dictionary.PART_COUNT; partIndex++) {
-      GroupMerger merger = new GroupMerger(tasks, (maxTupleCount - tupleCount) / 2);
+      GroupMerger merger = new GroupMerger(tasks, arena);
       for (int index = 0; index < sources.size(); index++) {
         Source source = sources.get(index);
         translations.get(index)[partIndex] =

@@ -1,14 +1,16 @@
 package com.caravel.adrollup.store.dictionary;
 
+import com.caravel.adrollup.model.BinarySearch;
 import com.caravel.adrollup.store.column.ByteSink;
+import com.caravel.adrollup.store.file.IntArray;
+import com.caravel.adrollup.store.file.IntArraySorter;
 import com.caravel.adrollup.store.file.ParallelTasks;
+import com.caravel.adrollup.store.file.SpillArena;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntToLongFunction;
-import java.util.stream.IntStream;
 
 /**
  * Writes one part of a {@link DictionaryMerger}'s result, a column at a time. A tuple's
@@ -16,12 +18,15 @@ import java.util.stream.IntStream;
  * prefixes in order, so the last one numbers the tuples.
  */
 final class GroupMerger {
+  /** The format indexes both halves of each tuple's hash with an int. */
+  private static final int MAX_TUPLE_COUNT = Integer.MAX_VALUE / 2;
+
   private final ParallelTasks tasks;
-  private final long maxTupleCount;
+  private final SpillArena arena;
   private final List<Input> inputs = new ArrayList<>();
 
   /** For each column so far, the new value code of each prefix. */
-  private final List<int[]> projections = new ArrayList<>();
+  private final List<IntArray> projections = new ArrayList<>();
 
   private int prefixCount = 1;
 
@@ -34,15 +39,14 @@ final class GroupMerger {
     final GroupDictionary group;
 
     /** The prefix of each used tuple, and -1 for the others. */
-    final int[] prefixes;
+    final IntArray prefixes;
 
     /** The new code of each used value of the current column. */
-    int[] valueTranslation = new int[0];
+    IntArray valueTranslation = IntArray.EMPTY;
 
-    Input(GroupDictionary group, BitSet usedCodes) {
+    Input(GroupDictionary group, IntArray prefixes) {
       this.group = group;
-      prefixes = new int[usedCodes.length()];
-      Arrays.setAll(prefixes, code -> usedCodes.get(code) ? 0 : -1);
+      this.prefixes = prefixes;
     }
 
     /** Passes the used tuples in range to visitor, with their old value codes in a column. */
@@ -50,38 +54,30 @@ final class GroupMerger {
       int[] valueCodes = new int[range.getCount()];
       group.getColumn(columnIndex).projectRange(range.start(), valueCodes.length, valueCodes);
       for (int code = range.start(); code < range.end(); code++) {
-        if (prefixes[code] >= 0) {
+        if (prefixes.get(code) >= 0) {
           visitor.visitTuple(code, valueCodes[code - range.start()]);
         }
       }
     }
 
     void visitTuples(int columnIndex, TupleVisitor visitor) {
-      CodeRange.listRanges(prefixes.length)
+      CodeRange.listRanges(prefixes.getLength())
           .forEach(range -> visitTuples(columnIndex, range, visitor));
     }
   }
 
-  /** Creates a merger that fails if the result has more than maxTupleCount tuples. */
-  GroupMerger(ParallelTasks tasks, long maxTupleCount) {
+  GroupMerger(ParallelTasks tasks, SpillArena arena) {
     this.tasks = tasks;
-    this.maxTupleCount = maxTupleCount;
-  }
-
-  static void checkCount(long tupleCount, long maxTupleCount) throws IOException {
-    if (tupleCount > maxTupleCount) {
-      throw new IOException(
-          "Merging dictionaries needs a larger heap: tupleCount=%d exceeds %d"
-              .formatted(tupleCount, maxTupleCount));
-    }
+    this.arena = arena;
   }
 
   /**
    * Adds the tuples of group whose codes are in usedCodes, and returns the array in which {@link
    * #writeGroup} will set their new codes.
    */
-  int[] addTuples(GroupDictionary group, BitSet usedCodes) {
-    Input input = new Input(group, usedCodes);
+  IntArray addTuples(GroupDictionary group, BitSet usedCodes) throws IOException {
+    Input input = new Input(group, arena.allocateArray(usedCodes.length()));
+    input.prefixes.setAll(code -> usedCodes.get(code) ? 0 : -1);
     if (!usedCodes.isEmpty()) {
       inputs.add(input);
     }
@@ -91,6 +87,12 @@ final class GroupMerger {
   /** Appends the distinct tuples to file, with their hashes if storesHashes. Call it once. */
   MappedGroup.Location writeGroup(ByteSink file, int columnCount, boolean storesHashes)
       throws IOException {
+    long tupleCount = inputs.stream().mapToLong(input -> input.prefixes.getLength()).sum();
+    if (tupleCount > MAX_TUPLE_COUNT) {
+      throw new IOException(
+          "Cannot merge dictionaries: tupleCount=%d exceeds %d"
+              .formatted(tupleCount, MAX_TUPLE_COUNT));
+    }
     List<SortedValues.Location> values = new ArrayList<>();
     for (int columnIndex = 0; columnIndex < columnCount; columnIndex++) {
       values.add(writeValues(file, columnIndex));
@@ -98,21 +100,19 @@ final class GroupMerger {
     }
     List<MappedColumn.Location> columns = new ArrayList<>();
     for (SortedValues.Location columnValues : values) {
-      columns.add(
-          MappedColumn.writeColumn(
-              file,
-              columnValues,
-              IntStream.range(0, columnValues.count()).toArray(),
-              projections.removeFirst()));
+      IntArray projection = projections.removeFirst();
+      columns.add(MappedColumn.writeOrderedColumn(file, columnValues, projection, arena));
+      arena.freeArray(projection);
     }
-    int[] hashes = collectHashes();
-    return new MappedGroup.Location(
-        storesHashes ? PackedInts.writeArray(file, hashes) : PackedInts.Location.createIdentity(0),
-        columns);
+    IntArray hashes = collectHashes();
+    PackedInts.Location hashesLocation =
+        storesHashes ? PackedInts.writeArray(file, hashes) : PackedInts.Location.createIdentity(0);
+    arena.freeArray(hashes);
+    return new MappedGroup.Location(hashesLocation, columns);
   }
 
   private SortedValues.Location writeValues(ByteSink file, int columnIndex) throws IOException {
-    ValueMerger merger = new ValueMerger(tasks);
+    ValueMerger merger = new ValueMerger(tasks, arena);
     for (Input input : inputs) {
       BitSet usedValues = new BitSet();
       input.visitTuples(columnIndex, (_, valueCode) -> usedValues.set(valueCode));
@@ -123,83 +123,97 @@ final class GroupMerger {
 
   /** A new prefix is an index in the sorted, distinct pairs of an old prefix and a value. */
   private void extendPrefixes(int columnIndex) throws IOException {
-    int[] starts = new int[prefixCount + 1];
-    int[] values = removeDuplicates(groupValuesByPrefix(columnIndex, starts), starts);
+    IntArray starts = arena.allocateArray(prefixCount + 1);
+    IntArray values = removeDuplicates(groupValuesByPrefix(columnIndex, starts), starts);
     for (Input input : inputs) {
       TupleVisitor update =
           (tuple, valueCode) -> {
-            int prefix = input.prefixes[tuple];
-            input.prefixes[tuple] =
-                Arrays.binarySearch(
-                    values, starts[prefix], starts[prefix + 1], input.valueTranslation[valueCode]);
+            int prefix = input.prefixes.get(tuple);
+            int start = starts.get(prefix);
+            int value = input.valueTranslation.get(valueCode);
+            input.prefixes.set(
+                tuple,
+                start
+                    + BinarySearch.findFirst(
+                        starts.get(prefix + 1) - start,
+                        index -> values.get(start + index) >= value));
           };
       CodeRange.processAll(
-          tasks, input.prefixes.length, range -> input.visitTuples(columnIndex, range, update));
-      input.valueTranslation = new int[0];
+          tasks,
+          input.prefixes.getLength(),
+          range -> input.visitTuples(columnIndex, range, update));
+      arena.freeArray(input.valueTranslation);
     }
-    projections.replaceAll(
-        projection -> {
-          int[] extended = new int[values.length];
-          for (int prefix = 0; prefix < prefixCount; prefix++) {
-            Arrays.fill(extended, starts[prefix], starts[prefix + 1], projection[prefix]);
-          }
-          return extended;
-        });
+    for (int index = 0; index < projections.size(); index++) {
+      projections.set(index, extendProjection(projections.get(index), starts));
+    }
+    arena.freeArray(starts);
     projections.add(values);
-    prefixCount = values.length;
+    prefixCount = values.getLength();
+  }
+
+  /** Replaces projection by one with each old prefix's element for all of its new prefixes. */
+  private IntArray extendProjection(IntArray projection, IntArray starts) throws IOException {
+    IntArray extended = arena.allocateArray(starts.get(prefixCount));
+    for (int prefix = 0; prefix < prefixCount; prefix++) {
+      for (int index = starts.get(prefix); index < starts.get(prefix + 1); index++) {
+        extended.set(index, projection.get(prefix));
+      }
+    }
+    arena.freeArray(projection);
+    return extended;
   }
 
   /** Returns the tuples' new value codes, of which those of prefix p start at starts[p]. */
-  private int[] groupValuesByPrefix(int columnIndex, int[] starts) {
+  private IntArray groupValuesByPrefix(int columnIndex, IntArray starts) throws IOException {
     for (Input input : inputs) {
-      for (int prefix : input.prefixes) {
-        if (prefix >= 0) {
-          starts[prefix]++;
+      for (int tuple = 0; tuple < input.prefixes.getLength(); tuple++) {
+        if (input.prefixes.get(tuple) >= 0) {
+          starts.addAndGet(input.prefixes.get(tuple), 1);
         }
       }
     }
-    for (int prefix = 0; prefix < prefixCount; prefix++) {
-      starts[prefix + 1] = Math.addExact(starts[prefix], starts[prefix + 1]);
-    }
-    int[] values = new int[starts[prefixCount]];
+    starts.computePrefixSums();
+    IntArray values = arena.allocateArray(starts.get(prefixCount));
     for (Input input : inputs) {
       tasks.cancellationCheck().run();
       input.visitTuples(
           columnIndex,
           (tuple, valueCode) ->
-              values[--starts[input.prefixes[tuple]]] = input.valueTranslation[valueCode]);
+              values.set(
+                  starts.addAndGet(input.prefixes.get(tuple), -1),
+                  input.valueTranslation.get(valueCode)));
     }
     return values;
   }
 
-  /** Returns each prefix's distinct values in order, and updates starts. */
-  private int[] removeDuplicates(int[] values, int[] starts) throws IOException {
+  /** Replaces values by each prefix's distinct values in order, and updates starts. */
+  private IntArray removeDuplicates(IntArray values, IntArray starts) throws IOException {
     CodeRange.processAll(
         tasks,
         prefixCount,
         range -> {
           for (int prefix = range.start(); prefix < range.end(); prefix++) {
-            Arrays.sort(values, starts[prefix], starts[prefix + 1]);
+            IntArraySorter.sortRange(values, starts.get(prefix), starts.get(prefix + 1));
           }
         });
     int count = 0;
     for (int prefix = 0; prefix < prefixCount; prefix++) {
-      int start = starts[prefix];
-      starts[prefix] = count;
-      for (int index = start; index < starts[prefix + 1]; index++) {
-        if (index == start || values[index] != values[count - 1]) {
-          values[count++] = values[index];
+      int start = starts.get(prefix);
+      starts.set(prefix, count);
+      for (int index = start; index < starts.get(prefix + 1); index++) {
+        if (index == start || values.get(index) != values.get(count - 1)) {
+          values.set(count++, values.get(index));
         }
       }
     }
-    starts[prefixCount] = count;
-    checkCount(count, maxTupleCount);
-    return Arrays.copyOf(values, count);
+    starts.set(prefixCount, count);
+    return arena.truncateArray(values, count);
   }
 
   /** Copies the inputs' hashes, and throws if merged tuples have different ones. */
-  private int[] collectHashes() throws IOException {
-    int[] halves = new int[2 * prefixCount];
+  private IntArray collectHashes() throws IOException {
+    IntArray halves = arena.allocateArray(2 * prefixCount);
     for (Input input : inputs) {
       if (input.group instanceof MappedGroup mapped && !mapped.hasHashes()) {
         continue;
@@ -207,11 +221,11 @@ final class GroupMerger {
       IntToLongFunction hashes = input.group.getTupleHashes();
       CodeRange.processAll(
           tasks,
-          input.prefixes.length,
+          input.prefixes.getLength(),
           range -> {
             for (int code = range.start(); code < range.end(); code++) {
-              if (input.prefixes[code] >= 0) {
-                MappedGroup.setHash(halves, input.prefixes[code], hashes.applyAsLong(code));
+              if (input.prefixes.get(code) >= 0) {
+                MappedGroup.setHash(halves, input.prefixes.get(code), hashes.applyAsLong(code));
               }
             }
           });

@@ -3,8 +3,12 @@ package com.caravel.adrollup.store.dictionary;
 import com.caravel.adrollup.model.BinarySearch;
 import com.caravel.adrollup.store.column.ByteSink;
 import com.caravel.adrollup.store.column.ByteSource;
+import com.caravel.adrollup.store.file.IntArray;
+import com.caravel.adrollup.store.file.IntArraySorter;
+import com.caravel.adrollup.store.file.SpillArena;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** A {@link Column} in a mapped file. */
@@ -40,21 +44,36 @@ final class MappedColumn implements Column {
 
   /** Appends the arrays of a column whose values have been written. */
   static Location writeColumn(
-      ByteSink file, SortedValues.Location values, int[] ranksByCode, int[] projection)
+      ByteSink file,
+      SortedValues.Location values,
+      IntArray ranksByCode,
+      IntArray projection,
+      SpillArena arena)
       throws IOException {
     return new Location(
         values,
         PackedInts.writeArray(file, ranksByCode),
-        PackedInts.writeArray(file, sortIndexes(ranksByCode, values.count())),
+        writeInverse(file, ranksByCode, arena),
         PackedInts.writeArray(file, projection),
-        PackedInts.writeArray(file, sortIndexes(projection, values.count())));
+        writeInverse(file, projection, arena));
+  }
+
+  /** Works like {@link #writeColumn}, for a column whose value codes are their ranks. */
+  static Location writeOrderedColumn(
+      ByteSink file, SortedValues.Location values, IntArray projection, SpillArena arena)
+      throws IOException {
+    PackedInts.Location identity = PackedInts.Location.createIdentity(values.count());
+    return new Location(
+        values,
+        identity,
+        identity,
+        PackedInts.writeArray(file, projection),
+        writeInverse(file, projection, arena));
   }
 
   /** Returns whether the two arrays that {@link #writeColumn} derives are right. */
   boolean hasValidInverses() {
-    return Arrays.equals(sortIndexes(ranksByCode.toArray(), getValueCount()), codesByRank.toArray())
-        && Arrays.equals(
-            sortIndexes(projection.toArray(), getValueCount()), tuplesByValue.toArray());
+    return isInverse(codesByRank, ranksByCode) && isInverse(tuplesByValue, projection);
   }
 
   int getTupleCount() {
@@ -104,19 +123,36 @@ final class MappedColumn implements Column {
         index -> getValueCode(tuplesByValue.mapCode(index)) >= valueCode);
   }
 
-  /** Returns the indexes of keys, which are below keyCount, in a stable order by key. */
-  private static int[] sortIndexes(int[] keys, int keyCount) {
-    int[] starts = new int[keyCount + 1];
-    for (int key : keys) {
-      starts[key + 1]++;
+  /** Appends the indexes of keys, in a stable order by key. */
+  private static PackedInts.Location writeInverse(ByteSink file, IntArray keys, SpillArena arena)
+      throws IOException {
+    IntArray indexes = IntArraySorter.sortIndexes(arena, keys.getLength(), List.of(keys));
+    PackedInts.Location location = PackedInts.writeArray(file, indexes);
+    arena.freeArray(indexes);
+    return location;
+  }
+
+  /**
+   * If the pairs of key and index ascend strictly, every index occurs once, in the stable order.
+   */
+  private boolean isInverse(PackedInts inverse, PackedInts keys) {
+    long previousPair = -1;
+    for (CodeRange range : CodeRange.listRanges(inverse.getLength())) {
+      int[] indexes = new int[range.getCount()];
+      inverse.readRange(range.start(), indexes.length, indexes);
+      if (Arrays.stream(indexes).anyMatch(index -> index < 0 || index >= keys.getLength())) {
+        return false;
+      }
+      int[] rangeKeys = new int[indexes.length];
+      keys.mapCodes(indexes, indexes.length, rangeKeys);
+      for (int row = 0; row < indexes.length; row++) {
+        long pair = ((long) rangeKeys[row] << Integer.SIZE) | indexes[row];
+        if (pair <= previousPair || rangeKeys[row] >= getValueCount()) {
+          return false;
+        }
+        previousPair = pair;
+      }
     }
-    for (int key = 0; key < keyCount; key++) {
-      starts[key + 1] += starts[key];
-    }
-    int[] indexes = new int[keys.length];
-    for (int index = 0; index < keys.length; index++) {
-      indexes[starts[keys[index]]++] = index;
-    }
-    return indexes;
+    return inverse.getLength() == keys.getLength();
   }
 }

@@ -2,6 +2,7 @@ package com.caravel.adrollup.store.dictionary;
 
 import com.caravel.adrollup.model.BinarySearch;
 import com.caravel.adrollup.store.column.ByteSource;
+import com.caravel.adrollup.store.file.IntArray;
 import com.caravel.adrollup.store.file.ParallelTasks;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -36,11 +37,11 @@ final class MappedGroup extends GroupDictionary {
    * Stores the hash of a tuple in the array for {@link Location#hashes}, and throws if it has
    * another one.
    */
-  static void setHash(int[] halves, int tupleCode, long hash) throws IOException {
-    long previous = joinHalves(halves[2 * tupleCode], halves[2 * tupleCode + 1]);
+  static void setHash(IntArray halves, int tupleCode, long hash) throws IOException {
+    long previous = joinHalves(halves.get(2 * tupleCode), halves.get(2 * tupleCode + 1));
     check(previous == 0 || previous == hash, "translation", tupleCode);
-    halves[2 * tupleCode] = (int) hash;
-    halves[2 * tupleCode + 1] = (int) (hash >>> Integer.SIZE);
+    halves.set(2 * tupleCode, (int) hash);
+    halves.set(2 * tupleCode + 1, (int) (hash >>> Integer.SIZE));
   }
 
   @Override

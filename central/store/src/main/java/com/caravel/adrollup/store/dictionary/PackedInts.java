@@ -5,6 +5,7 @@ import com.caravel.adrollup.store.column.ByteSink;
 import com.caravel.adrollup.store.column.ByteSource;
 import com.caravel.adrollup.store.column.CachedCopy;
 import com.caravel.adrollup.store.column.LittleEndian;
+import com.caravel.adrollup.store.file.IntArray;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.Objects;
@@ -58,19 +59,23 @@ final class PackedInts implements CodeMapping {
             (long) Integer.BYTES * location.length(), location.length() / 8, this::toArray);
   }
 
-  /** Appends values to file. */
   static Location writeArray(ByteSink file, int[] values) throws IOException {
-    if (IntStream.range(0, values.length).allMatch(index -> values[index] == index)) {
-      return Location.createIdentity(values.length);
+    return writeArray(file, IntArray.wrap(values));
+  }
+
+  /** Appends values to file. */
+  static Location writeArray(ByteSink file, IntArray values) throws IOException {
+    if (IntStream.range(0, values.getLength()).allMatch(index -> values.get(index) == index)) {
+      return Location.createIdentity(values.getLength());
     }
     int width = 1;
     while (!fitsWidth(values, width)) {
       width++;
     }
     file.writeBytes(new byte[LINE_BYTES], (int) -file.getPosition() & (LINE_BYTES - 1));
-    Location location = new Location(file.getPosition(), values.length, width);
+    Location location = new Location(file.getPosition(), values.getLength(), width);
     ByteOutput lines = new ByteOutput();
-    for (int start = 0; start < values.length; start += PAYLOAD_BITS / width) {
+    for (int start = 0; start < values.getLength(); start += PAYLOAD_BITS / width) {
       appendLine(values, start, width, file.getPosition() + lines.getLength(), lines);
       if (lines.getLength() >= WRITE_BYTES) {
         lines.drainTo(file);
@@ -203,12 +208,12 @@ final class PackedInts implements CodeMapping {
     return Long.hashCode(hash * CHECKSUM_MULTIPLIER);
   }
 
-  private static boolean fitsWidth(int[] values, int width) {
-    for (int start = 0; start < values.length; start += PAYLOAD_BITS / width) {
-      int end = Math.min(values.length, start + PAYLOAD_BITS / width);
+  private static boolean fitsWidth(IntArray values, int width) {
+    for (int start = 0; start < values.getLength(); start += PAYLOAD_BITS / width) {
+      int end = Math.min(values.getLength(), start + PAYLOAD_BITS / width);
       long base = findMinimum(values, start, end);
       for (int index = start; index < end; index++) {
-        if ((values[index] - base) >>> width != 0) {
+        if ((values.get(index) - base) >>> width != 0) {
           return false;
         }
       }
@@ -216,21 +221,21 @@ final class PackedInts implements CodeMapping {
     return true;
   }
 
-  private static int findMinimum(int[] values, int start, int end) {
+  private static int findMinimum(IntArray values, int start, int end) {
     int minimum = Integer.MAX_VALUE;
     for (int index = start; index < end; index++) {
-      minimum = Math.min(minimum, values[index]);
+      minimum = Math.min(minimum, values.get(index));
     }
     return minimum;
   }
 
   private static void appendLine(
-      int[] values, int start, int width, long lineOffset, ByteOutput target) {
-    int end = Math.min(values.length, start + PAYLOAD_BITS / width);
+      IntArray values, int start, int width, long lineOffset, ByteOutput target) {
+    int end = Math.min(values.getLength(), start + PAYLOAD_BITS / width);
     int base = findMinimum(values, start, end);
     long[] words = new long[LINE_WORD_COUNT - 1];
     for (int index = start, bit = 0; index < end; index++, bit += width) {
-      long difference = (long) values[index] - base;
+      long difference = (long) values.get(index) - base;
       words[bit / Long.SIZE] |= difference << bit;
       if (bit % Long.SIZE + width > Long.SIZE) {
         words[bit / Long.SIZE + 1] |= difference >>> -bit;

@@ -7,7 +7,9 @@ import com.caravel.adrollup.model.Checksums;
 import com.caravel.adrollup.store.column.ByteOutput;
 import com.caravel.adrollup.store.column.ByteSink;
 import com.caravel.adrollup.store.column.LittleEndian;
+import com.caravel.adrollup.store.file.IntArray;
 import com.caravel.adrollup.store.file.ParallelTasks;
+import com.caravel.adrollup.store.file.SpillArena;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,7 +31,8 @@ final class SortedValuesWriter {
 
   private final int count;
   private final Supplier<IntFunction<byte[]>> readerFactory;
-  private final int[] blockStarts;
+  private final SpillArena arena;
+  private final IntArray blockStarts;
   private final AtomicLong totalBytes = new AtomicLong();
 
   /** Up to {@link #BLOCKS_PER_TASK} blocks. */
@@ -40,10 +43,12 @@ final class SortedValuesWriter {
    *
    * @param readerFactory creates one thread's function from a rank to its value
    */
-  SortedValuesWriter(int count, Supplier<IntFunction<byte[]>> readerFactory) {
+  SortedValuesWriter(int count, Supplier<IntFunction<byte[]>> readerFactory, SpillArena arena)
+      throws IOException {
+    this.arena = arena;
     this.count = count;
     this.readerFactory = readerFactory;
-    blockStarts = new int[Math.ceilDiv(count, BLOCK_VALUE_COUNT) + 1];
+    blockStarts = arena.allocateArray(Math.ceilDiv(count, BLOCK_VALUE_COUNT) + 1);
   }
 
   SortedValues.Location writeValues(ByteSink file, ParallelTasks tasks) throws IOException {
@@ -64,20 +69,20 @@ final class SortedValuesWriter {
         task.output().drainTo(file);
       }
     }
-    for (int block = 0; block < getBlockCount(); block++) {
-      blockStarts[block + 1] = Math.addExact(blockStarts[block], blockStarts[block + 1]);
-    }
+    blockStarts.computePrefixSums();
+    PackedInts.Location startsLocation = PackedInts.writeArray(file, blockStarts);
+    arena.freeArray(blockStarts);
     return new SortedValues.Location(
         count,
         totalBytes.get(),
         symbolsOffset,
         symbols.getSymbolCount(),
         blocksOffset,
-        PackedInts.writeArray(file, blockStarts));
+        startsLocation);
   }
 
   private int getBlockCount() {
-    return blockStarts.length - 1;
+    return blockStarts.getLength() - 1;
   }
 
   private List<byte[]> sampleSuffixes() {
@@ -118,7 +123,7 @@ final class SortedValuesWriter {
         previous = value;
       }
       finishBlock(output, start);
-      blockStarts[block + 1] = (output.getLength() - start) / BLOCK_UNIT_BYTES;
+      blockStarts.set(block + 1, (output.getLength() - start) / BLOCK_UNIT_BYTES);
     }
     totalBytes.addAndGet(byteCount);
   }

@@ -5,7 +5,9 @@ import com.caravel.adrollup.store.SnapshotDescriptor.FileEntry;
 import com.caravel.adrollup.store.column.ByteSink;
 import com.caravel.adrollup.store.file.DataFile;
 import com.caravel.adrollup.store.file.DataFileWriter;
+import com.caravel.adrollup.store.file.IntArray;
 import com.caravel.adrollup.store.file.ParallelTasks;
+import com.caravel.adrollup.store.file.SpillArena;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.transport.DiskFile;
 import com.caravel.adrollup.transport.MemoryBudget;
@@ -122,14 +124,15 @@ public final class UnionFile {
     if (current != null) {
       sources.add(current.selectTuples(update.keptNames()));
     }
-    try (DataFileWriter writer = new DataFileWriter(directory, ".tmp")) {
-      List<int[][]> translations = new ArrayList<>();
+    try (DataFileWriter writer = new DataFileWriter(directory, ".tmp");
+        SpillArena arena = new SpillArena(directory, MemoryBudget.DICTIONARY_MERGE.getBytes())) {
+      List<IntArray[]> translations = new ArrayList<>();
       MappedDictionary.Metadata merged =
           DictionaryMerger.writeBody(
-              writer, sources, /* storesHashes= */ false, tasks, translations);
+              writer, sources, /* storesHashes= */ false, tasks, arena, translations);
       List<Member> members = new ArrayList<>();
       for (DictionaryFile file : update.added()) {
-        int[][] codes = translations.removeFirst();
+        IntArray[] codes = translations.removeFirst();
         members.add(writeMember(writer, file.entry().name(), index -> codes[index]));
       }
       for (String name : update.keptNames()) {
@@ -141,9 +144,8 @@ public final class UnionFile {
                 name,
                 index -> {
                   int[] codes = oldCodes.get(index).toArray();
-                  CodeMapping.gatherCodes(
-                      translations.getLast()[index], codes, codes.length, codes);
-                  return codes;
+                  translations.getLast()[index].translateCodes(codes, codes.length);
+                  return IntArray.wrap(codes);
                 }));
       }
       String name = writer.finishFile(new Metadata(merged, members)).name();
@@ -196,7 +198,7 @@ public final class UnionFile {
     return new DictionaryMerger.Source(source, usedCodes);
   }
 
-  private static Member writeMember(ByteSink file, String name, IntFunction<int[]> codesByGroup)
+  private static Member writeMember(ByteSink file, String name, IntFunction<IntArray> codesByGroup)
       throws IOException {
     List<PackedInts.Location> locations = new ArrayList<>();
     for (int index = 0; index < DimensionGroup.COUNT; index++) {

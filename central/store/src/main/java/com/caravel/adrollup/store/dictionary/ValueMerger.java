@@ -3,7 +3,9 @@ package com.caravel.adrollup.store.dictionary;
 import com.caravel.adrollup.model.BinarySearch;
 import com.caravel.adrollup.model.DigitSorter;
 import com.caravel.adrollup.store.column.ByteSink;
+import com.caravel.adrollup.store.file.IntArray;
 import com.caravel.adrollup.store.file.ParallelTasks;
+import com.caravel.adrollup.store.file.SpillArena;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,20 +13,21 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.PrimitiveIterator;
 import java.util.PriorityQueue;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Merges selected values of several {@link Column}s into {@link SortedValues}. A mapped column is
  * one sorted run, and any other is sorted in several. Ranges of values are then merged in parallel.
- * The heap holds the positions of values, and only a few values at a time.
+ * The arena holds the positions of values, and the heap only a few values at a time.
  */
 final class ValueMerger {
   private static final int VALUES_PER_RANGE = 1 << 17;
 
   private final ParallelTasks tasks;
+  private final SpillArena arena;
   private final List<Run> runs = new ArrayList<>();
 
   /** Where each run starts in the concatenation of all runs. */
@@ -35,15 +38,14 @@ final class ValueMerger {
    *
    * @param translation receives the new rank of each of codes
    */
-  @SuppressWarnings("ArrayRecordComponent")
-  private record Run(Column column, int[] codes, int[] translation) {
+  private record Run(Column column, IntArray codes, IntArray translation) {
     /** Returns one thread's function from a position in codes to its value. */
     IntFunction<byte[]> createReader() {
       if (column instanceof MappedColumn mapped) {
         IntFunction<byte[]> reader = mapped.values.createReader();
-        return position -> reader.apply(mapped.ranksByCode.mapCode(codes[position]));
+        return position -> reader.apply(mapped.ranksByCode.mapCode(codes.get(position)));
       }
-      return position -> column.getValue(codes[position]);
+      return position -> column.getValue(codes.get(position));
     }
   }
 
@@ -67,7 +69,8 @@ final class ValueMerger {
     }
   }
 
-  ValueMerger(ParallelTasks tasks) {
+  ValueMerger(ParallelTasks tasks, SpillArena arena) {
+    this.arena = arena;
     this.tasks = tasks;
   }
 
@@ -75,19 +78,28 @@ final class ValueMerger {
    * Adds the values of column whose codes are in usedCodes, and returns the array in which {@link
    * #writeValues} will set their ranks.
    */
-  int[] addValues(Column column, BitSet usedCodes) {
-    int[] translation = new int[usedCodes.length()];
-    if (column instanceof MappedColumn mapped) {
-      int[] codes = mapped.codesByRank.toArray();
-      if (usedCodes.cardinality() < codes.length) {
-        codes = Arrays.stream(codes).filter(usedCodes::get).toArray();
+  IntArray addValues(Column column, BitSet usedCodes) throws IOException {
+    IntArray translation = arena.allocateArray(usedCodes.length());
+    int usedCount = usedCodes.cardinality();
+    if (usedCount > 0 && column instanceof MappedColumn mapped) {
+      IntArray codes = arena.allocateArray(usedCount);
+      int position = 0;
+      for (CodeRange ranks : CodeRange.listRanges(mapped.getValueCount())) {
+        int[] rangeCodes = new int[ranks.getCount()];
+        mapped.codesByRank.readRange(ranks.start(), rangeCodes.length, rangeCodes);
+        for (int code : rangeCodes) {
+          if (usedCodes.get(code)) {
+            codes.set(position++, code);
+          }
+        }
       }
       runs.add(new Run(column, codes, translation));
     } else {
-      int[] codes = usedCodes.stream().toArray();
-      for (CodeRange range : CodeRange.listRanges(codes.length)) {
-        runs.add(
-            new Run(column, Arrays.copyOfRange(codes, range.start(), range.end()), translation));
+      PrimitiveIterator.OfInt iterator = usedCodes.stream().iterator();
+      for (CodeRange range : CodeRange.listRanges(usedCount)) {
+        IntArray codes = arena.allocateArray(range.getCount());
+        codes.setAll(_ -> iterator.nextInt());
+        runs.add(new Run(column, codes, translation));
       }
     }
     return translation;
@@ -98,44 +110,47 @@ final class ValueMerger {
     tasks.processAll(
         runs.stream().filter(run -> run.column() instanceof AppendableColumn).toList(),
         ValueMerger::sortRun);
-    runs.removeIf(run -> run.codes().length == 0);
     runStarts = new int[runs.size() + 1];
     for (int index = 0; index < runs.size(); index++) {
-      runStarts[index + 1] = Math.addExact(runStarts[index], runs.get(index).codes().length);
+      runStarts[index + 1] = Math.addExact(runStarts[index], runs.get(index).codes().getLength());
     }
     List<ValueRange> ranges = listValueRanges();
-    tasks.processAll(ranges, ValueRange::mergeRuns);
+    IntArray origins = arena.allocateArray(runStarts[runs.size()]);
+    tasks.processAll(ranges, range -> range.mergeRuns(origins));
     int count = 0;
     for (ValueRange range : ranges) {
       range.firstRank = count;
-      count = Math.addExact(count, range.origins.length);
+      for (int rank = 0; rank < range.distinctCount; rank++) {
+        origins.set(count++, origins.get(range.originsStart + rank));
+      }
     }
-    int[] origins = new int[count];
-    tasks.processAll(ranges, range -> range.finishRanks(origins));
+    tasks.processAll(ranges, ValueRange::finishRanks);
     SortedValues.Location location =
-        new SortedValuesWriter(count, () -> createReader(origins)).writeValues(file, tasks);
+        new SortedValuesWriter(count, () -> createReader(origins), arena).writeValues(file, tasks);
+    arena.freeArray(origins);
+    runs.forEach(run -> arena.freeArray(run.codes()));
     runs.clear();
     return location;
   }
 
   private static void sortRun(Run run) {
-    int[] codes = run.codes().clone();
+    int[] codes = run.codes().copyRange(0, run.codes().getLength());
     int[] order =
         DigitSorter.sortTexts(
             Arrays.stream(codes).mapToObj(run.column()::getValue).toArray(byte[][]::new));
-    Arrays.setAll(run.codes(), position -> codes[order[position]]);
+    run.codes().setAll(position -> codes[order[position]]);
   }
 
   /** Divides all values at evenly spaced ones of the longest run. */
   private List<ValueRange> listValueRanges() {
     long rangeCount =
-        runs.stream().mapToLong(run -> run.codes().length).sum() / VALUES_PER_RANGE + 1;
+        runs.stream().mapToLong(run -> run.codes().getLength()).sum() / VALUES_PER_RANGE + 1;
     List<ValueRange> ranges = new ArrayList<>();
     byte[] low = new byte[0];
     for (long index = 1; index < rangeCount; index++) {
-      Run longest = Collections.max(runs, Comparator.comparingInt(run -> run.codes().length));
+      Run longest = Collections.max(runs, Comparator.comparingInt(run -> run.codes().getLength()));
       byte[] high =
-          longest.createReader().apply((int) (longest.codes().length * index / rangeCount));
+          longest.createReader().apply((int) (longest.codes().getLength() * index / rangeCount));
       ranges.add(new ValueRange(low, high));
       low = high;
     }
@@ -143,12 +158,12 @@ final class ValueMerger {
     return ranges;
   }
 
-  private IntFunction<byte[]> createReader(int[] origins) {
+  private IntFunction<byte[]> createReader(IntArray origins) {
     List<IntFunction<byte[]>> readers = runs.stream().map(Run::createReader).toList();
     return rank -> {
-      int found = Arrays.binarySearch(runStarts, origins[rank]);
+      int found = Arrays.binarySearch(runStarts, origins.get(rank));
       int runIndex = found >= 0 ? found : -found - 2;
-      return readers.get(runIndex).apply(origins[rank] - runStarts[runIndex]);
+      return readers.get(runIndex).apply(origins.get(rank) - runStarts[runIndex]);
     };
   }
 
@@ -159,9 +174,10 @@ final class ValueMerger {
     private final int[] startPositions = new int[runs.size()];
     private final int[] endPositions = new int[runs.size()];
 
-    /** For each distinct value, one of its positions in the concatenation of all runs. */
-    int[] origins = new int[0];
+    /** The number of positions below low, so that the origins of ranges do not overlap. */
+    int originsStart;
 
+    int distinctCount;
     int firstRank;
 
     ValueRange(byte[] low, byte @Nullable [] high) {
@@ -169,47 +185,46 @@ final class ValueMerger {
       this.high = high;
     }
 
-    /** Sets origins, and the translations to ranks within this range. */
-    void mergeRuns() {
+    /**
+     * Sets the translations to ranks within this range. For each distinct value, it stores one of
+     * its positions in the concatenation of all runs in origins, from originsStart.
+     */
+    void mergeRuns(IntArray origins) {
       PriorityQueue<Cursor> cursors = openCursors();
-      IntStream.Builder distinct = IntStream.builder();
+      originsStart = Arrays.stream(startPositions).sum();
       byte[] previous = null;
-      for (int rank = -1; !cursors.isEmpty(); ) {
+      while (!cursors.isEmpty()) {
         Cursor cursor = cursors.remove();
         if (!Arrays.equals(previous, cursor.value)) {
           previous = cursor.value;
-          distinct.add(runStarts[cursor.runIndex] + cursor.position);
-          rank++;
+          origins.set(originsStart + distinctCount++, runStarts[cursor.runIndex] + cursor.position);
         }
         Run run = runs.get(cursor.runIndex);
-        run.translation()[run.codes()[cursor.position]] = rank;
+        run.translation().set(run.codes().get(cursor.position), distinctCount - 1);
         if (++cursor.position < endPositions[cursor.runIndex]) {
           cursor.value = cursor.reader.apply(cursor.position);
           cursors.add(cursor);
         }
       }
-      origins = distinct.build().toArray();
     }
 
-    /** Adds firstRank to the translations, and moves origins to allOrigins. */
-    void finishRanks(int[] allOrigins) {
+    /** Adds firstRank to the translations. */
+    void finishRanks() {
       for (int runIndex = 0; runIndex < runs.size(); runIndex++) {
         Run run = runs.get(runIndex);
         for (int position = startPositions[runIndex];
             position < endPositions[runIndex];
             position++) {
-          run.translation()[run.codes()[position]] += firstRank;
+          run.translation().addAndGet(run.codes().get(position), firstRank);
         }
       }
-      System.arraycopy(origins, 0, allOrigins, firstRank, origins.length);
-      origins = new int[0];
     }
 
     private PriorityQueue<Cursor> openCursors() {
       PriorityQueue<Cursor> cursors = new PriorityQueue<>();
       for (int runIndex = 0; runIndex < runs.size(); runIndex++) {
         IntFunction<byte[]> reader = runs.get(runIndex).createReader();
-        int length = runs.get(runIndex).codes().length;
+        int length = runs.get(runIndex).codes().getLength();
         startPositions[runIndex] = countValuesBelow(low, reader, length);
         endPositions[runIndex] = high == null ? length : countValuesBelow(high, reader, length);
         if (startPositions[runIndex] < endPositions[runIndex]) {

@@ -114,7 +114,9 @@ final class StoreState {
     return new CubeFactory(
         getDirectory(),
         new CubeLimits(
-            Math.clamp(storeLimits.compactionPolicy().minRollupRows(), 1, 1 << 24), taskBytes),
+            Math.clamp(storeLimits.compactionPolicy().minRollupRows(), 1, 1 << 24),
+            taskBytes,
+            MemoryBudget.COMPACTION.getBytes()),
         advertiserZones,
         threadCount,
         this::checkUsable);

@@ -3,6 +3,7 @@ package com.caravel.adrollup.store.seal;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.dictionary.Dictionary;
+import com.caravel.adrollup.store.file.IntArray;
 import com.caravel.adrollup.store.row.RowBuffer;
 import com.caravel.adrollup.store.row.RowRun;
 import com.caravel.adrollup.store.row.Sections;
@@ -12,10 +13,10 @@ import com.caravel.adrollup.store.row.SortedRows;
 final class RecodedRows implements SortedRows {
   private final SortedRows source;
   private final Dictionary dictionary;
-  private final int[][] translations;
+  private final IntArray[] translations;
 
   /** Takes, for each part of the dictionary, the new tuple code of each old one. */
-  RecodedRows(SortedRows source, Dictionary dictionary, int[][] translations) {
+  RecodedRows(SortedRows source, Dictionary dictionary, IntArray[] translations) {
     this.source = source;
     this.dictionary = dictionary;
     this.translations = translations;
@@ -63,12 +64,12 @@ final class RecodedRows implements SortedRows {
           translateCode(target, row, 3));
       if (target.getReasonCode(row) != 0) {
         target.setReasonCode(
-            row, translations[DimensionGroup.COUNT][target.getReasonCode(row) - 1] + 1);
+            row, translations[DimensionGroup.COUNT].get(target.getReasonCode(row) - 1) + 1);
       }
     }
   }
 
   private int translateCode(RowBuffer rows, int row, int groupIndex) {
-    return translations[groupIndex][rows.getTupleCode(row, groupIndex)];
+    return translations[groupIndex].get(rows.getTupleCode(row, groupIndex));
   }
 }

@@ -7,6 +7,8 @@ import com.caravel.adrollup.store.cube.CubeFactory;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.dictionary.DictionaryMerger;
 import com.caravel.adrollup.store.file.DataFile;
+import com.caravel.adrollup.store.file.IntArray;
+import com.caravel.adrollup.store.file.SpillArena;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.row.RowRun;
 import com.caravel.adrollup.store.segment.AdvertiserRange;
@@ -14,6 +16,7 @@ import com.caravel.adrollup.store.segment.Segment;
 import com.caravel.adrollup.store.segment.SegmentBoundaries;
 import com.caravel.adrollup.store.segment.SegmentWriter;
 import com.caravel.adrollup.store.version.Partition;
+import com.caravel.adrollup.transport.MemoryBudget;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -59,11 +62,14 @@ public final class SealWriter {
   /** Writes and syncs the files, and returns their description. A failure leaves none. Blocks. */
   public static SealedDay writeDay(CubeFactory cubes, List<Partition> day, int maxSegmentRows)
       throws IOException {
-    return new SealWriter(cubes, Partition.listSegments(day), maxSegmentRows)
-        .writeFiles(day.getFirst().getDayStartMs());
+    try (SpillArena mergeArena =
+        new SpillArena(cubes.directory(), MemoryBudget.DICTIONARY_MERGE.getBytes())) {
+      return new SealWriter(cubes, Partition.listSegments(day), maxSegmentRows)
+          .writeFiles(day.getFirst().getDayStartMs(), mergeArena);
+    }
   }
 
-  private SealedDay writeFiles(long dayStartMs) throws IOException {
+  private SealedDay writeFiles(long dayStartMs, SpillArena mergeArena) throws IOException {
     cubes.createTasks().processAll(inputs, this::inspectSegment);
     DictionaryMerger.Result merged =
         DictionaryMerger.mergeDictionaries(
@@ -72,9 +78,12 @@ public final class SealWriter {
                 .map(entry -> new DictionaryMerger.Source(entry.getKey(), entry.getValue()))
                 .toList(),
             cubes.threadCount(),
-            cubes.cancellationCheck());
+            cubes.cancellationCheck(),
+            mergeArena);
     try {
       List<Segment> segments = writeSegments(merged);
+      // Frees the translations before the cube allocates its own arrays.
+      mergeArena.close();
       FileEntry cube = null;
       if (rowCountsByAdvertiser.values().stream().mapToLong(Long::longValue).sum()
           >= cubes.limits().minSectionRows()) {
@@ -189,7 +198,7 @@ public final class SealWriter {
                 merged.file().dictionary(),
                 IntStream.range(0, Dictionary.PART_COUNT)
                     .mapToObj(partIndex -> merged.getTranslation(sourceIndex, partIndex))
-                    .toArray(int[][]::new));
+                    .toArray(IntArray[]::new));
         runs.forEach(run -> result.add(rows.recodeRun(run)));
       }
     }

@@ -16,7 +16,9 @@ import com.caravel.adrollup.store.column.ByteSource;
 import com.caravel.adrollup.store.error.CorruptStoreException;
 import com.caravel.adrollup.store.file.CorruptionListener;
 import com.caravel.adrollup.store.file.DataFileWriter;
+import com.caravel.adrollup.store.file.IntArray;
 import com.caravel.adrollup.store.file.ParallelTasks;
+import com.caravel.adrollup.store.file.SpillArena;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.transport.DiskFile;
@@ -35,6 +37,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,6 +54,10 @@ class ImmutableDictionaryTest {
   private final StoreDirectory directory = new StoreDirectory(environment, CorruptionListener.NONE);
   private final ParallelTasks tasks = new ParallelTasks(environment.loop(), 1, () -> {});
   private final SplittableRandom random = new SplittableRandom(1);
+
+  @AutoClose
+  private final SpillArena arena =
+      new SpillArena(directory, MemoryBudget.DICTIONARY_MERGE.getBytes());
 
   @Test
   void packsIntsOfEveryWidth() throws IOException {
@@ -101,22 +108,22 @@ class ImmutableDictionaryTest {
     sources.getLast().dictionary().makeImmutable(directory, tasks);
 
     DictionaryMerger.Result result =
-        DictionaryMerger.mergeDictionaries(directory, sources, 1, () -> {});
+        DictionaryMerger.mergeDictionaries(directory, sources, 1, () -> {}, arena);
 
     for (int part = 0; part < Dictionary.PART_COUNT; part++) {
       GroupDictionary merged = result.file().dictionary().getPart(part);
       BitSet targetCodes = new BitSet();
       for (int index = 0; index < sources.size(); index++) {
         GroupDictionary source = sources.get(index).dictionary().getPart(part);
-        int[] translation = result.getTranslation(index, part);
+        IntArray translation = result.getTranslation(index, part);
         BitSet usedCodes = sources.get(index).usedCodes().get(part);
-        usedCodes.stream().forEach(code -> targetCodes.set(translation[code]));
+        usedCodes.stream().forEach(code -> targetCodes.set(translation.get(code)));
         assertThat(
                 usedCodes.stream()
                     .filter(
                         code ->
                             !Arrays.equals(
-                                source.getTuple(code), merged.getTuple(translation[code]))))
+                                source.getTuple(code), merged.getTuple(translation.get(code)))))
             .isEmpty();
       }
       assertThat(targetCodes.cardinality()).isEqualTo(merged.getTupleCount());
@@ -139,6 +146,23 @@ class ImmutableDictionaryTest {
                 .mapToObj(code -> merged.getUtf8(Dimension.PLACEMENT, code)))
         .isSortedAccordingTo(Arrays::compareUnsigned);
     assertThat(merged.findValueCode(Dimension.PLACEMENT, "https://absent")).isEqualTo(-1);
+  }
+
+  @Test
+  void spilledMergeWritesTheSameBytes() throws IOException {
+    List<DictionaryMerger.Source> sources =
+        List.of(
+            selectTuples(createDictionary(1, 70_000), code -> code % 20 > 0),
+            selectTuples(createDictionary(2, 9_000), code -> code % 3 > 0));
+    sources.getLast().dictionary().makeImmutable(directory, tasks);
+    byte[] expected = readBytes(mergeSources(sources.getFirst(), sources.getLast()));
+
+    try (SpillArena spilling = new SpillArena(directory, /* maxHeapBytes= */ 0)) {
+      DictionaryMerger.Result result =
+          DictionaryMerger.mergeDictionaries(directory, sources, 1, () -> {}, spilling);
+
+      assertThat(readBytes(result.file())).isEqualTo(expected);
+    }
   }
 
   @Test
@@ -174,6 +198,7 @@ class ImmutableDictionaryTest {
                   List.of(selectTuples(createDictionary(1, 40), _ -> true)),
                   /* storesHashes= */ true,
                   tasks,
+                  arena,
                   new ArrayList<>())
               .parts();
       MappedGroup.Location first = parts.getFirst();
@@ -255,9 +280,6 @@ class ImmutableDictionaryTest {
 
   /** The sources stand for the generations of one day. The result is small. */
   @Test
-  @ExpectedToFail(
-      value = "A merge keeps its arrays on the heap; see journal/large-dictionary-merges.md",
-      withExceptions = AssertionError.class)
   void mergesDictionariesThatExceedTheirPartOfTheHeap() {
     DictionaryMerger.Source source = selectTuples(createDictionary(1, 2_000), _ -> true);
     long tupleCount = source.usedCodes().stream().mapToLong(BitSet::length).sum();
@@ -294,7 +316,8 @@ class ImmutableDictionaryTest {
   }
 
   private DictionaryFile mergeSources(DictionaryMerger.Source... sources) throws IOException {
-    return DictionaryMerger.mergeDictionaries(directory, List.of(sources), 1, () -> {}).file();
+    return DictionaryMerger.mergeDictionaries(directory, List.of(sources), 1, () -> {}, arena)
+        .file();
   }
 
   private static byte[] readBytes(DictionaryFile file) {

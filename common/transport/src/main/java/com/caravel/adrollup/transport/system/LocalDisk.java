@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -21,6 +22,7 @@ import java.util.stream.Stream;
 /** A directory of the local file system. */
 public final class LocalDisk implements Disk {
   private static final OpenOption DIRECT_OPTION = findDirectOption();
+  private static final int ZERO_BLOCK_BYTES = 1 << 16;
 
   private record Mapping(MemorySegment segment, Arena arena) implements MappedFile {
     @Override
@@ -41,15 +43,17 @@ public final class LocalDisk implements Disk {
 
   @Override
   public DiskFile create(String path) throws IOException {
+    return new LocalFile(path, createChannel(path));
+  }
+
+  private FileChannel createChannel(String path) throws IOException {
     // Unlinking leaves mappings and open handles of the previous file intact; truncating would not.
     delete(path);
-    return new LocalFile(
-        path,
-        FileChannel.open(
-            resolvePath(path),
-            StandardOpenOption.CREATE_NEW,
-            StandardOpenOption.READ,
-            StandardOpenOption.WRITE));
+    return FileChannel.open(
+        resolvePath(path),
+        StandardOpenOption.CREATE_NEW,
+        StandardOpenOption.READ,
+        StandardOpenOption.WRITE);
   }
 
   @Override
@@ -95,6 +99,22 @@ public final class LocalDisk implements Disk {
       Arena arena = Arena.ofShared();
       return new Mapping(
           channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena), arena);
+    }
+  }
+
+  @Override
+  public MappedFile mapTemporary(String path, long byteCount) throws IOException {
+    try (FileChannel channel = createChannel(path)) {
+      delete(path);
+      // A write to a hole of a mapped file would fault on a full disk, instead of throwing.
+      ByteBuffer zeros = ByteBuffer.allocate(ZERO_BLOCK_BYTES);
+      for (long position = 0; position < byteCount; ) {
+        position +=
+            channel.write(
+                zeros.clear().limit((int) Math.min(ZERO_BLOCK_BYTES, byteCount - position)));
+      }
+      Arena arena = Arena.ofShared();
+      return new Mapping(channel.map(FileChannel.MapMode.READ_WRITE, 0, byteCount, arena), arena);
     }
   }
 
