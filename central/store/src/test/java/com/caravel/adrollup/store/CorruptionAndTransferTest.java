@@ -42,6 +42,7 @@ class CorruptionAndTransferTest {
   void detectsCorruptFileAtStartupAndRepairsFromPeer(String suffix) throws IOException {
     StoreFixture target = createCompactedStore(2);
     target.getMachine().getDisk().flipBit(target.listPaths(suffix).getFirst(), 300);
+    target.getMachine().getDisk().flipBit("store/duplicate-manifest.state", 300);
     target.restartAfterPowerCut();
 
     assertThat(target.getStore().getCorruption()).contains(suffix);

@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.model.event.Event;
+import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.simulation.SimulatedDisk;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,6 +20,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ManifestLimitsTest {
   private static final String MANIFEST_PATH = "store/manifest";
+  private static final String DUPLICATE_PATH = "store/duplicate-manifest.state";
 
   private final StoreFixture fixture = new StoreFixture(1, Settings.DEFAULTS);
 
@@ -39,9 +43,6 @@ class ManifestLimitsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The manifest has no second copy; see journal/read-errors-stop-replica.md",
-      withExceptions = AssertionError.class)
   void answersAfterAStartWithACorruptManifest() throws IOException {
     List<Event> events = new RandomEvents(new SplittableRandom(1), true).createEvents(200);
     fixture.foldEvents(0, events);
@@ -51,5 +52,53 @@ class ManifestLimitsTest {
     fixture.restartAfterPowerCut();
 
     assertThatCode(() -> fixture.assertContents(events)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void startRewritesEitherFileFromTheOther() throws IOException {
+    List<Event> events = new RandomEvents(new SplittableRandom(1), true).createEvents(200);
+    fixture.foldEvents(0, events);
+    fixture.await(fixture.getStore().compact());
+
+    for (String path : List.of(MANIFEST_PATH, DUPLICATE_PATH, MANIFEST_PATH)) {
+      fixture.getMachine().getDisk().flipBit(path, 400);
+      fixture.restartAfterPowerCut();
+
+      assertThat(fixture.getMachine().getDisk().listCorruptFiles()).isEmpty();
+      fixture.assertContents(events);
+    }
+  }
+
+  /** The start after the crash deletes the files that only a newer duplicate names. */
+  @Test
+  void duplicateIsUsableAfterACrashAtEachStepOfAFlush() throws IOException {
+    for (int operationCount = 0; operationCount < 60; operationCount++) {
+      StoreFixture store = new StoreFixture(operationCount, Settings.DEFAULTS);
+      SimulatedDisk disk = store.getMachine().getDisk();
+      List<Event> events = new ArrayList<>(List.of(createClick("first")));
+      store.foldEvents(0, events);
+      Coverage flushed = store.await(store.getStore().flush());
+      store.foldEvents(1, List.of(createClick("second")));
+      disk.scheduleCrash(operationCount, store.getMachine()::cutPower);
+      var _ = store.getStore().flush();
+      store.getSimulation().runFor(1_000);
+      disk.cancelCrash();
+      store.restartAfterPowerCut();
+      Coverage recovered = store.getStore().getCoverage();
+      if (!recovered.equals(flushed)) {
+        events.add(createClick("second"));
+      }
+
+      disk.flipBit(MANIFEST_PATH, 400);
+      store.restartAfterPowerCut();
+
+      assertThat(store.getStore().getCorruption()).as("operationCount=%d", operationCount).isNull();
+      assertThat(store.getStore().getCoverage()).isEqualTo(recovered);
+      store.assertContents(events);
+    }
+  }
+
+  private static Event createClick(String eventId) {
+    return Event.builder(eventId, RandomEvents.FIRST_TIME_MS, EventType.CLICK, 1).build();
   }
 }

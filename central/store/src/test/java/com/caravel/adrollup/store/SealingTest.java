@@ -156,6 +156,10 @@ class SealingTest {
         .doesNotContain(sealer.describeDay(DAY_START_MS).segments().getFirst().name());
     assertThat(store.listPaths("history-1")).hasSize(1);
     assertThat(store.listPaths("history-0")).isEmpty();
+    store.getMachine().getDisk().flipBit("store/history-1", 300);
+    store.restartAfterPowerCut();
+    assertThat(store.getStore().getCorruption()).isNull();
+    store.getMachine().getDisk().delete("store/duplicate-history-1.state");
     store.getMachine().getDisk().delete("store/history-1");
     store.getMachine().getDisk().syncDirectory("store");
     store.restartAfterPowerCut();

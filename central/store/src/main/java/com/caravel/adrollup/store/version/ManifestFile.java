@@ -5,10 +5,10 @@ import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.store.version.Manifest.PartitionEntry;
 import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.transport.Disk;
-import com.caravel.adrollup.transport.StateFile;
 import com.caravel.adrollup.transport.UnreadableFileException;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -19,15 +19,12 @@ import org.slf4j.LoggerFactory;
 /**
  * Stores a {@link Manifest} in two parts, so that a commit does not write years of days again. The
  * <i>history</i> has the partitions that rarely change. It alternates between two files, and the
- * file {@code manifest} has the other partitions and the history's number. Calls block, and must
- * not overlap.
+ * file {@code manifest} has the other partitions and the history's number. Each has a duplicate.
+ * Calls block, and must not overlap.
  */
 public final class ManifestFile {
   /** Starts the names of the two history files. */
   static final String HISTORY_PREFIX = "history-";
-
-  private static final StateFile<Part> MAIN_FILE =
-      new StateFile<>(Manifest.FILE.path(), Manifest.FILE.formatVersion(), Part.class);
 
   private static final Logger LOG = LoggerFactory.getLogger(ManifestFile.class);
 
@@ -62,7 +59,7 @@ public final class ManifestFile {
 
   /** Returns the stored manifest, or {@link #salvageSealedDays} if there is none. */
   public Manifest readManifest() throws IOException {
-    Part main = MAIN_FILE.read(disk);
+    Part main = getFile(Manifest.FILE_NAME).readValue();
     if (main == null) {
       return salvageSealedDays();
     }
@@ -90,11 +87,11 @@ public final class ManifestFile {
       unusedNames.addAll(historyNames);
       newNumber = older.partitions().isEmpty() ? 0 : historyNumber + 1;
       if (newNumber > 0) {
-        getHistoryFile(newNumber).write(disk, Part.of(older, newNumber));
+        getHistoryFile(newNumber).writeValue(Part.of(older, newNumber));
       }
     }
     Manifest main = Manifest.describeContents(contents.removeHistory()).prependFiles(unopened);
-    MAIN_FILE.write(disk, Part.of(main, newNumber));
+    getFile(Manifest.FILE_NAME).writeValue(Part.of(main, newNumber));
     history = newHistory;
     historyNumber = newNumber;
     historyNames = newHistoryNames;
@@ -112,7 +109,7 @@ public final class ManifestFile {
     Part newest = Part.of(Manifest.EMPTY, 0);
     for (int number = 0; number < 2; number++) {
       try {
-        Part part = getHistoryFile(number).read(disk);
+        Part part = getHistoryFile(number).readValue();
         newest = part != null && part.historyNumber() > newest.historyNumber() ? part : newest;
       } catch (CorruptFileException | UnreadableFileException e) {
         LOG.warn("Ignoring a history of the manifest: {}", e.getMessage());
@@ -133,18 +130,32 @@ public final class ManifestFile {
     return sealed;
   }
 
+  /** Makes each file equal to its duplicate. It must precede the deletion of unused files. */
+  void repairFiles() throws IOException {
+    getFile(Manifest.FILE_NAME).repairFiles();
+    if (historyNumber > 0) {
+      getHistoryFile(historyNumber).repairFiles();
+    }
+  }
+
   private Manifest readHistory(long number) throws IOException {
-    StateFile<Part> file = getHistoryFile(number);
-    Part part = file.decode(disk.readAll(file.path()));
+    DuplicatedStateFile<Part> file = getHistoryFile(number);
+    Part part = file.readValue();
+    if (part == null) {
+      throw new NoSuchFileException(file.getPath());
+    }
     if (part.historyNumber() != number) {
       throw new CorruptFileException(
-          file.path(), "historyNumber=%d, expected %d".formatted(part.historyNumber(), number));
+          file.getPath(), "historyNumber=%d, expected %d".formatted(part.historyNumber(), number));
     }
     return part.toManifest();
   }
 
-  private static StateFile<Part> getHistoryFile(long number) {
-    return new StateFile<>(
-        StoreDirectory.getPath(HISTORY_PREFIX + number % 2), MAIN_FILE.formatVersion(), Part.class);
+  private DuplicatedStateFile<Part> getHistoryFile(long number) {
+    return getFile(HISTORY_PREFIX + number % 2);
+  }
+
+  private DuplicatedStateFile<Part> getFile(String name) {
+    return new DuplicatedStateFile<>(disk, name, Manifest.FILE.formatVersion(), Part.class);
   }
 }

@@ -60,6 +60,7 @@ public record Recovery(
       manifest = manifestFile.salvageSealedDays();
     }
     if (manifestProblem == null) {
+      manifestFile.repairFiles();
       deleteUnusedFiles(disk, manifest);
     }
     return openFiles(directory, manifest, manifestProblem, marker);
@@ -117,6 +118,7 @@ public record Recovery(
       if (!usedNames.contains(name)
           && !STATE_FILE_NAMES.contains(name)
           && !name.startsWith(STAGED_PREFIX)
+          && !name.startsWith(DuplicatedStateFile.NAME_PREFIX)
           && !name.startsWith(ManifestFile.HISTORY_PREFIX)) {
         disk.delete(StoreDirectory.getPath(name));
       }
