@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides when a started or repaired replica may answer, and when it is ready. Event loop only. */
 final class CatchUp {
+  /** A replica that reaches this one so soon after its first answer is part of the same restart. */
+  private static final long RESTART_WINDOW_MS = 10_000;
+
   private enum Phase {
     BEHIND,
     /** Contains the answer targets of the reachable peers. */
@@ -22,6 +25,8 @@ final class CatchUp {
   private final Runnable readyListener;
   private volatile Phase phase = Phase.BEHIND;
   private @Nullable Coverage initialCoverage;
+  private boolean hasAnswered;
+  private long restartEndMs = Long.MAX_VALUE;
 
   /** Creates the state machine over a live view of peers. */
   CatchUp(ReplicaContext context, Collection<PeerMonitor> peers, Runnable readyListener) {
@@ -31,9 +36,9 @@ final class CatchUp {
     initialCoverage = context.store().getCoverage();
   }
 
-  /** Returns the coverage at the start, or null once the replica has answered. */
+  /** Returns the coverage at the start, or null once the replica's restart has ended. */
   @Nullable Coverage getInitialCoverage() {
-    return initialCoverage;
+    return context.getNowMs() < restartEndMs ? initialCoverage : null;
   }
 
   /** Thread-safe. */
@@ -72,12 +77,13 @@ final class CatchUp {
                         && context.getSettledCoverage().containsAll(getAnswerTarget(peer)))) {
       return;
     }
-    initialCoverage = null;
+    recordFirstAnswer();
     phase = Phase.ANSWERING;
     if (!context.isCorrupt()
         && listPeersAhead(PeerMonitor::getCatchUpTarget).isEmpty()
         && (intactCount == peers.size() || freshWatermarks)) {
       phase = Phase.FLUSHING;
+      initialCoverage = null;
       context
           .getLoop()
           .haltOnFailure(
@@ -92,6 +98,18 @@ final class CatchUp {
                         }
                         return true;
                       }));
+    }
+  }
+
+  /** Ends the restart at once if a peer has run throughout, so that the shard did not restart. */
+  private void recordFirstAnswer() {
+    if (!hasAnswered) {
+      hasAnswered = true;
+      boolean isShardRestart =
+          peers.stream()
+              .filter(PeerMonitor::isReachable)
+              .allMatch(peer -> peer.getInitialCoverage() != null);
+      restartEndMs = context.getNowMs() + (isShardRestart ? RESTART_WINDOW_MS : 0);
     }
   }
 
@@ -127,7 +145,7 @@ final class CatchUp {
    */
   private Coverage getAnswerTarget(PeerMonitor peer) {
     Coverage peerInitial = peer.getInitialCoverage();
-    if (peerInitial == null || initialCoverage == null) {
+    if (peerInitial == null || initialCoverage == null || hasAnswered) {
       return peer.getCatchUpTarget();
     }
     long ownBatchCount =

@@ -160,7 +160,7 @@ final class PeerMonitor {
     return catchUpTarget == null ? Coverage.EMPTY : catchUpTarget;
   }
 
-  /** Returns what a reachable peer found on its disk, unless it has answered queries since. */
+  /** Returns what a reachable peer found on its disk, unless its restart has ended. */
   @Nullable Coverage getInitialCoverage() {
     return state == null ? null : state.initialCoverage();
   }

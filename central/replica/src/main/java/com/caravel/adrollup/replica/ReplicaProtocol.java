@@ -89,7 +89,7 @@ public final class ReplicaProtocol {
    *
    * @param unflushed the part of coverage that is not on disk
    * @param watermarksMs by group; each forms a checkpoint with that group's part of coverage
-   * @param initialCoverage what the replica found on its disk, or null once it has answered queries
+   * @param initialCoverage what the replica found on its disk, or null once its restart has ended
    * @param clockCorrections the ranges of wall time by which clocks have been set back
    */
   public record StateResponse(

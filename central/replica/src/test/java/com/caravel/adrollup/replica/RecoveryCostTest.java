@@ -203,6 +203,7 @@ class RecoveryCostTest {
     long storeBytes = history.countStoreBytes();
     history.simulation.getMachine(history.nodeName).kill();
     history.getDisk(history.nodeName).flipBit("store/manifest", 300);
+    history.getDisk(history.nodeName).flipBit("store/duplicate-manifest.state", 300);
     history.fixture.startNode(history.nodeName);
 
     assertThat(history.measureRecovery().readBytes()).isBetween(1L, storeBytes / 8);
@@ -313,6 +314,7 @@ class RecoveryCostTest {
     long storeBytes = history.countStoreBytes();
     machine.kill();
     machine.getDisk().flipBit("store/manifest", 300);
+    machine.getDisk().flipBit("store/duplicate-manifest.state", 300);
     machine.getDisk().setTotalBytes(storeBytes * 5 / 4);
     history.limitBandwidth(storeBytes);
     history.fixture.startNode(history.nodeName);

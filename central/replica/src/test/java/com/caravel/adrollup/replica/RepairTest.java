@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RepairTest {
   /** Sites delete what is released, so that only a peer can supply it. */
@@ -238,9 +237,6 @@ class RepairTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The largest disk waits for a smaller one that has already begun to answer",
-      withExceptions = AssertionError.class)
   void largestDiskAnswersAtOnceAfterAStaggeredRestart() {
     for (int seed = 1; seed <= 20; seed++) {
       ReplicationFixture seeded = createFixture(seed);
@@ -253,6 +249,22 @@ class RepairTest {
           .as("seed=%d", seed)
           .isTrue();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5000, true", "30000, false"})
+  void largestDiskMustCatchUpOnceItsPeersHaveAnsweredForLong(long delayMs, boolean answersAtOnce) {
+    ReplicationFixture seeded = createFixture(1);
+    stopWithDisjointBatches(seeded);
+    String largestName = seeded.centralNodes.getLast();
+    seeded.centralNodes.subList(0, 2).forEach(seeded::startNode);
+    seeded.simulation.runFor(delayMs);
+
+    seeded.startNode(largestName);
+    Replica largest = seeded.getReplica(largestName);
+    seeded.simulation.runUntil(() -> largest.getStatus().answering(), 20_000);
+
+    assertThat(largest.getStore().getCoverage().getBatchCount()).isEqualTo(answersAtOnce ? 12 : 33);
   }
 
   private static ReplicationFixture createFixture(int seed) {
