@@ -55,7 +55,7 @@ public final class QueryService {
         new ShardEngine(
             environment.loop(),
             Resources.createForNode(),
-            ReportGatherer.createForNode(environment.loop(), environment.random().nextLong())));
+            ReportGatherer.createForNode(environment.loop())));
   }
 
   public QueryService(

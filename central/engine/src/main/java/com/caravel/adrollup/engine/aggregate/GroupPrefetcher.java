@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * ranges as fit in memory. Thread-safe.
  */
 public final class GroupPrefetcher {
-  /** The key, two hashes and five sums. */
+  /** The key, five sums, and the hash with its index. */
   private static final int BYTES_PER_GROUP = 8 * Long.BYTES;
 
   /** A window is expected to be this full, so that random variation rarely overflows it. */
@@ -43,8 +43,7 @@ public final class GroupPrefetcher {
 
     boolean sharesGroupsWith(GroupSelection selection) {
       return Objects.equals(selection.shape(), range.shape())
-          && selection.scope().equals(range.scope())
-          && selection.fingerprintSeed() == range.fingerprintSeed();
+          && selection.scope().equals(range.scope());
     }
   }
 
@@ -74,10 +73,7 @@ public final class GroupPrefetcher {
     }
     return prefetchGroups(aggregation)
         .thenCompose(
-            groups ->
-                groups
-                    .map(CompletableFuture::completedFuture)
-                    .orElseGet(() -> aggregation.run().thenApply(selection::formatGroups)));
+            groups -> groups.map(CompletableFuture::completedFuture).orElseGet(aggregation::run));
   }
 
   /** Frees the prefetched groups. */
@@ -100,7 +96,7 @@ public final class GroupPrefetcher {
       maxGroupCount = Math.min(maxGroupCount, keySpace.getAsLong());
     }
     if (maxGroupCount <= selection.maxRowCount()) {
-      return aggregation.run().thenApply(selection::formatGroups);
+      return aggregation.run();
     }
     Resources.Lease lease = leaseMemory(aggregation, maxGroupCount * BYTES_PER_GROUP);
     GroupSelection range =
@@ -111,8 +107,7 @@ public final class GroupPrefetcher {
             context -> {
               long groupCount = context.collector.countGroups();
               if (groupCount <= selection.maxRowCount() || groupCount > range.maxRowCount()) {
-                return context.job.runTask(
-                    () -> selection.formatGroups(context.collector.buildResult()));
+                return context.job.runTask(context.collector::buildResult);
               }
               return GroupWindow.indexGroups(context)
                   .thenApply(
@@ -124,8 +119,7 @@ public final class GroupPrefetcher {
                                 leaseMemory(aggregation, groupCount * BYTES_PER_GROUP),
                                 CompletableFuture.completedFuture(groups)),
                             groupCount);
-                        return selection
-                            .formatGroups(PartialResult.createEmpty(aggregation.query()))
+                        return PartialResult.createEmpty(aggregation.query())
                             .withOmittedGroupCount(groupCount);
                       });
             })

@@ -1,16 +1,15 @@
 package com.caravel.adrollup.engine.aggregate;
 
+import com.caravel.adrollup.engine.result.GroupHash;
 import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.HashPredicate;
-import com.caravel.adrollup.engine.result.LongColumn;
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.RowScope;
-import java.nio.LongBuffer;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntUnaryOperator;
 
 /**
  * All of a query's groups in one range of {@link GroupHash}, packed and indexed by hash.
@@ -26,20 +25,20 @@ final class GroupWindow {
 
   private final QueryContext context;
   private final Block[] blocks;
-  private final KeyFingerprinter fingerprinter;
+
+  /** For each key, the function from a code to the hash of its value. */
+  private final List<IntUnaryOperator> hashers;
 
   /** Groups in the order of their buckets, which divide the window's hashes evenly. */
-  private record Block(GroupBuffer groups, HashBuckets buckets, LongBuffer fingerprints) {}
+  private record Block(GroupBuffer groups, HashBuckets buckets) {}
 
   private GroupWindow(QueryContext context, List<GroupBuffer> chunks) {
     this.context = context;
     blocks = new Block[Math.ceilDiv(chunks.size(), CHUNKS_PER_BLOCK)];
-    fingerprinter =
-        new KeyFingerprinter(
-            context.encoder,
-            context.scans,
-            chunks.stream().mapToLong(chunk -> chunk.size).sum(),
-            context.selection.fingerprintSeed());
+    hashers =
+        context.encoder.getFields().stream()
+            .map(field -> field.createHasher(context.scans))
+            .toList();
   }
 
   /** Indexes the groups that {@code context} has collected, unless they were too many. */
@@ -71,71 +70,59 @@ final class GroupWindow {
     GroupBuffer selected = new GroupBuffer(context.layout, context.encoder);
     int start = selection.hashStart();
     int end = selection.hashEnd();
-    long rowCount =
-        Arrays.stream(blocks)
-            .mapToLong(block -> block.buckets.findEndRow(end) - block.buckets.findStartRow(start))
-            .sum();
-    int capacity =
-        selection.fingerprintSums().isEmpty()
-            ? 0
-            : (int) Math.min(selection.maxRowCount(), rowCount);
-    selected.ensureCapacity(capacity);
-    long[] hashes = new long[capacity];
-    long[] fingerprints = new long[capacity];
     long groupCount = 0;
     for (Block block : blocks) {
       int endRow = block.buckets.findEndRow(end);
       for (int row = block.buckets.findStartRow(start); row < endRow; row++) {
         int hash = block.buckets.hashes[row];
         if (predicate.acceptsHash(hash) && ++groupCount <= selection.maxRowCount()) {
-          if (capacity > 0) {
-            hashes[selected.size] = hash;
-            fingerprints[selected.size] = block.fingerprints.get(row);
-          }
           selected.addGroup(block.groups.keys[row], block.groups.sums, row * context.layout.stride);
         }
       }
     }
     if (groupCount > selection.maxRowCount()) {
-      return selection
-          .formatGroups(PartialResult.createEmpty(context.query))
-          .withOmittedGroupCount(groupCount);
+      return PartialResult.createEmpty(context.query).withOmittedGroupCount(groupCount);
     }
-    if (selection.fingerprintSums().isEmpty()) {
-      return selected.materializeGroups();
-    }
-    PartialResult sums = selected.materializeSums();
-    return sums.withSums(selection.fingerprintSums(), sums::getSums)
-        .withKeys(
-            List.of(
-                new LongColumn(Arrays.copyOf(hashes, selected.size)),
-                new LongColumn(Arrays.copyOf(fingerprints, selected.size))));
+    return selected.materializeGroups();
   }
 
   /** Moves {@code chunks} to a block, and frees them. */
   private Block sortChunks(List<GroupBuffer> chunks) {
     int[] positions = new int[chunks.stream().mapToInt(chunk -> chunk.size).sum()];
-    long[] unsorted = new long[positions.length];
     int index = 0;
     for (GroupBuffer chunk : chunks) {
-      fingerprinter.hashGroups(chunk, positions, unsorted, index);
+      hashGroups(chunk, positions, index);
       index += chunk.size;
     }
     HashBuckets buckets = new HashBuckets(positions);
     GroupBuffer groups = new GroupBuffer(context.layout, context.encoder);
     groups.ensureCapacity(positions.length);
-    long[] fingerprints = new long[positions.length];
     int stride = context.layout.stride;
     for (GroupBuffer chunk : chunks) {
       for (int row = 0; row < chunk.size; row++) {
-        int position = positions[groups.size];
-        fingerprints[position] = unsorted[groups.size++];
+        int position = positions[groups.size++];
         groups.keys[position] = chunk.keys[row];
         System.arraycopy(chunk.sums, row * stride, groups.sums, position * stride, stride);
       }
     }
     Collections.fill(chunks, new GroupBuffer(context.layout, context.encoder));
-    return new Block(groups, buckets, LongBuffer.wrap(fingerprints));
+    return new Block(groups, buckets);
+  }
+
+  /**
+   * Writes the hashes of {@code groups} to {@code hashes} from {@code offset}, where it must be 0.
+   */
+  private void hashGroups(GroupBuffer groups, int[] hashes, int offset) {
+    for (int keyIndex = 0; keyIndex < hashers.size(); keyIndex++) {
+      int[] codes = context.encoder.decodeFields(groups.keys, groups.size, keyIndex);
+      IntUnaryOperator hasher = hashers.get(keyIndex);
+      for (int row = 0; row < groups.size; row++) {
+        hashes[offset + row] += hasher.applyAsInt(codes[row]) * GroupHash.getMultiplier(keyIndex);
+      }
+    }
+    for (int row = offset; row < offset + groups.size; row++) {
+      hashes[row] = GroupHash.finishHash(hashes[row]);
+    }
   }
 
   /** A counting sort of hashes into buckets of equal width. */

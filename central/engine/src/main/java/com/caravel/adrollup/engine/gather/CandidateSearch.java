@@ -1,6 +1,6 @@
 package com.caravel.adrollup.engine.gather;
 
-import com.caravel.adrollup.engine.result.Fingerprints;
+import com.caravel.adrollup.engine.result.GroupHash;
 import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.HashFilter;
 import com.caravel.adrollup.engine.result.PartialResult;
@@ -148,7 +148,7 @@ record CandidateSearch(ReportSearch search, Subquery subquery) {
     ShardRounds rounds = search.rounds();
     // The filter travels in every request, with a byte per candidate.
     int maxCount = rounds.limits.maxRoundRowCount();
-    HashRanges ranges = new HashRanges(rounds, selection, counts);
+    HashRanges ranges = new HashRanges(rounds, source, selection, counts);
     if (source.having().isEmpty() && HashRanges.findMaxGroupCount(counts) > maxCount) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
@@ -158,12 +158,12 @@ record CandidateSearch(ReportSearch search, Subquery subquery) {
         ranges.forEachRange(
             range ->
                 ranges.rankRange(
-                    range.withFingerprintSums(List.copyOf(source.getRequiredSums())),
+                    range,
                     source,
                     candidates -> {
                       hashes.add(
                           IntStream.range(0, candidates.getRowCount())
-                              .map(row -> Fingerprints.getGroupHash(candidates, row))
+                              .map(row -> GroupHash.hashRow(candidates, row))
                               .toArray());
                       if (candidateCount.addAndGet(candidates.getRowCount()) > maxCount) {
                         ranges.skipRemainingRanges();

@@ -3,6 +3,7 @@ package com.caravel.adrollup.engine.gather;
 import com.caravel.adrollup.engine.result.GroupHash;
 import com.caravel.adrollup.engine.result.GroupSelection;
 import com.caravel.adrollup.engine.result.PartialResult;
+import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.WorkerPool;
@@ -18,19 +19,33 @@ import org.jspecify.annotations.Nullable;
  * a few at a time in ascending order. All parts of a group are in one range. Thread-safe.
  */
 final class HashRanges {
+  private static final int MAX_SAMPLE_ROW_COUNT = 2_048;
+  private static final int MIN_RANGE_ROW_COUNT = 256;
+
   private final ShardRounds rounds;
+  private final GroupSelection selection;
+
+  /** The number of groups on the shard that has the most. */
+  private final long maxGroupCount;
+
+  private final long maxRowBytes;
   private final long totalGroupCount;
   private final ArrayDeque<GroupSelection> pendingRanges = new ArrayDeque<>();
   private boolean isStopped;
 
-  /** Divides {@code selection}, some of whose {@code results} were truncated. */
-  HashRanges(ShardRounds rounds, GroupSelection selection, List<PartialResult> results) {
+  /** Divides {@code selection} of {@code query}, some of whose {@code results} were truncated. */
+  HashRanges(
+      ShardRounds rounds,
+      ReportQuery query,
+      GroupSelection selection,
+      List<PartialResult> results) {
     this.rounds = rounds;
     totalGroupCount = results.stream().mapToLong(HashRanges::countGroups).sum();
-    pendingRanges.addAll(
-        selection
-            .selectRange(0, GroupHash.LIMIT, rounds.maxFetchRowCount)
-            .splitRange(findMaxGroupCount(results)));
+    this.selection = selection;
+    maxGroupCount = findMaxGroupCount(results);
+    long textKeyCount =
+        query.getGroupDimensions().stream().filter(dimension -> !dimension.isNumeric()).count();
+    maxRowBytes = ReportGatherer.SHARD_BYTES_PER_ROW + textKeyCount * Dimension.MAX_VALUE_BYTES;
   }
 
   /** Returns the number of ranges that one merge has in flight. */
@@ -46,10 +61,18 @@ final class HashRanges {
   CompletableFuture<Void> forEachRange(
       Function<GroupSelection, CompletableFuture<Boolean>> action) {
     int concurrency = getConcurrency(rounds.limits.loop());
-    return CompletableFuture.allOf(
-        IntStream.range(0, concurrency)
-            .mapToObj(_ -> visitRanges(action))
-            .toArray(CompletableFuture<?>[]::new));
+    return measureRowBytes()
+        .thenCompose(
+            rowBytes -> {
+              addRanges(
+                  selection
+                      .selectRange(0, GroupHash.LIMIT, countRangeRows(rowBytes))
+                      .splitRange(maxGroupCount));
+              return CompletableFuture.allOf(
+                  IntStream.range(0, concurrency)
+                      .mapToObj(_ -> visitRanges(action))
+                      .toArray(CompletableFuture<?>[]::new));
+            });
   }
 
   /**
@@ -68,9 +91,10 @@ final class HashRanges {
     return rounds.continueOnPool(
         rounds.rankGroups(range.rankBy(ranking), dropsGroups && isPart),
         groups -> {
-          if (groups.getRowCount() == 0 && groups.isTruncated()) {
-            addRanges(
-                range.withFingerprintSums(List.of()).splitRange(groups.getOmittedGroupCount()));
+          boolean fits = groups.getRowCount() > 0 || !groups.isTruncated();
+          rounds.limits.listener().recordOutcome(Shortcut.RANKED_RANGE, fits);
+          if (!fits) {
+            addRanges(range.splitRange(groups.getOmittedGroupCount()));
             return CompletableFuture.completedFuture(false);
           }
           return continuation.apply(groups);
@@ -79,6 +103,34 @@ final class HashRanges {
 
   synchronized void skipRemainingRanges() {
     isStopped = true;
+  }
+
+  /** Returns the mean size of the rows with the lowest hashes, which are a uniform sample. */
+  private CompletableFuture<Long> measureRowBytes() {
+    if (countRangeRows(maxRowBytes) == rounds.maxFetchRowCount) {
+      return CompletableFuture.completedFuture(maxRowBytes);
+    }
+    int maxRowCount = Math.min(MAX_SAMPLE_ROW_COUNT, countRangeRows(maxRowBytes));
+    int hashEnd =
+        Math.clamp(
+            (long) GroupHash.LIMIT * maxRowCount / 2 / maxGroupCount, 1, GroupHash.LIMIT / 2);
+    return rounds.runRound(
+        selection.selectRange(0, hashEnd, maxRowCount),
+        samples ->
+            CompletableFuture.completedFuture(
+                samples.stream()
+                    .filter(sample -> sample.getRowCount() > 0)
+                    .mapToLong(sample -> sample.estimateByteSize() / sample.getRowCount())
+                    .max()
+                    .orElse(maxRowBytes)));
+  }
+
+  /** Returns how many rows of {@code rowBytes} each shard may return for one range. */
+  private int countRangeRows(long rowBytes) {
+    return Math.clamp(
+        (long) rounds.maxFetchRowCount * ReportGatherer.SHARD_BYTES_PER_ROW / rowBytes,
+        Math.min(MIN_RANGE_ROW_COUNT, rounds.maxFetchRowCount),
+        rounds.maxFetchRowCount);
   }
 
   private CompletableFuture<Boolean> visitRanges(

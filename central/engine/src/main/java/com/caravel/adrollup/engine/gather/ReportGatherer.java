@@ -15,20 +15,18 @@ import java.util.concurrent.CompletableFuture;
  *     for a top-N; with more, a second round is rarer, but the shard skips fewer rows
  * @param maxResultBytes the heap size of the largest report that is merged from several rounds
  * @param listener is told the outcome of each guess, on any thread
- * @param fingerprintSeed must be unknown to senders
  */
 public record ReportGatherer(
     EventLoop loop,
     int maxRoundRowCount,
     int extraLeadingRowCount,
     long maxResultBytes,
-    Shortcut.Listener listener,
-    long fingerprintSeed) {
+    Shortcut.Listener listener) {
   private static final int MAX_ROUND_ROW_COUNT = 1 << 20;
   private static final int EXTRA_LEADING_ROW_COUNT = 20;
 
   /** The most that a row without long keys takes while a shard collects it. */
-  private static final int SHARD_BYTES_PER_ROW = 128;
+  static final int SHARD_BYTES_PER_ROW = 128;
 
   private static final int MIN_ROUNDS_PER_BUDGET = 4;
 
@@ -45,17 +43,8 @@ public record ReportGatherer(
     this(loop, maxRoundRowCount, extraLeadingRowCount, Long.MAX_VALUE, listener);
   }
 
-  public ReportGatherer(
-      EventLoop loop,
-      int maxRoundRowCount,
-      int extraLeadingRowCount,
-      long maxResultBytes,
-      Shortcut.Listener listener) {
-    this(loop, maxRoundRowCount, extraLeadingRowCount, maxResultBytes, listener, 0);
-  }
-
   /** Creates a gatherer whose rounds and reports fit in a central node's {@link MemoryBudget}. */
-  public static ReportGatherer createForNode(EventLoop loop, long fingerprintSeed) {
+  public static ReportGatherer createForNode(EventLoop loop) {
     return new ReportGatherer(
         loop,
         Math.clamp(
@@ -66,8 +55,7 @@ public record ReportGatherer(
             MAX_ROUND_ROW_COUNT),
         EXTRA_LEADING_ROW_COUNT,
         MemoryBudget.RESPONSES.getBytes(),
-        (_, _) -> {},
-        fingerprintSeed);
+        (_, _) -> {});
   }
 
   /**

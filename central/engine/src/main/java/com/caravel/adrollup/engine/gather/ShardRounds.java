@@ -64,7 +64,7 @@ final class ShardRounds {
             _ ->
                 Futures.collectAll(
                     IntStream.range(0, shardCount)
-                        .mapToObj(shardIndex -> fetchGroups(shardIndex, addSeed(selection)))
+                        .mapToObj(shardIndex -> fetchGroups(shardIndex, selection))
                         .toList()),
             limits.loop())
         .thenApply(this::recordResults);
@@ -88,8 +88,7 @@ final class ShardRounds {
         .thenComposeAsync(
             delegates ->
                 (delegates
-                        ? fetcher.delegateMerge(
-                            delegatedRangeCount++ % shardCount, addSeed(selection))
+                        ? fetcher.delegateMerge(delegatedRangeCount++ % shardCount, selection)
                         : Optional.<CompletableFuture<PartialResult>>empty())
                     .map(
                         ranked ->
@@ -120,7 +119,7 @@ final class ShardRounds {
             .thenApply(found -> found.filterRows(ResultMerger.matchGroups(found, candidates)));
   }
 
-  CompletableFuture<PartialResult> lookUpGroups(GroupSelection lookup) {
+  private CompletableFuture<PartialResult> lookUpGroups(GroupSelection lookup) {
     return runRound(
         lookup,
         results -> {
@@ -173,10 +172,6 @@ final class ShardRounds {
   /** Returns the rows that the shards have read in all rounds. */
   synchronized ScanStats getStats() {
     return stats;
-  }
-
-  private GroupSelection addSeed(GroupSelection selection) {
-    return selection.withFingerprintSeed(limits.fingerprintSeed());
   }
 
   private synchronized List<PartialResult> recordResults(List<PartialResult> results) {

@@ -22,8 +22,8 @@ public enum Shortcut {
   CLICK_COST,
   /** A {@link CandidateSearch} with a {@link SemiJoin}. */
   SEMI_JOIN,
-  /** A {@link PartitionedMerge} of fingerprints. */
-  FINGERPRINTS;
+  /** One of {@link HashRanges} is reduced to its leading groups, unless it exceeds a round. */
+  RANKED_RANGE;
 
   /** Observes the shortcuts that merges try. */
   @FunctionalInterface

@@ -155,8 +155,7 @@ public final class Execution {
     }
     addStats(rows.getStats());
     return rows.getRowCount() == 0
-        ? CompletableFuture.completedFuture(
-            selection.formatGroups(PartialResult.createEmpty(query)))
+        ? CompletableFuture.completedFuture(PartialResult.createEmpty(query))
         : prefetcher.runAggregation(
             createAggregation(query, selection, rows, 1), () -> getKeySpace(query, rows));
   }

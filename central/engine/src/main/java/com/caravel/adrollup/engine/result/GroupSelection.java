@@ -18,11 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param hashes if not empty, only groups with one of these hashes are selected
  * @param shape replaces fields of the query. Its {@code having} applies to the shard's part of a
  *     group.
- * @param fingerprintSums if not empty, the result has only these sums, and {@link Fingerprints} in
- *     place of the keys
  * @param ranking what a {@link Kind#RANKED} selection keeps of the merged groups; for a {@link
  *     Kind#PROBE}, the metrics whose sign matters
- * @param fingerprintSeed equal in all rounds of a merge, also in those that have keys
  */
 public record GroupSelection(
     Kind kind,
@@ -32,9 +29,7 @@ public record GroupSelection(
     List<Integer> hashes,
     @Nullable QueryShape shape,
     RowScope scope,
-    List<Metric> fingerprintSums,
-    @Nullable QueryShape ranking,
-    long fingerprintSeed) {
+    @Nullable QueryShape ranking) {
 
   /** What a shard does with the selected groups. */
   public enum Kind {
@@ -69,35 +64,16 @@ public record GroupSelection(
 
   public GroupSelection {
     hashes = List.copyOf(hashes);
-    fingerprintSums = List.copyOf(fingerprintSums);
   }
 
   public static GroupSelection ofLeadingGroups(int groupCount) {
     return new GroupSelection(
-        Kind.LEADING,
-        groupCount,
-        0,
-        GroupHash.LIMIT,
-        List.of(),
-        null,
-        RowScope.ALL,
-        List.of(),
-        null,
-        0);
+        Kind.LEADING, groupCount, 0, GroupHash.LIMIT, List.of(), null, RowScope.ALL, null);
   }
 
   public static GroupSelection ofHashRange(int hashStart, int hashEnd, int maxRowCount) {
     return new GroupSelection(
-        Kind.UNORDERED,
-        maxRowCount,
-        hashStart,
-        hashEnd,
-        List.of(),
-        null,
-        RowScope.ALL,
-        List.of(),
-        null,
-        0);
+        Kind.UNORDERED, maxRowCount, hashStart, hashEnd, List.of(), null, RowScope.ALL, null);
   }
 
   /** Returns the query that a shard computes for this selection of the groups of {@code query}. */
@@ -116,67 +92,20 @@ public record GroupSelection(
   /** Returns an {@link Kind#UNORDERED} selection of all groups with a hash in [start, end). */
   public GroupSelection selectRange(int start, int end, int newMaxRowCount) {
     return new GroupSelection(
-        Kind.UNORDERED,
-        newMaxRowCount,
-        start,
-        end,
-        List.of(),
-        shape,
-        scope,
-        fingerprintSums,
-        null,
-        fingerprintSeed);
+        Kind.UNORDERED, newMaxRowCount, start, end, List.of(), shape, scope, null);
   }
 
   public GroupSelection withShapeOf(ReportQuery query) {
     return new GroupSelection(
-        kind,
-        maxRowCount,
-        hashStart,
-        hashEnd,
-        hashes,
-        QueryShape.of(query),
-        scope,
-        fingerprintSums,
-        null,
-        fingerprintSeed);
+        kind, maxRowCount, hashStart, hashEnd, hashes, QueryShape.of(query), scope, null);
   }
 
   public GroupSelection withScope(RowScope newScope) {
-    return new GroupSelection(
-        kind,
-        maxRowCount,
-        hashStart,
-        hashEnd,
-        hashes,
-        shape,
-        newScope,
-        fingerprintSums,
-        null,
-        fingerprintSeed);
+    return new GroupSelection(kind, maxRowCount, hashStart, hashEnd, hashes, shape, newScope, null);
   }
 
   public GroupSelection withNonZeroSums(List<Metric> sums) {
     return withScope(new RowScope(scope.restrictions(), sums, scope.hashFilter()));
-  }
-
-  public GroupSelection withFingerprintSeed(long seed) {
-    return new GroupSelection(
-        kind,
-        maxRowCount,
-        hashStart,
-        hashEnd,
-        hashes,
-        shape,
-        scope,
-        fingerprintSums,
-        ranking,
-        seed);
-  }
-
-  public GroupSelection withFingerprintSums(List<Metric> sums) {
-    return new GroupSelection(
-        kind, maxRowCount, hashStart, hashEnd, hashes, shape, scope, sums, null, fingerprintSeed);
   }
 
   /**
@@ -185,16 +114,7 @@ public record GroupSelection(
    */
   public GroupSelection rankBy(ReportQuery query) {
     return new GroupSelection(
-        Kind.RANKED,
-        maxRowCount,
-        hashStart,
-        hashEnd,
-        hashes,
-        shape,
-        scope,
-        fingerprintSums,
-        QueryShape.of(query),
-        fingerprintSeed);
+        Kind.RANKED, maxRowCount, hashStart, hashEnd, hashes, shape, scope, QueryShape.of(query));
   }
 
   /** Returns what each shard contributes to this {@link Kind#RANKED} selection. */
@@ -217,12 +137,7 @@ public record GroupSelection(
       return largest.withStats(stats);
     }
     ReportQuery ranked = Objects.requireNonNull(ranking).applyTo(query);
-    PartialResult accepted =
-        ResultFinisher.applyHaving(
-            ranked,
-            fingerprintSums.isEmpty()
-                ? ResultMerger.mergeResults(parts)
-                : Fingerprints.mergeResults(parts));
+    PartialResult accepted = ResultFinisher.applyHaving(ranked, ResultMerger.mergeResults(parts));
     PartialResult leading =
         ranked.orderBy().isEmpty()
             ? accepted
@@ -270,15 +185,7 @@ public record GroupSelection(
       predicate = predicate.and(row -> hashPredicate.acceptsHash(GroupHash.hashRow(groups, row)));
     }
     PartialResult selected = groups.filterRows(predicate);
-    return formatGroups(selected.withSums(adapted.getRequiredSums(), selected::getSums));
-  }
-
-  /** Replaces the keys of {@code groups} if this selection asks for fingerprints. */
-  public PartialResult formatGroups(PartialResult groups) {
-    return fingerprintSums.isEmpty()
-        ? groups
-        : Fingerprints.replaceKeys(groups, fingerprintSeed)
-            .withSums(fingerprintSums, groups::getSums);
+    return selected.withSums(adapted.getRequiredSums(), selected::getSums);
   }
 
   /**

@@ -92,7 +92,7 @@ public final class ResultMerger {
   }
 
   /** Adds each row of {@code inputs} to the row that {@code mergedRows} has for it. */
-  static Map<Metric, SumColumn> addSums(
+  private static Map<Metric, SumColumn> addSums(
       List<PartialResult> inputs, int[] mergedRows, int mergedRowCount) {
     Map<Metric, SumColumn> sums = new EnumMap<>(Metric.class);
     for (Metric metric : inputs.getFirst().sums.keySet()) {

@@ -89,9 +89,7 @@ public record Subquery(ReportQuery query, RowScope scope) {
         List.of(),
         QueryShape.of(removeOrder(List.of()).query),
         scope,
-        List.of(),
-        QueryShape.of(boundedByZero),
-        0);
+        QueryShape.of(boundedByZero));
   }
 
   /**
@@ -137,7 +135,7 @@ public record Subquery(ReportQuery query, RowScope scope) {
   }
 
   /** Selects the groups that have one of {@code hashes}, which is not empty. */
-  public GroupSelection selectHashes(List<Integer> hashes) {
+  private GroupSelection selectHashes(List<Integer> hashes) {
     return removeOrder(List.of())
         .createSelection(
             GroupSelection.Kind.UNORDERED, hashes.size() + MAX_COLLISION_COUNT, hashes);
@@ -151,15 +149,6 @@ public record Subquery(ReportQuery query, RowScope scope) {
   private GroupSelection createSelection(
       GroupSelection.Kind kind, int maxRowCount, List<Integer> hashes) {
     return new GroupSelection(
-        kind,
-        maxRowCount,
-        0,
-        GroupHash.LIMIT,
-        hashes,
-        QueryShape.of(query),
-        scope,
-        List.of(),
-        null,
-        0);
+        kind, maxRowCount, 0, GroupHash.LIMIT, hashes, QueryShape.of(query), scope, null);
   }
 }

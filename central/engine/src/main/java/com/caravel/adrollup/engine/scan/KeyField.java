@@ -1,6 +1,5 @@
 package com.caravel.adrollup.engine.scan;
 
-import com.caravel.adrollup.engine.result.Fingerprints;
 import com.caravel.adrollup.engine.result.GroupHash;
 import com.caravel.adrollup.engine.result.KeyColumn;
 import com.caravel.adrollup.engine.result.LongColumn;
@@ -13,7 +12,6 @@ import com.caravel.adrollup.model.query.GroupKey;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.TimeGrain;
 import com.caravel.adrollup.store.StoreDictionary;
-import com.dynatrace.hash4j.hashing.Hasher64;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collections;
@@ -42,9 +40,6 @@ public sealed interface KeyField {
 
   /** Returns the value's term of {@link GroupHash}. */
   int hashValue(int code);
-
-  /** Returns the value's term of {@link Fingerprints}. */
-  long fingerprintValue(Hasher64 hasher, int code);
 
   /** Returns {@link #hashValue} with a cache. */
   default IntUnaryOperator createHasher(ScanSet scans) {
@@ -118,11 +113,6 @@ public sealed interface KeyField {
       return GroupHash.hashText(getUtf8(code));
     }
 
-    @Override
-    public long fingerprintValue(Hasher64 hasher, int code) {
-      return hasher.hashBytesToLong(getUtf8(code));
-    }
-
     private byte[] getUtf8(int code) {
       return values.get(code).getBytes(StandardCharsets.UTF_8);
     }
@@ -155,11 +145,6 @@ public sealed interface KeyField {
     @Override
     public int hashValue(int code) {
       return GroupHash.hashLong(values.applyAsLong(code));
-    }
-
-    @Override
-    public long fingerprintValue(Hasher64 hasher, int code) {
-      return hasher.hashLongToLong(values.applyAsLong(code));
     }
   }
 
@@ -194,11 +179,6 @@ public sealed interface KeyField {
     @Override
     public int hashValue(int code) {
       return GroupHash.hashText(dictionary.getUtf8(dimension, code));
-    }
-
-    @Override
-    public long fingerprintValue(Hasher64 hasher, int code) {
-      return hasher.hashBytesToLong(dictionary.getUtf8(dimension, code));
     }
 
     @Override

@@ -113,8 +113,7 @@ public final class ComparisonJoin implements ShardFetcher {
         selected.having().stream()
             .allMatch(condition -> !condition.metric().isRatio() && condition.acceptsSum(0));
     if (!acceptsZeros || !selection.scope().nonZeroSums().isEmpty()) {
-      return CompletableFuture.completedFuture(
-          selection.formatGroups(PartialResult.createEmpty(selected)));
+      return CompletableFuture.completedFuture(PartialResult.createEmpty(selected));
     }
     GroupSelection keySelection = selection.withShapeOf(orderByKeys(selected).build());
     return session
@@ -123,16 +122,11 @@ public final class ComparisonJoin implements ShardFetcher {
             groups -> {
               if (!selection.restrictsHashes()
                   && selection.scope().equals(RowScope.ALL)
-                  && selection.fingerprintSums().isEmpty()
                   && selected.getRequiredSums().equals(query.getRequiredSums())
                   && !groups.isTruncated()) {
                 previousGroupsByTarget.put(targetIndex, groups);
               }
-              return PreviousSums.clearSums(
-                      selection.fingerprintSums().isEmpty()
-                          ? selected.getRequiredSums()
-                          : selection.fingerprintSums(),
-                      groups)
+              return PreviousSums.clearSums(selected.getRequiredSums(), groups)
                   .withProfile(
                       new PlanProfile(
                           groups.getProfile().rowCount(), groups.getProfile().rawRowCount(), true));
