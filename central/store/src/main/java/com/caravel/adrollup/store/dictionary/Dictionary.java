@@ -7,9 +7,6 @@ import com.caravel.adrollup.store.StoreDictionary;
 import com.caravel.adrollup.store.file.ParallelTasks;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.lang.ref.Cleaner;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
@@ -25,8 +22,6 @@ import org.jspecify.annotations.Nullable;
 public final class Dictionary implements StoreDictionary {
   /** The number of parts: one for each dimension group, and then one for reasons. */
   public static final int PART_COUNT = DimensionGroup.COUNT + 1;
-
-  private static final Cleaner CLEANER = Cleaner.create();
 
   private final AtomicInteger referenceCount = new AtomicInteger();
   private final AtomicBoolean isClosed = new AtomicBoolean();
@@ -117,6 +112,11 @@ public final class Dictionary implements StoreDictionary {
     return byteCount;
   }
 
+  /** Returns false if the dictionary is immutable, or compressed in memory. */
+  public boolean isAppendable() {
+    return !(parts.getFirst() instanceof MappedGroup);
+  }
+
   public boolean isImmutable() {
     return mapped != null;
   }
@@ -152,15 +152,15 @@ public final class Dictionary implements StoreDictionary {
     }
   }
 
-  /** Moves a dictionary that no longer grows out of the JVM's limit on direct memory. */
-  void leaveDirectMemory() {
-    Arena arena = Arena.ofShared();
-    CLEANER.register(this, arena::close);
-    for (NativeBuffer buffer : buffers) {
-      MemorySegment memory = buffer.getMemory();
-      buffer.setMemory(
-          arena.allocate(memory.byteSize(), NativeBuffer.CACHE_LINE_BYTES).copyFrom(memory));
-    }
+  /**
+   * Compresses a dictionary that no longer grows within direct memory, as a substitute for {@link
+   * #makeImmutable} on a full disk. Blocks.
+   */
+  synchronized void compressInMemory(StoreDirectory directory, ParallelTasks tasks)
+      throws IOException {
+    NativeBuffer buffer = new NativeBuffer();
+    parts = new DictionaryCopier(directory, tasks).copyToMemory(this, buffer);
+    buffers = List.of(buffer);
   }
 
   /**

@@ -2,6 +2,7 @@ package com.caravel.adrollup.store.dictionary;
 
 import com.caravel.adrollup.model.event.DimensionGroup;
 import com.caravel.adrollup.store.column.ByteSink;
+import com.caravel.adrollup.store.column.ByteSource;
 import com.caravel.adrollup.store.file.DataFileWriter;
 import com.caravel.adrollup.store.file.IntArray;
 import com.caravel.adrollup.store.file.ParallelTasks;
@@ -9,11 +10,13 @@ import com.caravel.adrollup.store.file.SpillArena;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.transport.MemoryBudget;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 
 /**
  * Writes immutable copies of dictionaries that no longer grow, in which every tuple keeps its code.
@@ -49,16 +52,37 @@ public record DictionaryCopier(StoreDirectory directory, ParallelTasks tasks) {
     return writeFile((file, arena, index) -> copyAllTuples(file, arena, source, index));
   }
 
+  /** Works like {@link #copyDictionary} without the disk: the parts are in the memory of target. */
+  List<MappedGroup> copyToMemory(Dictionary source, NativeBuffer target) throws IOException {
+    PartWriter partWriter = (sink, arena, index) -> copyAllTuples(sink, arena, source, index);
+    // A growing buffer would take a multiple of the final size while source is still loaded.
+    MemorySink counter = new MemorySink(null);
+    var _ = writeParts(counter, partWriter, Long.MAX_VALUE);
+    MemorySegment memory = target.reserveBytes(counter.getPosition());
+    List<MappedGroup.Location> parts =
+        writeParts(new MemorySink(memory), partWriter, Long.MAX_VALUE);
+    ByteSource bytes = new ByteSource("of a dictionary in memory", memory, _ -> {});
+    return IntStream.range(0, parts.size())
+        .mapToObj(index -> new MappedGroup(bytes, parts.get(index), TupleLayout.ofPart(index)))
+        .toList();
+  }
+
+  private List<MappedGroup.Location> writeParts(
+      ByteSink sink, PartWriter partWriter, long maxHeapBytes) throws IOException {
+    List<MappedGroup.Location> parts = new ArrayList<>();
+    for (int index = 0; index < Dictionary.PART_COUNT; index++) {
+      try (SpillArena arena = new SpillArena(directory, maxHeapBytes)) {
+        parts.add(partWriter.writePart(sink, arena, index));
+      }
+    }
+    return parts;
+  }
+
   private MappedDictionary writeFile(PartWriter partWriter) throws IOException {
     try (DataFileWriter writer =
         new DataFileWriter(directory, DictionaryFile.IMMUTABLE_EXTENSION)) {
-      List<MappedGroup.Location> parts = new ArrayList<>();
-      for (int index = 0; index < Dictionary.PART_COUNT; index++) {
-        try (SpillArena arena =
-            new SpillArena(directory, MemoryBudget.DICTIONARY_CONVERSION.getBytes())) {
-          parts.add(partWriter.writePart(writer, arena, index));
-        }
-      }
+      List<MappedGroup.Location> parts =
+          writeParts(writer, partWriter, MemoryBudget.DICTIONARY_CONVERSION.getBytes());
       return MappedDictionary.finishFile(
           directory, writer, new MappedDictionary.Metadata(/* ordered= */ false, parts), tasks);
     }

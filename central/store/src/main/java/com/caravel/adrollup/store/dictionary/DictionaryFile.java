@@ -177,15 +177,15 @@ public final class DictionaryFile {
     release();
   }
 
-  private void freeDirectMemory(StoreDirectory directory) {
+  private void freeDirectMemory(StoreDirectory directory) throws IOException {
     try {
       dictionary.makeImmutable(directory, createTasks(directory));
     } catch (IOException e) {
+      dictionary.compressInMemory(directory, createTasks(directory));
       LOG.warn(
           "A dictionary of {} bytes stays in memory until it can be converted: {}",
           dictionary.getMemoryBytes(),
           e.toString());
-      dictionary.leaveDirectMemory();
     }
   }
 

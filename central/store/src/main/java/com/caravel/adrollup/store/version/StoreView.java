@@ -22,7 +22,7 @@ public record StoreView(
     List<DictionaryFile> dictionaries = version.getContents().dictionaries();
     Dictionary dictionary =
         dictionaries.isEmpty()
-                || dictionaries.getLast().dictionary().isImmutable()
+                || !dictionaries.getLast().dictionary().isAppendable()
                 || progress.retention().hasPurgedAdvertiser(dictionaries.getLast().dictionary())
             ? new Dictionary()
             : dictionaries.getLast().dictionary();

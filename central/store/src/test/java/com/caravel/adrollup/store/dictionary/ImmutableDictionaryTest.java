@@ -42,7 +42,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ImmutableDictionaryTest {
   private static final int INVENTORY_INDEX = DimensionGroup.INVENTORY.getIndex();
@@ -292,22 +291,31 @@ class ImmutableDictionaryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A log can be read only in memory; see journal/dictionaries-on-a-full-disk.md",
-      withExceptions = AssertionError.class)
-  void startOnAFullDiskLoadsOnlyTheNewestLogs() throws IOException {
+  void startOnAFullDiskCompressesAllButTheNewestLogs() throws IOException {
     List<FileEntry> logs = new ArrayList<>();
-    for (int generation = 1; generation <= 4; generation++) {
+    for (int generation = 0; generation < 4; generation++) {
       logs.add(
-          DictionaryFile.createEmpty(directory, createDictionary(generation, 40))
+          DictionaryFile.createEmpty(directory, createDictionary(generation, 400))
               .saveNewTuples(directory)
               .entry());
     }
-    ((SimulatedDisk) environment.disk()).setTotalBytes(0);
+    SimulatedDisk disk = (SimulatedDisk) environment.disk();
+    disk.setTotalBytes(0);
 
-    assertThat(DictionaryFile.openAll(directory, logs))
-        .filteredOn(file -> file.dictionary().getMemoryBytes() > 0)
-        .hasSizeLessThanOrEqualTo(2);
+    List<DictionaryFile> files = DictionaryFile.openAll(directory, logs);
+
+    disk.setTotalBytes(SimulatedDisk.DEFAULT_TOTAL_BYTES);
+    for (int generation = 0; generation < 2; generation++) {
+      Dictionary dictionary = files.get(generation).dictionary();
+      List<Object> expected = describeParts(createDictionary(generation, 400));
+      long memoryBytes = dictionary.getMemoryBytes();
+      assertThat(dictionary.isAppendable()).isFalse();
+      assertThat(describeParts(dictionary)).isEqualTo(expected);
+      dictionary.makeImmutable(directory, tasks);
+      assertThat(describeParts(dictionary)).isEqualTo(expected);
+      assertThat(memoryBytes)
+          .isLessThanOrEqualTo(DictionaryFile.ofImmutable(dictionary).entry().sizeBytes());
+    }
   }
 
   @BeforeEach
