@@ -8,6 +8,14 @@ import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.simulation.SimulatedDisk;
+import com.caravel.adrollup.store.cube.CubeFactory;
+import com.caravel.adrollup.store.cube.CubeLimits;
+import com.caravel.adrollup.store.file.CorruptionListener;
+import com.caravel.adrollup.store.file.StoreDirectory;
+import com.caravel.adrollup.store.seal.SealWriter;
+import com.caravel.adrollup.store.version.Contents;
+import com.caravel.adrollup.store.version.ManifestFile;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -85,6 +93,27 @@ class CubeTest {
         }
       }
     }
+  }
+
+  @Test
+  void spilledLevelCodesGiveTheSameFiles() throws IOException {
+    List<Event> events =
+        createEvents(new SplittableRandom(5)).stream()
+            .map(event -> event.toBuilder().setPlacement(event.eventId()).build())
+            .toList();
+    StoreFixture fixture = createStore(events, AdvertiserZones.UTC);
+    StoreDirectory directory =
+        new StoreDirectory(fixture.getEnvironment(), CorruptionListener.NONE).withContentHashes();
+    Contents contents = new ManifestFile(directory.getDisk()).readManifest().openFiles(directory);
+    List<SealedDay> days = new ArrayList<>();
+    for (long levelMemoryBytes : List.of(Long.MAX_VALUE, 0L)) {
+      CubeLimits limits = new CubeLimits(2, 1 << 24, levelMemoryBytes);
+      CubeFactory cubes = new CubeFactory(directory, limits, AdvertiserZones.UTC, 1, () -> {});
+      days.add(SealWriter.writeDay(cubes, contents.partitions(), EVENT_COUNT));
+    }
+
+    assertThat(days.getLast().cube()).isNotNull();
+    assertThat(days.getLast().computeBuildId()).isEqualTo(days.getFirst().computeBuildId());
   }
 
   @Test
