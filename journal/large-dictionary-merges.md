@@ -1,12 +1,16 @@
-# A day with very many tuples is never sealed (open)
+# A day with very many tuples was never sealed
 
 **Found by** reading; the manual admitted it.
 
-**Symptom.** A day stays unsealed, and so unarchived, if merging its dictionaries would take over 6% of the heap. Its answers are right.
+**Symptom.** A day stayed unsealed, and so unarchived, if merging its dictionaries would take over 6% of the heap. Release 0.2.0 allowed 50%.
 
-**Cause.** The merge keeps 12 bytes of arrays for each tuple of the day's generations, and 24 for each distinct one.
+**Cause.** The merge kept 12 bytes of arrays for each tuple of the day's generations, and 24 for each distinct one.
 
-**Considered, not built.** A larger share only moves the failure: the cube's build then takes about 50 bytes per tuple, and would exhaust the heap. Native memory is outside every limit.
-Merging two generations at a time still needs each one's translation, and the whole result. The fix is to merge, verify and build cubes from arrays in files, which `Disk` cannot map for writing.
+**Fix.** The arrays of merges, conversions and cube builds come from a `SpillArena`. Beyond its share of the heap, it maps temporary files, which are written in full first, so that a full
+disk is an `IOException`. Verification reads in batches. The heap still holds a few bits per tuple, and the format allows 2^30 tuples in a group.
 
-**Test.** `ImmutableDictionaryTest.mergesDictionariesThatExceedTheirPartOfTheHeap`, which is expected to fail.
+**Not built.** A larger share only moves the failure to the cube's build, which takes about 50 bytes per tuple.
+
+**Cost.** Temporary disk space for what exceeds the share. With heaps of 256 MB, real nodes refused a day of 2 million tuples before, and now built it in 15 s. The speed of other seals was not compared.
+
+**Tests.** `ImmutableDictionaryTest.mergesDictionariesThatExceedTheirPartOfTheHeap` and `spilledMergeWritesTheSameBytes`; `CubeTest.spilledLevelCodesGiveTheSameFiles`; `SpillArenaTest`.

@@ -1,13 +1,14 @@
-# Two kinds of damage stop a whole replica (open)
+# An unreadable mapped page halts the node (open)
 
 **Found by** reading; two documents contradicted each other.
 
-**Symptom.** An unreadable mapped page halts the node, and a manifest that is corrupt at a start stops the replica until it has copied a peer's files. Its peers answer meanwhile, and nothing is lost.
+**Symptom.** The node halts. Its next start verifies every file, and then answers for the other days. Its peers answer meanwhile, and nothing is lost.
 
-**Cause.** Java reports a fault in a mapping as an `InternalError` at an unspecified later point of the thread, which may be within any change of state. Without its manifest, a replica knows neither its
-unsealed files nor the batches that they hold, so no answer would be safe.
+**Cause.** Java reports a fault in a mapping as an `InternalError` at an unspecified later point of the thread, and names neither file nor address.
 
-**Considered, not built.** Reading through system calls reports errors in place, but costs a call for each block and filter probe. A second manifest must be exactly as new as the first, since an older
-one names deleted files, so each flush would commit twice.
+**Why only a halt is safe while files are mapped.** The error can surface after any `try` around the read has ended: between two updates of a memtable, or in a `finally` block that releases
+a reference. No handler can tell which invariants then hold, and going on could flush a half-applied fold. Touching the page by a system call first leaves a race with its eviction.
 
-**Tests.** `ThreadedStoreTest.unreadableMappedPageDamagesOnlyItsDay` and `ManifestLimitsTest.answersAfterAStartWithACorruptManifest`, which are expected to fail.
+**Not built.** Only reading without mappings removes the halt. That costs a system call for each block, dictionary element and filter probe, and replaces the store's whole read path.
+
+**Test.** `ThreadedStoreTest.unreadableMappedPageDamagesOnlyItsDay`, which is expected to fail.

@@ -1,11 +1,15 @@
-# Open: an undecodable batch holds its site's watermark
+# An undecodable batch could be acknowledged
 
 **Found by** reading; the manual admitted it.
 
-**Cause.** The log stores opaque bytes. Site nodes encode every batch themselves, also from columnar requests, and a checksum protects it from then on. So only a fault of the
-encoder or of memory can produce one. No request is known that does; the test appends such bytes to the log directly.
+**Symptom.** Such a batch holds its site's watermark until it is declared lost. No request is known that produces one.
 
-**Why it stays.** Skipping the batch would lose acknowledged events silently, so the watermark waits for `declare-range-lost`, and all other batches are folded. Decoding each batch before
-its acknowledgement would prevent the case, at the cost of a decode for every event at the sites. That was not built or measured.
+**Cause.** The log stores opaque bytes, and nothing read a batch back before its acknowledgement. A fault of the encoder or of memory before the checksum would have shown only on the replicas.
 
-**Test.** `KnownLimitsTest.undecodableBatchIsNotAcknowledged` is expected to fail. `MirroringTest.holdsWatermarkAtUndecodableBatchAndFoldsTheRest` checks the hold.
+**Fix.** A site node decodes each batch once after encoding it, and otherwise fails the request. The checksum protects it from then on.
+
+The hold remains for batches of earlier releases. It is the only safe behaviour: a watermark past the batch would claim events that no report has.
+
+**Cost.** One decode per event at the sites, which [took](batch-format.md) 69 ns without decompression. The effect on ingest was not measured.
+
+**Tests.** `EncodedBatchTest`. `MirroringTest.holdsWatermarkAtUndecodableBatchAndFoldsTheRest` checks the hold.
