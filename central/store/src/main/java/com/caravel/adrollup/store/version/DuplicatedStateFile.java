@@ -70,18 +70,24 @@ final class DuplicatedStateFile<T> {
    */
   void repairFiles() throws IOException {
     byte[] contents = readIfIntact(original.path());
-    byte[] duplicate = readIfIntact(duplicatePath);
-    if (contents == null && duplicate != null) {
-      LOG.warn(
-          "File {} is corrupt or missing. Restoring it from {}", original.path(), duplicatePath);
-      tryWriteFile(original.path(), duplicate);
-    } else if (duplicate == null || !Arrays.equals(contents, duplicate)) {
-      if (disk.exists(duplicatePath)) {
-        deleteDuplicate();
+    if (contents == null) {
+      byte[] duplicate = readIfIntact(duplicatePath);
+      if (duplicate != null) {
+        LOG.warn(
+            "File {} is corrupt or missing. Restoring it from {}", original.path(), duplicatePath);
+        tryWriteFile(original.path(), duplicate);
       }
-      if (contents != null) {
-        tryWriteFile(duplicatePath, contents);
-      }
+    } else if (!hasDuplicateOf(contents)) {
+      deleteDuplicate();
+      tryWriteFile(duplicatePath, contents);
+    }
+  }
+
+  private boolean hasDuplicateOf(byte[] contents) {
+    try {
+      return Arrays.equals(contents, disk.readAll(duplicatePath));
+    } catch (IOException _) {
+      return false;
     }
   }
 
