@@ -4,7 +4,6 @@ import com.caravel.adrollup.transport.MappedFile;
 import java.io.IOException;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 
 /**
@@ -16,7 +15,7 @@ public final class SpillArena implements AutoCloseable {
   private static final int MIN_SPILLED_BYTES = 4096;
 
   private final StoreDirectory directory;
-  private final Map<IntArray, Runnable> releaseActions = new IdentityHashMap<>();
+  private final IdentityHashMap<IntArray, Runnable> releaseActions = new IdentityHashMap<>();
   private long freeHeapBytes;
 
   public SpillArena(StoreDirectory directory, long maxHeapBytes) {
