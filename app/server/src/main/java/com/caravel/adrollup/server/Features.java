@@ -1,6 +1,7 @@
 package com.caravel.adrollup.server;
 
 import com.caravel.adrollup.model.settings.CommonSettings;
+import com.caravel.adrollup.model.settings.LatenessSettings;
 import com.caravel.adrollup.model.settings.LineageSettings;
 import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.settings.Setting;
@@ -57,6 +58,7 @@ public final class Features {
     List<Setting<?>> settings = new ArrayList<>(CommonSettings.ALL);
     settings.addAll(AuthSettings.ALL);
     settings.addAll(HttpSettings.ALL);
+    settings.addAll(LatenessSettings.ALL);
     settings.addAll(RetentionSettings.ALL);
     settings.addAll(LineageSettings.ALL);
     settings.add(SplitSettings.CANCELLED_SHARDS);

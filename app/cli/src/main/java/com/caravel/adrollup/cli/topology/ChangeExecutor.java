@@ -1,10 +1,12 @@
 package com.caravel.adrollup.cli.topology;
 
 import com.caravel.adrollup.control.ClusterObservation;
+import com.caravel.adrollup.control.change.LatenessFence;
 import com.caravel.adrollup.control.change.RecoverGroup;
 import com.caravel.adrollup.control.change.RetireGroup;
 import com.caravel.adrollup.control.change.Step;
 import com.caravel.adrollup.control.change.TopologyChange;
+import com.caravel.adrollup.control.change.UpdateSettings;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Topology;
@@ -173,6 +175,8 @@ public final class ChangeExecutor {
     Step step = change.planStep(observation);
     if (change instanceof RetireGroup || change instanceof RecoverGroup) {
       step = AuditWait.deferUntilAudited(client, observation.topology(), step);
+    } else if (change instanceof UpdateSettings) {
+      step = LatenessFence.amendStep(observation, step);
     }
     provisionNodes(observation, newNodes);
     switch (step) {

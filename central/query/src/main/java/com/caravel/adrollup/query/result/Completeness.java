@@ -5,6 +5,7 @@ import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.CompletenessRequirement;
 import com.caravel.adrollup.model.settings.CommonSettings;
+import com.caravel.adrollup.model.settings.LatenessSettings;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.DataLoss;
 import com.caravel.adrollup.model.topology.SiteGroup;
@@ -195,7 +196,7 @@ public record Completeness(
   private static Timestamp computeClosedBefore(Timestamp watermark, Settings settings) {
     return new Timestamp(
         watermark.epochMs()
-            - settings.getMillis(CommonSettings.MAX_LATENESS)
+            - LatenessSettings.getMaxLatenessMs(settings, watermark.epochMs())
             - 2 * CommonSettings.CLOCK_TOLERANCE.toMillis());
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.query.CompletenessRequirement;
+import com.caravel.adrollup.model.settings.LatenessSettings;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.simulation.Simulation;
@@ -73,6 +74,20 @@ class CompletenessTest {
             """);
     assertThat(Json.MAPPER.readValue(Json.toBytes(completeness), Completeness.class))
         .isEqualTo(completeness);
+  }
+
+  @Test
+  void loweredMaxLatenessDoesNotApplyToEarlierWatermarks() {
+    Topology lowered =
+        TOPOLOGY.withSettings(
+            Settings.DEFAULTS
+                .with("max_lateness", "24h")
+                .with(LatenessSettings.PREVIOUS.key(), "48h")
+                .with(LatenessSettings.LOWERED_AT.key(), Long.toString(NOW_MS + 1)));
+
+    assertThat(
+            Completeness.compute(lowered, lowered, List.of(FRESH, FRESH), NOW_MS, 1).closedBefore())
+        .isEqualTo(computeWithWestLag(0, 1).closedBefore());
   }
 
   @Test

@@ -5,6 +5,7 @@ import com.caravel.adrollup.control.TopologyRules;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.settings.CommonSettings;
+import com.caravel.adrollup.model.settings.LatenessSettings;
 import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.settings.Setting;
 import com.caravel.adrollup.model.settings.Settings;
@@ -119,7 +120,7 @@ public final class RaiseRetentionFloors implements TopologyChange {
     // Watermarks come from the sites' clocks, so every clock would have to be wrong at once.
     long limitMs =
         Math.min(observation.wallTimeMs(), observation.getOldestWatermarkMs())
-            - target.getMillis(CommonSettings.MAX_LATENESS)
+            - LatenessSettings.getMaxLatenessMs(target, observation.getOldestWatermarkMs())
             - CommonSettings.CLOCK_TOLERANCE.toMillis();
     if (rawFloorMs > limitMs) {
       throw TopologyRules.createConflict(
