@@ -16,7 +16,9 @@ import com.caravel.adrollup.store.column.ByteSource;
 import com.caravel.adrollup.store.error.CorruptStoreException;
 import com.caravel.adrollup.store.file.CorruptionListener;
 import com.caravel.adrollup.store.file.DataFileWriter;
+import com.caravel.adrollup.store.file.IntArray;
 import com.caravel.adrollup.store.file.ParallelTasks;
+import com.caravel.adrollup.store.file.SpillArena;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.transport.DiskFile;
@@ -35,11 +37,11 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ImmutableDictionaryTest {
   private static final int INVENTORY_INDEX = DimensionGroup.INVENTORY.getIndex();
@@ -51,6 +53,10 @@ class ImmutableDictionaryTest {
   private final StoreDirectory directory = new StoreDirectory(environment, CorruptionListener.NONE);
   private final ParallelTasks tasks = new ParallelTasks(environment.loop(), 1, () -> {});
   private final SplittableRandom random = new SplittableRandom(1);
+
+  @AutoClose
+  private final SpillArena arena =
+      new SpillArena(directory, MemoryBudget.DICTIONARY_MERGE.getBytes());
 
   @Test
   void packsIntsOfEveryWidth() throws IOException {
@@ -101,22 +107,22 @@ class ImmutableDictionaryTest {
     sources.getLast().dictionary().makeImmutable(directory, tasks);
 
     DictionaryMerger.Result result =
-        DictionaryMerger.mergeDictionaries(directory, sources, 1, () -> {});
+        DictionaryMerger.mergeDictionaries(directory, sources, 1, () -> {}, arena);
 
     for (int part = 0; part < Dictionary.PART_COUNT; part++) {
       GroupDictionary merged = result.file().dictionary().getPart(part);
       BitSet targetCodes = new BitSet();
       for (int index = 0; index < sources.size(); index++) {
         GroupDictionary source = sources.get(index).dictionary().getPart(part);
-        int[] translation = result.getTranslation(index, part);
+        IntArray translation = result.getTranslation(index, part);
         BitSet usedCodes = sources.get(index).usedCodes().get(part);
-        usedCodes.stream().forEach(code -> targetCodes.set(translation[code]));
+        usedCodes.stream().forEach(code -> targetCodes.set(translation.get(code)));
         assertThat(
                 usedCodes.stream()
                     .filter(
                         code ->
                             !Arrays.equals(
-                                source.getTuple(code), merged.getTuple(translation[code]))))
+                                source.getTuple(code), merged.getTuple(translation.get(code)))))
             .isEmpty();
       }
       assertThat(targetCodes.cardinality()).isEqualTo(merged.getTupleCount());
@@ -139,6 +145,23 @@ class ImmutableDictionaryTest {
                 .mapToObj(code -> merged.getUtf8(Dimension.PLACEMENT, code)))
         .isSortedAccordingTo(Arrays::compareUnsigned);
     assertThat(merged.findValueCode(Dimension.PLACEMENT, "https://absent")).isEqualTo(-1);
+  }
+
+  @Test
+  void spilledMergeWritesTheSameBytes() throws IOException {
+    List<DictionaryMerger.Source> sources =
+        List.of(
+            selectTuples(createDictionary(1, 70_000), code -> code % 20 > 0),
+            selectTuples(createDictionary(2, 9_000), code -> code % 3 > 0));
+    sources.getLast().dictionary().makeImmutable(directory, tasks);
+    byte[] expected = readBytes(mergeSources(sources.getFirst(), sources.getLast()));
+
+    try (SpillArena spilling = new SpillArena(directory, /* maxHeapBytes= */ 0)) {
+      DictionaryMerger.Result result =
+          DictionaryMerger.mergeDictionaries(directory, sources, 1, () -> {}, spilling);
+
+      assertThat(readBytes(result.file())).isEqualTo(expected);
+    }
   }
 
   @Test
@@ -174,6 +197,7 @@ class ImmutableDictionaryTest {
                   List.of(selectTuples(createDictionary(1, 40), _ -> true)),
                   /* storesHashes= */ true,
                   tasks,
+                  arena,
                   new ArrayList<>())
               .parts();
       MappedGroup.Location first = parts.getFirst();
@@ -255,9 +279,6 @@ class ImmutableDictionaryTest {
 
   /** The sources stand for the generations of one day. The result is small. */
   @Test
-  @ExpectedToFail(
-      value = "A merge keeps its arrays on the heap; see journal/large-dictionary-merges.md",
-      withExceptions = AssertionError.class)
   void mergesDictionariesThatExceedTheirPartOfTheHeap() {
     DictionaryMerger.Source source = selectTuples(createDictionary(1, 2_000), _ -> true);
     long tupleCount = source.usedCodes().stream().mapToLong(BitSet::length).sum();
@@ -270,22 +291,31 @@ class ImmutableDictionaryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A log can be read only in memory; see journal/dictionaries-on-a-full-disk.md",
-      withExceptions = AssertionError.class)
-  void startOnAFullDiskLoadsOnlyTheNewestLogs() throws IOException {
+  void startOnAFullDiskCompressesAllButTheNewestLogs() throws IOException {
     List<FileEntry> logs = new ArrayList<>();
-    for (int generation = 1; generation <= 4; generation++) {
+    for (int generation = 0; generation < 4; generation++) {
       logs.add(
-          DictionaryFile.createEmpty(directory, createDictionary(generation, 40))
+          DictionaryFile.createEmpty(directory, createDictionary(generation, 400))
               .saveNewTuples(directory)
               .entry());
     }
-    ((SimulatedDisk) environment.disk()).setTotalBytes(0);
+    SimulatedDisk disk = (SimulatedDisk) environment.disk();
+    disk.setTotalBytes(0);
 
-    assertThat(DictionaryFile.openAll(directory, logs))
-        .filteredOn(file -> file.dictionary().getMemoryBytes() > 0)
-        .hasSizeLessThanOrEqualTo(2);
+    List<DictionaryFile> files = DictionaryFile.openAll(directory, logs);
+
+    disk.setTotalBytes(SimulatedDisk.DEFAULT_TOTAL_BYTES);
+    for (int generation = 0; generation < 2; generation++) {
+      Dictionary dictionary = files.get(generation).dictionary();
+      List<Object> expected = describeParts(createDictionary(generation, 400));
+      long memoryBytes = dictionary.getMemoryBytes();
+      assertThat(dictionary.isAppendable()).isFalse();
+      assertThat(describeParts(dictionary)).isEqualTo(expected);
+      dictionary.makeImmutable(directory, tasks);
+      assertThat(describeParts(dictionary)).isEqualTo(expected);
+      assertThat(memoryBytes)
+          .isLessThanOrEqualTo(DictionaryFile.ofImmutable(dictionary).entry().sizeBytes());
+    }
   }
 
   @BeforeEach
@@ -294,7 +324,8 @@ class ImmutableDictionaryTest {
   }
 
   private DictionaryFile mergeSources(DictionaryMerger.Source... sources) throws IOException {
-    return DictionaryMerger.mergeDictionaries(directory, List.of(sources), 1, () -> {}).file();
+    return DictionaryMerger.mergeDictionaries(directory, List.of(sources), 1, () -> {}, arena)
+        .file();
   }
 
   private static byte[] readBytes(DictionaryFile file) {
