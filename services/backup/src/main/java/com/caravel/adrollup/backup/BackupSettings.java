@@ -1,5 +1,6 @@
 package com.caravel.adrollup.backup;
 
+import com.caravel.adrollup.model.settings.BackupUrlHistory;
 import com.caravel.adrollup.model.settings.Setting;
 import com.caravel.adrollup.model.settings.Settings;
 import java.time.Duration;
@@ -15,7 +16,8 @@ public final class BackupSettings {
           "48",
           "Number of backups that are kept of each shard.",
           BackupSettings::parseRetainedCount);
-  public static final List<Setting<?>> ALL = List.of(INTERVAL, RETAINED_COUNT);
+  public static final List<Setting<?>> ALL =
+      List.of(INTERVAL, RETAINED_COUNT, BackupUrlHistory.PREVIOUS_URLS);
 
   private static final long MIN_POLL_INTERVAL_MS = 500;
   private static final long MAX_POLL_INTERVAL_MS = 30_000;

@@ -1,66 +1,165 @@
 package com.caravel.adrollup.backup;
 
 import com.caravel.adrollup.metadata.DocumentId;
-import com.caravel.adrollup.model.settings.CommonSettings;
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.settings.BackupUrlHistory;
+import com.caravel.adrollup.transport.ObjectStorage;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Transfers the {@link DocumentCopies} when a takeover changes backup_url. The new location may be
- * a lagging copy or a former location, and then lacks the latest confirmed changes. Methods block.
+ * Transfers the documents at the previous values of backup_url to the one of a takeover. That may
+ * be a lagging copy or a former location, and then lacks the latest confirmed changes. Methods
+ * block.
  */
 public final class DocumentMigration {
-  private final StoredDocuments source;
   private final ClusterStorage target;
+  private final Consumer<String> warningListener;
+  private final Set<DocumentId> presentIds = new HashSet<>();
+  private @Nullable StoredDocuments documents;
 
-  private DocumentMigration(StoredDocuments source, ClusterStorage target) {
-    this.source = source;
+  private DocumentMigration(ClusterStorage target, Consumer<String> warningListener) {
     this.target = target;
+    this.warningListener = warningListener;
   }
 
   /**
-   * Lists the copies at the backup_url of source. The result is empty unless source and target name
-   * two different locations.
+   * Finds and verifies the revisions that the backup_url of target lacks, and writes nothing.
    *
-   * @throws IOException if the location of source cannot be listed
+   * @param warningListener gets a message for each location or document that cannot be read. Their
+   *     loss is a reason for a takeover, so it does not stop one.
    */
-  public static Optional<DocumentMigration> planMigration(
-      ClusterStorage source, ClusterStorage target) throws IOException {
-    if (!source.hasBackupUrl() || !target.hasBackupUrl() || getUrl(source).equals(getUrl(target))) {
-      return Optional.empty();
+  public static DocumentMigration planMigration(
+      ClusterStorage target, Consumer<String> warningListener) throws IOException {
+    DocumentMigration migration = new DocumentMigration(target, warningListener);
+    List<String> urls = target.topology().settings().get(BackupUrlHistory.PREVIOUS_URLS);
+    if (target.hasBackupUrl() && !urls.isEmpty()) {
+      migration.documents = migration.collectDocuments(urls);
     }
-    StoredDocuments stored = new StoredDocuments(source.openBackups());
-    stored.addCopies(source.getLineage());
-    return Optional.of(new DocumentMigration(stored, target));
+    return migration;
   }
 
   /**
-   * Writes the listed revisions that the target lacks.
+   * Writes the verified revisions.
    *
    * @param token a random number that identifies this call
    */
   public void copyDocuments(long token) throws IOException {
-    BackupRepository repository = target.openBackups();
-    int lineage = target.getLineage();
-    Set<DocumentId> presentIds =
-        new HashSet<>(new StoredDocuments(repository).addCopies(lineage).values());
-    List<DocumentId> ids =
-        source.listNewest().stream().filter(id -> !presentIds.contains(id)).toList();
+    StoredDocuments stored = documents;
+    if (stored == null) {
+      return;
+    }
+    ObjectStorage objects = target.openBackups().storage();
     try (TransferPool pool = TransferPool.createForCommand()) {
       DocumentCopies.transferInOrder(
           pool,
-          ids,
+          listMissing(stored),
           id ->
-              repository
-                  .storage()
-                  .putObject(DocumentCopies.getKey(lineage, id, token), source.readContent(id)));
+              objects.putObject(
+                  DocumentCopies.getKey(target.getLineage(), id, token), stored.readContent(id)));
     }
   }
 
-  private static String getUrl(ClusterStorage storage) {
-    return storage.topology().settings().get(CommonSettings.BACKUP_URL);
+  private StoredDocuments collectDocuments(List<String> urls) throws IOException {
+    StoredDocuments stored = listDocuments(target.openBackups());
+    presentIds.addAll(stored.listNewest());
+    for (String url : urls) {
+      try {
+        BackupRepository repository = new BackupRepository(target.factory().openStorage(url));
+        StoredDocuments previous = listDocuments(repository);
+        if (previous.listNewest().isEmpty() && repository.listBackups().isEmpty()) {
+          throw new IOException(
+              "it has neither a backup nor a document; its share may not be mounted");
+        }
+        stored.addAll(previous);
+      } catch (IOException e) {
+        warningListener.accept(
+            "The previous backup_url=%s cannot be read, so the statements, catalog uploads and open voids that only it has will be missing: %s"
+                .formatted(url, e));
+      }
+    }
+    removeUnreadable(stored);
+    displaceIncompleteEntries(stored);
+    return stored;
+  }
+
+  private StoredDocuments listDocuments(BackupRepository repository) throws IOException {
+    // Copies have no cluster id, and another cluster may have reused the location.
+    for (BackupId id : repository.listBackups().reversed()) {
+      BackupManifest manifest = repository.findIntactManifest(id);
+      if (manifest != null) {
+        manifest.checkCluster(target.topology());
+        break;
+      }
+    }
+    StoredDocuments stored = new StoredDocuments(repository);
+    stored.addNewestBackups(target.topology());
+    stored.addCopies(target.getLineage());
+    return stored;
+  }
+
+  /** Each removal can expose an older revision, which the next round reads. */
+  private void removeUnreadable(StoredDocuments stored) throws IOException {
+    Set<DocumentId> checkedIds = new HashSet<>();
+    Map<DocumentId, IOException> failuresById = new ConcurrentHashMap<>();
+    try (TransferPool pool = TransferPool.createForCommand()) {
+      do {
+        failuresById.clear();
+        pool.transferFiles(
+            listMissing(stored).stream().filter(checkedIds::add).toList(),
+            _ -> 0,
+            id -> {
+              try {
+                var _ = stored.readContent(id);
+              } catch (IOException e) {
+                failuresById.put(id, e);
+              }
+            });
+        failuresById.forEach(
+            (id, failure) -> {
+              stored.removeContent(id.digest());
+              warningListener.accept(
+                  "A change at a previous backup_url will be missing: " + failure.getMessage());
+            });
+      } while (!failuresById.isEmpty());
+    }
+  }
+
+  /** A gap in the ledger, or an entry without its statement, would block every later statement. */
+  private void displaceIncompleteEntries(StoredDocuments stored) throws IOException {
+    for (List<DocumentId> entries = listIncompleteEntries(stored);
+        !entries.isEmpty();
+        entries = listIncompleteEntries(stored)) {
+      entries.forEach(stored::displaceEntry);
+    }
+  }
+
+  /** Returns the missing entries from the first one on that lacks its predecessor or statement. */
+  private List<DocumentId> listIncompleteEntries(StoredDocuments stored) throws IOException {
+    List<DocumentId> ids = stored.listNewest();
+    Set<String> digests = ids.stream().map(DocumentId::digest).collect(Collectors.toSet());
+    List<DocumentId> entries = ids.stream().filter(DocumentCopies::isLedgerEntry).toList();
+    int completeCount = 0;
+    for (DocumentId entry : entries) {
+      if (!presentIds.contains(entry)
+          && (Integer.parseInt(entry.name()) != completeCount + 1
+              || !digests.contains(
+                  Json.MAPPER.readTree(stored.readContent(entry)).path("id").asText()))) {
+        break;
+      }
+      completeCount++;
+    }
+    return entries.stream().skip(completeCount).filter(id -> !presentIds.contains(id)).toList();
+  }
+
+  private List<DocumentId> listMissing(StoredDocuments stored) {
+    return stored.listNewest().stream().filter(id -> !presentIds.contains(id)).toList();
   }
 }

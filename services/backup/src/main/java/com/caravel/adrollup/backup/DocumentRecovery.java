@@ -3,7 +3,6 @@ package com.caravel.adrollup.backup;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.settings.LineageSettings;
-import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.StateFile;
@@ -113,14 +112,7 @@ public final class DocumentRecovery implements AutoCloseable {
           "backup_url has neither a backup nor a lineage; its share may not be mounted");
     }
     StoredDocuments stored = new StoredDocuments(repository);
-    // Release 0.2.0 has catalog entries and open voids only in its backups.
-    for (Shard shard : storage.topology().getActiveShards()) {
-      BackupManifest manifest = repository.findNewestManifest(shard);
-      if (manifest != null) {
-        manifest.checkCluster(storage.topology());
-        stored.addBackup(manifest);
-      }
-    }
+    stored.addNewestBackups(storage.topology());
     stored.addCopies(storage.getLineage());
     try (TransferPool pool = TransferPool.createForNode(() -> {})) {
       pool.transferFiles(

@@ -1,9 +1,13 @@
 package com.caravel.adrollup.backup;
 
 import com.caravel.adrollup.metadata.DocumentId;
+import com.caravel.adrollup.metadata.Ledger;
+import com.caravel.adrollup.model.topology.Shard;
+import com.caravel.adrollup.model.topology.Topology;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,8 +18,11 @@ import java.util.Set;
  * DocumentCopies}. Methods block. Only reads are thread-safe.
  */
 final class StoredDocuments {
+  private record StoredObject(BackupRepository repository, String key) {}
+
   private final BackupRepository repository;
-  private final Map<DocumentId, Set<String>> keysById = new HashMap<>();
+  private final Set<DocumentId> ids = new HashSet<>();
+  private final Map<String, Set<StoredObject>> objectsByDigest = new HashMap<>();
 
   StoredDocuments(BackupRepository repository) {
     this.repository = repository;
@@ -32,6 +39,17 @@ final class StoredDocuments {
     }
   }
 
+  /** Release 0.2.0 has catalog entries and open voids only in its backups. */
+  void addNewestBackups(Topology topology) throws IOException {
+    for (Shard shard : topology.getActiveShards()) {
+      BackupManifest manifest = repository.findNewestManifest(shard);
+      if (manifest != null) {
+        manifest.checkCluster(topology);
+        addBackup(manifest);
+      }
+    }
+  }
+
   /** Adds the copies of all lineages up to lastLineage, and returns them by key. */
   Map<String, DocumentId> addCopies(int lastLineage) throws IOException {
     Map<String, DocumentId> idsByKey = new HashMap<>();
@@ -42,17 +60,46 @@ final class StoredDocuments {
     return idsByKey;
   }
 
-  /** Returns the newest revision of each document, in the order of their keys. */
+  /** Adds the revisions of another location. */
+  void addAll(StoredDocuments other) {
+    ids.addAll(other.ids);
+    other.objectsByDigest.forEach((digest, objects) -> getObjects(digest).addAll(objects));
+  }
+
+  /** Removes every revision whose content has digest. */
+  void removeContent(String digest) {
+    ids.removeIf(id -> id.digest().equals(digest));
+  }
+
+  /** Takes a ledger entry out of the sequence. The nodes append it again if they can. */
+  void displaceEntry(DocumentId entry) {
+    ids.remove(entry);
+    ids.add(Ledger.createDisplacedId(entry));
+  }
+
+  /**
+   * Returns the newest revision of each document, in the order of their keys. That includes a
+   * displaced copy of each ledger entry that a later lineage has replaced.
+   */
   List<DocumentId> listNewest() {
-    return DocumentId.selectNewest(keysById.keySet());
+    Map<String, DocumentId> newestByKey = new HashMap<>();
+    DocumentId.selectNewest(ids).forEach(id -> newestByKey.put(id.getKey(), id));
+    return DocumentId.selectNewest(
+        ids.stream()
+            .map(
+                id ->
+                    Ledger.isDisplacedBy(id, newestByKey.getOrDefault(id.getKey(), id))
+                        ? Ledger.createDisplacedId(id)
+                        : id)
+            .toList());
   }
 
   /** Returns the content of a listed revision from any of its intact objects. */
   byte[] readContent(DocumentId id) throws IOException {
     List<IOException> failures = new ArrayList<>();
-    for (String key : keysById.getOrDefault(id, Set.of())) {
+    for (StoredObject object : objectsByDigest.getOrDefault(id.digest(), Set.of())) {
       try {
-        return repository.readObject(key, id.digest());
+        return object.repository().readObject(object.key(), id.digest());
       } catch (IOException e) {
         failures.add(e);
       }
@@ -61,6 +108,11 @@ final class StoredDocuments {
   }
 
   private void addObject(String key, DocumentId id) {
-    keysById.computeIfAbsent(id, _ -> new LinkedHashSet<>()).add(key);
+    ids.add(id);
+    getObjects(id.digest()).add(new StoredObject(repository, key));
+  }
+
+  private Set<StoredObject> getObjects(String digest) {
+    return objectsByDigest.computeIfAbsent(digest, _ -> new LinkedHashSet<>());
   }
 }

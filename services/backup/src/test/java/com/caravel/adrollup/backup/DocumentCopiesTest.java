@@ -6,10 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.caravel.adrollup.metadata.DocumentId;
 import com.caravel.adrollup.metadata.DocumentStore;
+import com.caravel.adrollup.model.settings.BackupUrlHistory;
+import com.caravel.adrollup.model.settings.LineageSettings;
+import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.simulation.MemoryStorage;
 import com.caravel.adrollup.simulation.SimulatedDisk;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -62,6 +67,49 @@ class DocumentCopiesTest {
   void missingLedgerEntryFailsVerification() throws IOException {
     objects.deleteObject(entryKey);
     assertThat(verifyBackups()).singleElement().asString().contains("sequence=1");
+  }
+
+  @Test
+  void migrationLeavesNoGapInTheLedger() throws IOException {
+    storeCopy("ledger", "0000000002", 2, "{\"id\":\"%s\",\"n\":2}".formatted(STATEMENT_ID), 1);
+    for (String name : objects.listNames("statements/1")) {
+      if (name.matches("ledger\\.\\d+\\.1\\..*")) {
+        objects.putObject("statements/1/" + name, new byte[1]);
+      }
+    }
+    assertThat(migrateDocuments())
+        .containsExactlyInAnyOrder("statement-content", "displaced-ledger");
+  }
+
+  @Test
+  void migrationAppendsNoEntryWhoseStatementIsCorrupt() throws IOException {
+    objects.putObject(contentKey, new byte[1]);
+    assertThat(migrateDocuments()).containsOnly("displaced-ledger");
+  }
+
+  @Test
+  void restoreKeepsAnEntryThatALaterLineageHasReplaced() throws IOException {
+    storeCopy("ledger", "0000000002", LineageSettings.VERSIONS_PER_LINEAGE, "{}", 1);
+    assertThat(restoreBackup().list("documents/v1"))
+        .anyMatch(name -> name.startsWith("displaced-ledger.0000000002-"));
+  }
+
+  /** Returns the kinds of the documents that a migration copies to an empty location. */
+  private List<String> migrateDocuments() throws IOException {
+    MemoryStorage targetObjects = new MemoryStorage();
+    Topology topology = storage.topology();
+    ClusterStorage target =
+        new ClusterStorage(
+            topology.withSettings(
+                BackupUrlHistory.applyChanges(
+                    topology.settings(), Map.of("backup_url", "/target"))),
+            url -> url.equals("/target") ? targetObjects : objects);
+    List<String> warnings = new ArrayList<>();
+    DocumentMigration.planMigration(target, warnings::add).copyDocuments(2);
+    assertThat(warnings).isNotEmpty().allMatch(warning -> warning.contains("no readable copy"));
+    return DocumentCopies.listCopies(targetObjects, 1).values().stream()
+        .map(DocumentId::kind)
+        .toList();
   }
 
   private String storeCopy(String kind, String name, long version, String text, long token)

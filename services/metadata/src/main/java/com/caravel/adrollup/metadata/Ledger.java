@@ -138,13 +138,14 @@ public final class Ledger {
   }
 
   /** Returns whether revision is an entry that successor, of a later lineage, differs from. */
-  static boolean isDisplacedBy(DocumentId revision, DocumentId successor) {
+  public static boolean isDisplacedBy(DocumentId revision, DocumentId successor) {
     return revision.kind().equals(DOCUMENT_KIND)
         && getLineage(revision.version()) < getLineage(successor.version())
         && !revision.digest().equals(successor.digest());
   }
 
-  static DocumentId createDisplacedId(DocumentId revision) {
+  /** Returns the id under which {@link #listDisplacedEntries} finds the entry revision. */
+  public static DocumentId createDisplacedId(DocumentId revision) {
     String digest = revision.digest();
     String name = revision.name() + '-' + digest.substring(0, DISPLACED_NAME_DIGEST_LENGTH);
     return new DocumentId(DISPLACED_KIND, name, 0, digest);

@@ -3,11 +3,14 @@ package com.caravel.adrollup.cli.backup;
 import com.caravel.adrollup.backup.ClusterStorage;
 import com.caravel.adrollup.backup.ObsoleteBackups;
 import com.caravel.adrollup.backup.SupersededHeartbeat;
+import com.caravel.adrollup.cli.topology.BackupRequests;
 import com.caravel.adrollup.cli.topology.ChangeExecutor;
 import com.caravel.adrollup.cli.topology.ChangeOptions;
 import com.caravel.adrollup.control.change.UpdateSettings;
+import com.caravel.adrollup.model.settings.BackupUrlHistory;
 import com.caravel.adrollup.model.settings.LineageSettings;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -34,6 +37,10 @@ final class ReclaimCommand implements Callable<Integer> {
       System.out.println(
           "The backups at the previous backup_url will lose their archived rows: " + url);
     }
+    List<String> previousUrls = storage.topology().settings().get(BackupUrlHistory.PREVIOUS_URLS);
+    for (String url : previousUrls) {
+      System.out.println("A takeover will no longer read the previous backup_url: " + url);
+    }
     RetentionCommand.checkConfirmed(confirmed);
     if (!storage.isReclaimed()) {
       System.out.println("Checking that no node of an earlier lineage runs; this can take minutes");
@@ -43,6 +50,15 @@ final class ReclaimCommand implements Callable<Integer> {
               settings ->
                   settings.with(
                       LineageSettings.RECLAIMED.key(), Integer.toString(storage.getLineage()))));
+    }
+    if (!previousUrls.isEmpty()) {
+      if (storage.hasBackupUrl()) {
+        // The newest backup can precede documents that only a previous location has.
+        BackupRequests.createBackup(
+            executor.getDirectory(), storage.topology().getActiveShards().getFirst());
+      }
+      executor.executeChange(
+          new UpdateSettings(settings -> BackupUrlHistory.removeUrls(settings, previousUrls)));
     }
     backups.deleteBackups();
     System.out.println("Deleted backups: " + backups.ids().size());

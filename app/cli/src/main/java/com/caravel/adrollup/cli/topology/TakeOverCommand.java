@@ -8,6 +8,7 @@ import com.caravel.adrollup.cli.connection.OperatorConnections;
 import com.caravel.adrollup.client.ApiClient;
 import com.caravel.adrollup.control.TopologyRules;
 import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.settings.BackupUrlHistory;
 import com.caravel.adrollup.model.settings.ManagedSettings;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.NodeRole;
@@ -83,20 +84,20 @@ public final class TakeOverCommand implements Callable<Integer> {
     ClusterDirectory directory = directoryOption.getDirectory();
     Set<String> answeringNodes = synchronizeDirectory(directory);
     Topology current = directory.readTopology();
-    var storage = new ClusterStorage(current.withSettings(current.settings().withAll(settings)));
+    var storage =
+        new ClusterStorage(
+            current.withSettings(BackupUrlHistory.applyChanges(current.settings(), settings)));
     List<String> lostNodes = findLostNodes(storage, answeringNodes);
     Provisioner provisioner = Provisioner.create(directory, certificateDirectory);
     List<NodeSpec> replacements = createReplacements(current, lostNodes, provisioner);
-    Optional<DocumentMigration> migration = planMigration(new ClusterStorage(current), storage);
+    DocumentMigration migration = DocumentMigration.planMigration(storage, System.out::println);
     if (!confirmed) {
       throw new IllegalArgumentException(
           "This replaces the nodes %s, and stops the backups of every other copy of the cluster; confirm it with --yes"
               .formatted(lostNodes));
     }
     long token = new SecureRandom().nextLong();
-    if (migration.isPresent()) {
-      migration.get().copyDocuments(token);
-    }
+    migration.copyDocuments(token);
     Topology successor =
         directory.signTopology(Takeover.startLineage(storage, replacements, token));
     for (String nodeName : lostNodes) {
@@ -108,19 +109,6 @@ public final class TakeOverCommand implements Callable<Integer> {
         "Started lineage %d. Install %s from %s, run 'adrollup backup restore' on one replica of each of their shards, and start them%n",
         new ClusterStorage(successor).getLineage(), lostNodes, directory.root().resolve("config"));
     return 0;
-  }
-
-  /** The loss of the replaced location is a reason for --set, so it must not stop the takeover. */
-  private static Optional<DocumentMigration> planMigration(
-      ClusterStorage source, ClusterStorage target) {
-    try {
-      return DocumentMigration.planMigration(source, target);
-    } catch (IOException e) {
-      System.out.printf(
-          "The replaced backup_url cannot be read, so the statements, catalog uploads and open voids that only it has will be missing: %s%n",
-          e);
-      return Optional.empty();
-    }
   }
 
   /** Stores the newest topology that any node has, and returns the nodes that answer. */

@@ -12,6 +12,7 @@ import com.caravel.adrollup.control.change.TopologyChange;
 import com.caravel.adrollup.control.change.UpdateSettings;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.StreamId;
+import com.caravel.adrollup.model.settings.BackupUrlHistory;
 import com.caravel.adrollup.model.settings.FeatureLevel;
 import com.caravel.adrollup.model.settings.ManagedSettings;
 import com.caravel.adrollup.model.settings.Settings;
@@ -249,7 +250,8 @@ public final class TopologyCommand {
     ManagedSettings.checkAbsent(changes.keySet());
     options
         .createExecutor()
-        .executeChange(new UpdateSettings(settings -> settings.withAll(changes)));
+        .executeChange(
+            new UpdateSettings(settings -> BackupUrlHistory.applyChanges(settings, changes)));
   }
 
   @Command(

@@ -29,7 +29,8 @@ import java.util.function.Predicate;
 import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junitpioneer.jupiter.StdIo;
+import org.junitpioneer.jupiter.StdOut;
 
 class TakeOverCommandTest {
   @TempDir private Path root;
@@ -48,15 +49,39 @@ class TakeOverCommandTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A takeover reads only the latest backup_url and the one in --set",
-      withExceptions = AssertionError.class)
   void restoreHasTheDocumentsOfAnIntermediateLocation() throws Exception {
     Path thirdStorage = Files.createDirectory(mountPoint.resolve("third"));
     assertThat(
             restoreAfterUrlChange(
                 _ -> executeCommand(new TopologyCommand(), "set", "backup_url=" + thirdStorage)))
         .hasContent("rows");
+  }
+
+  @Test
+  @StdIo
+  void takeoverNamesAnUnmountedLocation(StdOut output) throws Exception {
+    restoreAfterUrlChange(
+        storage -> {
+          Files.move(storage, mountPoint.resolve("unmounted"));
+          Files.createDirectory(storage);
+        });
+    assertThat(output.capturedString())
+        .contains("backup_url=" + mountPoint.resolve("second"), "may not be mounted");
+  }
+
+  @Test
+  @StdIo
+  void takeoverNamesACorruptDocumentAndContinues(StdOut output) throws Exception {
+    Path document =
+        restoreAfterUrlChange(
+            storage -> {
+              try (var copies = Files.newDirectoryStream(storage.resolve("statements/0"))) {
+                for (Path copy : copies) {
+                  Files.writeString(copy, "ro");
+                }
+              }
+            });
+    assertThat(output.capturedString()).contains(document.getFileName() + " has no readable copy");
   }
 
   /**

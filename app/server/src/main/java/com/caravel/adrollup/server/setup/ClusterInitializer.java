@@ -1,5 +1,6 @@
 package com.caravel.adrollup.server.setup;
 
+import com.caravel.adrollup.model.settings.BackupUrlHistory;
 import com.caravel.adrollup.model.settings.FeatureLevel;
 import com.caravel.adrollup.model.settings.ManagedSettings;
 import com.caravel.adrollup.model.settings.Settings;
@@ -108,7 +109,7 @@ public final class ClusterInitializer {
   public Topology updateSettings(Map<String, String> changes) throws IOException {
     ManagedSettings.checkAbsent(changes.keySet());
     Topology current = directory.readTopology();
-    Settings settings = current.settings().withAll(changes);
+    Settings settings = BackupUrlHistory.applyChanges(current.settings(), changes);
     if (settings.equals(current.settings())) {
       return current;
     }

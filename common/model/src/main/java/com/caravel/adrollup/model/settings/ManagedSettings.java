@@ -12,7 +12,8 @@ public final class ManagedSettings {
   public static void checkAbsent(Set<String> keys) {
     checkAbsent(keys, RetentionSettings.ALL, "retention");
     checkAbsent(keys, List.of(LineageSettings.LINEAGE), "backup take-over");
-    checkAbsent(keys, List.of(LineageSettings.RECLAIMED), "backup reclaim");
+    checkAbsent(
+        keys, List.of(LineageSettings.RECLAIMED, BackupUrlHistory.PREVIOUS_URLS), "backup reclaim");
     checkAbsent(keys, List.of(LineageSettings.DRILL_SOURCE), "init --drill-of");
     checkAbsent(keys, List.of(SplitSettings.CANCELLED_SHARDS), "topology cancel-split");
     checkAbsent(keys, List.of(FeatureLevel.SETTING), "topology raise-feature-level");
