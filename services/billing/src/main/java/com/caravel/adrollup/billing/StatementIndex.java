@@ -46,6 +46,40 @@ public final class StatementIndex {
         .toList();
   }
 
+  boolean hasStatement(String id) {
+    return summariesById.containsKey(id);
+  }
+
+  /**
+   * Returns the id of a statement that bills times of terms or, failing that, continues or replaces
+   * a statement that terms refer to. Returns null if there is none.
+   */
+  @Nullable String findConflictingId(PeriodTerms terms) throws IOException, InterruptedException {
+    BilledPeriod billed = terms.toBilledPeriod();
+    for (StatementSummary summary : streamCurrent().toList()) {
+      BilledPeriod other = readPeriod(summary);
+      Long advertiser = billed.advertiser() == null ? other.advertiser() : billed.advertiser();
+      if (advertiser == null
+          ? other.overlaps(billed)
+          : other.coversAdvertiser(advertiser)
+              && BilledPeriod.hasCommonInstant(
+                  billed.getRange(advertiser), other.getRange(advertiser))) {
+        return summary.id();
+      }
+    }
+    return Stream.of(terms.period().replaces(), terms.period().previous())
+        .flatMap(id -> Stream.ofNullable(summariesById.get(id)))
+        .flatMap(
+            referenced ->
+                Stream.concat(
+                    Stream.ofNullable(referenced.replacedBy()),
+                    streamCurrent()
+                        .filter(summary -> referenced.id().equals(summary.period().previous()))
+                        .map(StatementSummary::id)))
+        .findFirst()
+        .orElse(null);
+  }
+
   StatementSummary getSummary(String id) {
     StatementSummary summary = summariesById.get(id);
     if (summary == null) {

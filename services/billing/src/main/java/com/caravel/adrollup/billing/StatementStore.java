@@ -12,6 +12,7 @@ import com.caravel.adrollup.reconcile.ReadPosition;
 import com.caravel.adrollup.reconcile.VersionedDocuments;
 import com.caravel.adrollup.transport.Clock;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,10 +33,15 @@ public final class StatementStore implements StatementSource {
   private static final String VERSION_1_KIND = "statement";
   private static final String CONTENT_KIND = "statement-content";
   private static final String POSITION_KIND = "statement-position";
+  private static final String CANCELLATION_KIND = "statement-cancellation";
+  private static final int CANCELLATION_FORMAT_VERSION = 1;
   private static final int ENTRY_FORMAT_VERSION = 1;
   private static final int POSITION_FORMAT_VERSION = 1;
 
   private record PositionDocument(int formatVersion, ReadPosition position) {}
+
+  /** Records that a displaced statement conflicted with the statement whose id is replacedBy. */
+  private record Cancellation(int formatVersion, String replacedBy) {}
 
   private record LedgerEntry(
       int formatVersion, String id, Timestamp createdAt, StatementPeriod period) {}
@@ -48,9 +54,6 @@ public final class StatementStore implements StatementSource {
   private final Map<String, Boolean> isLegacyById = new ConcurrentHashMap<>();
   private final Map<String, LedgerEntry> entriesByText = new ConcurrentHashMap<>();
 
-  /** The displaced entries, as of the last time that each was in the ledger or had a conflict. */
-  private volatile List<String> resolvedDisplacedTexts = List.of();
-
   public StatementStore(DocumentStore documents, Ledger ledger, Clock clock) {
     this.documents = documents;
     this.ledger = ledger;
@@ -59,8 +62,15 @@ public final class StatementStore implements StatementSource {
 
   /** Returns an index of every statement that has been returned to a client. */
   public StatementIndex readIndex() throws IOException, InterruptedException {
-    reinstateDisplacedEntries();
-    return createIndex(ledger.listEntries());
+    List<String> displacedTexts = ledger.listDisplacedEntries();
+    StatementIndex index = createIndex(ledger.listEntries(), displacedTexts);
+    for (String text : displacedTexts) {
+      if (!index.hasStatement(parseEntry(text).id())) {
+        resolveDisplacedEntry(text, displacedTexts);
+        index = createIndex(ledger.listEntries(), displacedTexts);
+      }
+    }
+    return index;
   }
 
   /** Returns a statement. One that this node has copied needs no other node. */
@@ -74,9 +84,17 @@ public final class StatementStore implements StatementSource {
       }
     }
     byte[] version1Content = documents.readLocalContent(new DocumentId(VERSION_1_KIND, id, 0, id));
-    return version1Content != null
-        ? Statement.decode(id, version1Content)
-        : readStatement(readIndex().getSummary(id));
+    if (version1Content != null) {
+      return Statement.decode(id, version1Content);
+    }
+    for (String text : ledger.listDisplacedEntries()) {
+      byte[] content =
+          parseEntry(text).id().equals(id) ? documents.getDocument(CONTENT_KIND, id) : null;
+      if (content != null) {
+        return Statement.decode(id, content);
+      }
+    }
+    return readStatement(readIndex().getSummary(id));
   }
 
   public static ServiceException createNotFoundError(String id) {
@@ -133,7 +151,7 @@ public final class StatementStore implements StatementSource {
     String id = DocumentId.computeDigest(content);
     while (true) {
       Ledger.Snapshot snapshot = ledger.takeSnapshot();
-      StatementIndex index = createIndex(snapshot.entries());
+      StatementIndex index = createIndex(snapshot.entries(), List.of());
       for (StatementSummary existing : index.listWithPeriod(statement.period())) {
         if (statement.billsSameAmounts(readStatement(existing))) {
           return existing.id();
@@ -156,55 +174,49 @@ public final class StatementStore implements StatementSource {
   }
 
   /**
-   * Appends the statements that a takeover started without and that an old disk has brought back,
-   * except those that would bill an amount twice.
+   * Appends a statement that a takeover started without, or cancels it if it would bill an amount
+   * twice. Does neither while its content is missing, or its predecessor is and nothing conflicts.
    */
-  private void reinstateDisplacedEntries() throws IOException, InterruptedException {
-    List<String> texts = ledger.listDisplacedEntries();
-    if (texts.equals(resolvedDisplacedTexts)) {
-      return;
-    }
-    boolean hasAllContents = true;
-    for (String text : texts) {
-      String id = parseEntry(text).id();
-      byte[] content = documents.getDocument(CONTENT_KIND, id);
-      if (content == null) {
-        hasAllContents = false;
-      } else {
-        reinstateEntry(text, Statement.decode(id, content));
-      }
-    }
-    if (hasAllContents) {
-      resolvedDisplacedTexts = texts;
-    }
-  }
-
-  private void reinstateEntry(String text, Statement statement)
+  private void resolveDisplacedEntry(String text, List<String> displacedTexts)
       throws IOException, InterruptedException {
     String id = parseEntry(text).id();
+    byte[] content = documents.getDocument(CONTENT_KIND, id);
+    if (content == null) {
+      return;
+    }
+    PeriodTerms terms = Statement.decode(id, content).getTerms();
     Ledger.Snapshot snapshot;
     do {
       snapshot = ledger.takeSnapshot();
-      StatementIndex index = createIndex(snapshot.entries());
-      if (index.listSummaries().stream().anyMatch(summary -> summary.id().equals(id))) {
+      StatementIndex index = createIndex(snapshot.entries(), displacedTexts);
+      if (index.hasStatement(id)) {
         return;
       }
       try {
-        index.checkSuccessor(statement.getTerms(), index.readChain(statement.period().previous()));
+        index.checkSuccessor(terms, index.readChain(terms.period().previous()));
       } catch (ServiceException e) {
         if (e.getCategory() == ErrorCategory.UNAVAILABLE) {
           throw e;
         }
-        LOGGER.warn(
-            "The statement with id={} of an earlier lineage is not reinstated: {}",
-            id,
-            e.getMessage());
+        String conflictingId = index.findConflictingId(terms);
+        if (conflictingId != null) {
+          documents.putDocument(
+              CANCELLATION_KIND,
+              id,
+              0,
+              Json.toBytes(new Cancellation(CANCELLATION_FORMAT_VERSION, conflictingId)));
+          LOGGER.warn(
+              "The statement with id={} of an earlier lineage is replaced by id={}; cancel its invoice",
+              id,
+              conflictingId);
+        }
         return;
       }
     } while (!ledger.appendEntry(snapshot, text));
   }
 
-  private StatementIndex createIndex(List<String> ledgerTexts)
+  /** The index includes those of displacedTexts that are cancelled, as replaced statements. */
+  private StatementIndex createIndex(List<String> ledgerTexts, List<String> displacedTexts)
       throws IOException, InterruptedException {
     Map<String, StatementSummary> summariesById = new LinkedHashMap<>();
     for (DocumentId document : documents.listCompletely(VERSION_1_KIND)) {
@@ -227,7 +239,34 @@ public final class StatementStore implements StatementSource {
                 new StatementSummary(id, replaced.period(), replaced.createdAt(), entry.id()));
       }
     }
+    if (!displacedTexts.isEmpty()) {
+      Map<String, String> replacementsById = readCancellations();
+      for (String text : displacedTexts) {
+        LedgerEntry entry = parseEntry(text);
+        String replacedBy = replacementsById.get(entry.id());
+        if (replacedBy != null) {
+          summariesById.putIfAbsent(
+              entry.id(),
+              new StatementSummary(entry.id(), entry.period(), entry.createdAt(), replacedBy));
+        }
+      }
+    }
     return new StatementIndex(this, summariesById);
+  }
+
+  /** Returns replacedBy of each cancellation, by the id of the cancelled statement. */
+  private Map<String, String> readCancellations() throws IOException, InterruptedException {
+    Map<String, String> replacementsById = new HashMap<>();
+    for (DocumentId document : documents.listCompletely(CANCELLATION_KIND)) {
+      replacementsById.put(
+          document.name(),
+          VersionedDocuments.parseDocument(
+                  readDocument(CANCELLATION_KIND, document.name()),
+                  CANCELLATION_FORMAT_VERSION,
+                  Cancellation.class)
+              .replacedBy());
+    }
+    return replacementsById;
   }
 
   private LedgerEntry parseEntry(String text) throws IOException {
@@ -244,11 +283,15 @@ public final class StatementStore implements StatementSource {
   }
 
   private Statement readContent(String kind, String id) throws IOException, InterruptedException {
+    return Statement.decode(id, readDocument(kind, id));
+  }
+
+  private byte[] readDocument(String kind, String id) throws IOException, InterruptedException {
     byte[] content = documents.getDocument(kind, id);
     if (content == null) {
       throw ServiceException.unavailable(
           "documents_unavailable", "No reachable node has the statement with id=" + id, 1_000);
     }
-    return Statement.decode(id, content);
+    return content;
   }
 }

@@ -36,6 +36,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Statements, catalog uploads and open voids that are newer than a backup or a node's disk. */
 class DocumentRecoveryTest {
   private static final String STATEMENTS = "/v1/statements";
+  private static final String VALID_STATEMENTS = STATEMENTS + "?replaced=false";
   private static final String OPEN_VOIDS = "/v1/open-voids";
 
   @TempDir private Path root;
@@ -130,14 +131,18 @@ class DocumentRecoveryTest {
     Files.move(unmounted, storage);
 
     String id = statement.get("id").asText();
-    assertThat(fetchJson(STATEMENTS, null).findValuesAsText("id")).containsExactly(id);
+    assertThat(fetchJson(VALID_STATEMENTS, null).findValuesAsText("id")).containsExactly(id);
+    JsonNode replaced = fetchJson(STATEMENTS + "?replaced=true", null);
+    assertThat(replaced.findValuesAsText("replaced_by")).containsExactly(id, id);
+    assertThat(replaced.findValuesAsText("id")).contains(unconfirmedId);
+    assertThat(fetchJson(STATEMENTS + "/" + unconfirmedId, null).get("rows")).isNotNull();
     assertThat(fetchJson("/v1/catalog/7", null).get("name").asText()).isEqualTo("Acme");
     assertThat(fetchJson(OPEN_VOIDS, null).get("open_voids")).containsExactly(openVoid);
     String nextId =
         fetchJson(STATEMENTS, Map.of("from", "2026-04-01", "to", "2026-05-01", "previous", id))
             .get("id")
             .asText();
-    assertThat(fetchJson(STATEMENTS, null).findValuesAsText("id"))
+    assertThat(fetchJson(VALID_STATEMENTS, null).findValuesAsText("id"))
         .containsExactlyInAnyOrder(id, nextId);
     assertThat(createBackup(cluster, "central-1").requestError()).isNull();
     BackupRepository repository = BackupRepository.open(storage.toString());
