@@ -1,5 +1,8 @@
 package com.caravel.adrollup.replica;
 
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.store.Retention;
@@ -16,6 +19,7 @@ final class RetentionEnforcer {
 
   private final ReplicaContext context;
   private final ExpiryRecorder expiryRecorder;
+  private final Set<Retention> pendingTargets = new HashSet<>();
   private boolean running;
   private long warnedFloorMs = RetentionSettings.NO_FLOOR;
 
@@ -31,13 +35,11 @@ final class RetentionEnforcer {
     }
     running = true;
     var _ =
-        Futures.invokeSafely(() -> recordExpiry(target).thenCompose(this::applyRetention))
+        Futures.invokeSafely(() -> recordExpiry(target).thenAccept(this::applyRetention))
             .whenComplete(
                 (_, failure) -> {
                   running = false;
-                  if (failure != null) {
-                    LOGGER.debug("The next round applies retention again", failure);
-                  }
+logFailure(failure);
                 });
   }
 
@@ -65,11 +67,24 @@ final class RetentionEnforcer {
             });
   }
 
-  private CompletableFuture<Retention> applyRetention(Retention target) {
+  /** A target that waits for a flush on a full disk must not delay a later one that frees space. */
+  private void applyRetention(Retention target) {
     Retention current = context.getRetention();
-    return current.union(target).equals(current)
-        ? CompletableFuture.completedFuture(current)
-        : context.store().applyRetention(target);
+    if (!current.union(target).equals(current) && pendingTargets.add(target)) {
+      var _ =
+          Futures.invokeSafely(() -> context.store().applyRetention(target))
+              .whenComplete(
+                  (_, failure) -> {
+                    pendingTargets.remove(target);
+                    logFailure(failure);
+                  });
+    }
+  }
+
+  private static void logFailure(@Nullable Throwable failure) {
+    if (failure != null) {
+      LOGGER.debug("The next round applies retention again", failure);
+    }
   }
 
   private Retention getTarget() {

@@ -1,5 +1,9 @@
 package com.caravel.adrollup.store;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.Set;
+import java.time.Duration;
+import com.caravel.adrollup.transport.DiskReserve;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.model.coverage.Coverage;
@@ -36,6 +40,44 @@ class FullDiskTest {
     assertThat(fixture.getStore().getStatus().writeError()).isNull();
     fixture.restartAfterPowerCut();
     fixture.assertContents(events);
+  }
+
+  @Test
+  void expiryFreesSpaceForAFlushThatFails() {
+    fixture.foldEvents(0, new RandomEvents(new SplittableRandom(2), true).createEvents(5_000));
+    fixture.await(fixture.getStore().compact());
+    SimulatedDisk disk = fixture.getMachine().getDisk();
+    DiskReserve.fillReserve(disk);
+    disk.setTotalBytes(disk.getTotalBytes() - disk.getUsableBytes());
+    fixture.foldEvents(1, events);
+    long floorMs = RandomEvents.FIRST_TIME_MS + Duration.ofDays(2).toMillis();
+    Retention retention = new Retention(floorMs, floorMs, Set.of());
+
+    CompletableFuture<Retention> result = fixture.getStore().applyRetention(retention);
+    fixture.getSimulation().runFor(60_000);
+
+    assertThat(result).isCompletedWithValue(retention);
+    assertThat(fixture.getStore().getStatus().writeError()).isNull();
+    assertThat(disk.getUsableBytes()).isPositive();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Raw rows are deleted only after their long-term rollups are written",
+      withExceptions = AssertionError.class)
+  void expiryOfOnlyRawRowsFreesAFullDisk() {
+    fixture.foldEvents(0, events);
+    fixture.await(fixture.getStore().compact());
+    List<String> paths = fixture.listPaths("");
+    SimulatedDisk disk = fixture.getMachine().getDisk();
+    DiskReserve.fillReserve(disk);
+    disk.setTotalBytes(disk.getTotalBytes() - disk.getUsableBytes());
+    long floorMs = RandomEvents.FIRST_TIME_MS + Duration.ofDays(2).toMillis();
+
+    var _ = fixture.getStore().applyRetention(new Retention(floorMs, Long.MIN_VALUE, Set.of()));
+    fixture.getSimulation().runFor(60_000);
+
+    assertThat(fixture.listPaths("").containsAll(paths)).isFalse();
   }
 
   @Test

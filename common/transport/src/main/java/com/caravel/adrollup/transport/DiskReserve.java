@@ -7,7 +7,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A file that holds disk space for the topology, for votes and for audit entries. A node that
+ * A file that holds disk space for the topology, votes, audit entries and expiries. A node that
  * cannot store a new topology can exchange no messages, and a full disk is cured by changing the
  * topology. Methods block. Thread-safe.
  */
@@ -58,6 +58,14 @@ public final class DiskReserve {
    */
   public static void runAppend(Disk disk, int byteCount, Write write) throws IOException {
     runWrite(disk, byteCount, RESERVED_BYTES / 2, write);
+  }
+
+  /**
+   * Works like {@link Disk#writeAtomically}, for a file without which an expiry cannot free space.
+   * It may take three quarters of the reserve.
+   */
+  public static void writeExpiryFile(Disk disk, String path, byte[] contents) throws IOException {
+    runWrite(disk, contents.length, RESERVED_BYTES / 4, () -> disk.writeAtomically(path, contents));
   }
 
   private static void runWrite(Disk disk, int byteCount, long minReserveBytes, Write write)

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.metadata;
 
+import com.caravel.adrollup.transport.DiskReserve;
 import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.Message;
 import java.io.IOException;
@@ -69,7 +70,11 @@ final class LocalDocuments {
     }
     if (needsRevision(id)) {
       preserveDisplacedEntry(id);
-      disk.writeAtomically(getPath(id), content);
+      if (id.kind().equals(DocumentId.EXPIRY_KIND)) {
+        DiskReserve.writeExpiryFile(disk, getPath(id), content);
+      } else {
+        disk.writeAtomically(getPath(id), content);
+      }
       keepNewerRevision(id);
     }
   }

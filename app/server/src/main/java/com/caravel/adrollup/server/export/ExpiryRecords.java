@@ -1,5 +1,6 @@
 package com.caravel.adrollup.server.export;
 
+import com.caravel.adrollup.metadata.DocumentId;
 import com.caravel.adrollup.export.changes.ExpiredData;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.Json;
@@ -12,7 +13,7 @@ import java.io.IOException;
  * its calls has seen. Each node writes one replicated document. Thread-safe; methods block.
  */
 final class ExpiryRecords {
-  private static final String DOCUMENT_KIND = "feedexpiry";
+  private static final String DOCUMENT_KIND = DocumentId.EXPIRY_KIND;
   private static final int FORMAT_VERSION = 1;
 
   private record Document(int formatVersion, ExpiredData data) {}

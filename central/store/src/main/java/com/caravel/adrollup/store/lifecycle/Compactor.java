@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.lifecycle;
 
+import java.util.Comparator;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.compaction.CompactionJob;
 import com.caravel.adrollup.store.compaction.CompactionPolicy;
@@ -323,8 +324,10 @@ final class Compactor {
                 .allMatch(memtable -> memtable.getRowCount() == 0);
     int backlog = 0;
     long firstDayMs = state.hasCurrentZones() ? Long.MIN_VALUE : consideredRetention.rawFloorMs();
-    for (long dayStartMs :
-        List.copyOf(activityByDay.tailMap(firstDayMs, true).descendingKeySet())) {
+    List<Long> dayStartsMs = new ArrayList<>(activityByDay.tailMap(firstDayMs, true).descendingKeySet());
+    // Deletions come first, because on a full disk every other job fails and postpones the rest.
+    dayStartsMs.sort(Comparator.comparing(dayMs -> dayMs >= consideredRetention.rollupFloorMs()));
+    for (long dayStartMs : dayStartsMs) {
       DayActivity activity = getActivity(dayStartMs);
       if (!activity.isDeferred(nowMs) && !awaitingRetry && backlog < MAX_BACKLOG) {
         activity.cancelDeferral();

@@ -1,5 +1,9 @@
 package com.caravel.adrollup.store.lifecycle;
 
+import java.util.Set;
+import java.util.Map;
+import com.caravel.adrollup.store.Retention;
+import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.store.Grain;
 import com.caravel.adrollup.store.compaction.PartitionWriter;
 import com.caravel.adrollup.store.dictionary.Dictionary;
@@ -42,6 +46,7 @@ final class Flusher {
   private final Consumer<List<Partition>> flushListener;
   private final AtomicLong flushCount = new AtomicLong();
   private Progress frozenProgress = Progress.EMPTY;
+  private long requestedRollupFloorMs = Long.MIN_VALUE;
   private volatile @Nullable String writeError;
 
   /** The start of the UTC day on which the active dictionary generation was last flushed. */
@@ -92,6 +97,11 @@ final class Flusher {
     return state.getView().flushing() == null ? null : writeError;
   }
 
+  /** Makes a failed flush commit floorMs, so that the days before it free their space. */
+  void requestRollupFloor(long floorMs) {
+    requestedRollupFloorMs = Math.max(requestedRollupFloorMs, floorMs);
+  }
+
   /** Makes the active memtable the flushing one. No fold or flush may be in progress. */
   void freezeMemtable() {
     StoreView view = state.getView();
@@ -116,6 +126,33 @@ final class Flusher {
    * @return false if its files cannot be written, as on a full disk, so that it must be tried again
    */
   CompletableFuture<Boolean> flushMemtable(MemtableView memtable) {
+    return writeMemtable(memtable)
+        .thenCompose(
+            written ->
+                written
+                    ? CompletableFuture.completedFuture(true)
+                    : commitRollupFloor().thenApply(_ -> false));
+  }
+
+  /**
+   * Nothing before the rollup floor is kept, so it may become durable before the unflushed rows. A
+   * higher raw floor may not: after a crash, it would keep their replay out of the rollups.
+   */
+  private CompletableFuture<?> commitRollupFloor() {
+    long floorMs = requestedRollupFloorMs;
+    if (!state.isUsable() || floorMs <= state.getView().getDurableRetention().rollupFloorMs()) {
+      return CompletableFuture.allOf();
+    }
+    Progress floor = new Progress(Coverage.EMPTY, Map.of(), new Retention(floorMs, floorMs, Set.of()));
+    frozenProgress = frozenProgress.union(floor);
+    return state
+        .commitChange(
+            contents -> contents.addFlush(contents.progress().union(floor), null, List.of()),
+            view -> view.withProgress(view.progress().union(floor)))
+        .thenRun(() -> flushListener.accept(List.of()));
+  }
+
+  private CompletableFuture<Boolean> writeMemtable(MemtableView memtable) {
     if (memtable.getRowCount() == 0) {
       return commitFlush(memtable, List.of());
     }

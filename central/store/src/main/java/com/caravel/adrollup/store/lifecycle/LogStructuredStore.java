@@ -365,6 +365,7 @@ public final class LogStructuredStore implements ShardStore {
 
   @Override
   public CompletableFuture<Retention> applyRetention(Retention retention) {
+    flusher.requestRollupFloor(retention.rollupFloorMs());
     FoldRequest request =
         new FoldRequest(
             List.of(),

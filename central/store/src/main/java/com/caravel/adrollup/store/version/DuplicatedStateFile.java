@@ -1,5 +1,6 @@
 package com.caravel.adrollup.store.version;
 
+import com.caravel.adrollup.transport.DiskReserve;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.transport.Disk;
@@ -60,7 +61,7 @@ final class DuplicatedStateFile<T> {
     } catch (IOException e) {
       LOG.debug("Writing {} without its duplicate", original.path(), e);
       deleteDuplicate();
-      disk.writeAtomically(original.path(), contents);
+      DiskReserve.writeExpiryFile(disk, original.path(), contents);
     }
   }
 
