@@ -38,10 +38,13 @@ import org.jspecify.annotations.Nullable;
  */
 public record OpenVoids(NodeEnvironment environment, DocumentStore documents) {
   private static final String DOCUMENT_KIND = "open-void";
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 1;
 
-  /** The format of release 0.2.0, which has no automatic voids. */
-  private static final int MANUAL_FORMAT_VERSION = 1;
+  /**
+   * Marks an automatic void. Release 0.2.0 refuses unknown fields but ignores the minor version, so
+   * after a rollback it reads such a void as a manual one.
+   */
+  private static final double AUTOMATIC_FORMAT_VERSION = 1.1;
 
   private static final int ID_LENGTH = 16;
 
@@ -68,6 +71,10 @@ public record OpenVoids(NodeEnvironment environment, DocumentStore documents) {
       ObjectNode selection,
       String reason,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean automatic) {
+    private OpenVoid withAutomatic(boolean isAutomatic) {
+      return new OpenVoid(id, selection, reason, isAutomatic);
+    }
+
     public TimeRange parseRange() {
       ReportQuery query = createCountQuery(selection);
       return new TimeRange(query.fromMs(), query.toMs());
@@ -99,7 +106,12 @@ public record OpenVoids(NodeEnvironment environment, DocumentStore documents) {
   }
 
   /** A removed void has a document without a value. */
-  private record Document(int formatVersion, @Nullable OpenVoid value) {}
+  private record Document(Number formatVersion, @Nullable OpenVoid value) {
+    Optional<OpenVoid> findVoid() {
+      return Optional.ofNullable(value)
+          .map(stored -> stored.withAutomatic(formatVersion.doubleValue() >= AUTOMATIC_FORMAT_VERSION));
+    }
+  }
 
   /** Returns the report by advertiser of selection, in which every type counts. */
   public static ReportQuery createCountQuery(ObjectNode selection) {
@@ -177,7 +189,7 @@ public record OpenVoids(NodeEnvironment environment, DocumentStore documents) {
   /** Makes the cluster apply a void to late events. Returns false if no void has id. */
   public boolean markAutomatic(String id) throws IOException, InterruptedException {
     return updateVoid(
-        id, openVoid -> new OpenVoid(id, openVoid.selection(), openVoid.reason(), true));
+        id, openVoid -> openVoid.withAutomatic(true));
   }
 
   /**
@@ -247,8 +259,7 @@ public record OpenVoids(NodeEnvironment environment, DocumentStore documents) {
         throw StatementGate.createError(
             "the open void with id=%s is being changed".formatted(id.name()));
       }
-      Optional.ofNullable(
-              VersionedDocuments.parseDocument(content, FORMAT_VERSION, Document.class).value())
+VersionedDocuments.parseDocument(content, FORMAT_VERSION, Document.class).findVoid()
           .ifPresent(openVoids::add);
     }
     return openVoids;
@@ -271,8 +282,7 @@ public record OpenVoids(NodeEnvironment environment, DocumentStore documents) {
 
   private static byte[] encodeDocument(@Nullable OpenVoid value) {
     return Json.toBytes(
-        new Document(
-            value != null && value.automatic() ? FORMAT_VERSION : MANUAL_FORMAT_VERSION, value));
+value != null && value.automatic() ? new Document(AUTOMATIC_FORMAT_VERSION, value.withAutomatic(false)) : new Document(FORMAT_VERSION, value));
   }
 
   private static RequestValue parseRequest(ObjectNode selection) {

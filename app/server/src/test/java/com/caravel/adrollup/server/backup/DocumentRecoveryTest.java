@@ -1,5 +1,6 @@
 package com.caravel.adrollup.server.backup;
 
+import com.caravel.adrollup.model.Json;
 import static com.caravel.adrollup.server.backup.RecoverySteps.CENTRAL_NODES;
 import static com.caravel.adrollup.server.backup.RecoverySteps.MARCH;
 import static com.caravel.adrollup.server.backup.RecoverySteps.assertTotals;
@@ -69,6 +70,21 @@ class DocumentRecoveryTest {
     restoreCluster();
     assertThat(fetchJson("/v1/catalog/7", null).get("name").asText()).isEqualTo("New");
     assertThat(fetchJson(OPEN_VOIDS, null).get("open_voids")).containsExactly(openVoid);
+  }
+
+  /** A rollback restores the copies, and release 0.2.0 parses them strictly as these records. */
+  @Test
+  void secondReleaseReadsTheCopyOfAnAutomaticVoid() throws Exception {
+    record OpenVoid(String id, JsonNode selection, String reason) {}
+    record Document(int formatVersion, @Nullable OpenVoid value) {}
+    String id = fetchJson(OPEN_VOIDS, createSelection(1)).get("id").asText();
+    fetchJson(OPEN_VOIDS + "/" + id + "/automatic", Map.of());
+
+    assertThat(listCopies("open-void.").stream().filter(path -> !path.toString().endsWith(".tmp")))
+        .hasSizeGreaterThan(1)
+        .allSatisfy(
+            copy ->
+                assertThat(Json.MAPPER.readValue(copy.toFile(), Document.class).formatVersion()).isOne());
   }
 
   @Test
