@@ -1,5 +1,7 @@
 package com.caravel.adrollup.backup;
 
+import com.caravel.adrollup.metadata.catalog.FormerZones;
+import com.caravel.adrollup.metadata.catalog.AdvertiserCatalog;
 import com.caravel.adrollup.metadata.DocumentId;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.settings.LineageSettings;
@@ -61,6 +63,23 @@ public record BackupRestorer(ClusterStorage storage, BackupRepository repository
     disk.syncDirectory(StoreLayout.DIRECTORY);
     disk.delete(TOKEN_FILE.path());
     return manifest;
+  }
+
+  /**
+   * Writes the documents of all lineages to a disk that release 0.1.0 has restored, and returns
+   * them. It leaves out the catalog, whose later entries that release cannot parse.
+   */
+  public List<DocumentId> restoreStatements(Disk disk) throws IOException {
+    if (!disk.exists(StoreLayout.MANIFEST_PATH)) {
+      throw new IOException("data_dir holds no store; run 'adrollup backup restore' first");
+    }
+    StoredDocuments stored = listDocuments(selectManifest(repository.listBackups(getShardId()), null));
+    Set<String> catalogKinds = Set.of(AdvertiserCatalog.DOCUMENT_KIND, FormerZones.DOCUMENT_KIND);
+    List<DocumentId> ids = stored.listNewest().stream().filter(id -> !catalogKinds.contains(id.kind())).toList();
+    for (DocumentId id : ids) {
+      downloadDocument(stored, id, disk);
+    }
+    return ids;
   }
 
   private BackupManifest selectManifest(List<BackupId> ids, @Nullable BackupId selectedId)
@@ -133,18 +152,27 @@ public record BackupRestorer(ClusterStorage storage, BackupRepository repository
     }
   }
 
-  private void downloadNewerDocuments(BackupManifest manifest, Disk disk) throws IOException {
+  private StoredDocuments listDocuments(BackupManifest manifest) throws IOException {
     StoredDocuments stored = new StoredDocuments(repository);
     stored.addBackup(manifest);
     stored.addCopies(Math.max(manifest.id().lineage(), storage.getLineage()));
+    return stored;
+  }
+
+  private void downloadNewerDocuments(BackupManifest manifest, Disk disk) throws IOException {
+    StoredDocuments stored = listDocuments(manifest);
     Set<String> backedUpPaths = manifest.listPaths();
     for (DocumentId id : stored.listNewest()) {
-      String path = DocumentStore.getPath(id);
-      if (!backedUpPaths.contains(path)) {
-        disk.createDirectory(Disk.getParent(path));
-        disk.writeAtomically(path, stored.readContent(id));
+      if (!backedUpPaths.contains(DocumentStore.getPath(id))) {
+        downloadDocument(stored, id, disk);
       }
     }
+  }
+
+  private static void downloadDocument(StoredDocuments stored, DocumentId id, Disk disk) throws IOException {
+    String path = DocumentStore.getPath(id);
+    disk.createDirectory(Disk.getParent(path));
+    disk.writeAtomically(path, stored.readContent(id));
   }
 
   /** Leaves the store's manifest at its temporary path. */

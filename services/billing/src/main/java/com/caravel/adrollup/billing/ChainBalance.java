@@ -50,11 +50,9 @@ final class ChainBalance {
       }
       balance.terms.add(statement.getTerms());
     }
-    if (chain.statements().stream().allMatch(statement -> statement.formatVersion() == 1)) {
-      for (int index = 0; index < chain.statements().size(); index++) {
-        for (StatementRow adjustment : chain.statements().get(index).adjustments()) {
-          balance.attributeAdjustment(adjustment, balance.periods.subList(0, index));
-        }
+    for (int index = chain.countAttributedStatements(); index < chain.statements().size(); index++) {
+      for (StatementRow adjustment : chain.statements().get(index).adjustments()) {
+        balance.attributeAdjustment(adjustment, balance.periods.subList(0, index));
       }
     }
     return balance;

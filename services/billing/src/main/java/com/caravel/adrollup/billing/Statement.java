@@ -77,7 +77,7 @@ public record Statement(
         : rows.equals(stored.rows) && adjustments.equals(stored.adjustments);
   }
 
-  private static List<StatementRow> sumByCampaign(List<StatementRow> rows) {
+  static List<StatementRow> sumByCampaign(List<StatementRow> rows) {
     CampaignSums sums = new CampaignSums();
     rows.forEach(sums::addRow);
     return sums.listRows();

@@ -112,8 +112,17 @@ record StatementChain(
 
   /** Returns whether no statement has yet divided the adjustments of format version 1. */
   boolean hasUnattributedAdjustments() {
-    return statements.stream().allMatch(statement -> statement.formatVersion() == 1)
-        && statements.stream().anyMatch(statement -> !statement.adjustments().isEmpty());
+    return statements.stream()
+        .skip(countAttributedStatements())
+        .anyMatch(statement -> !statement.adjustments().isEmpty());
+  }
+
+  /**
+   * Returns the number of statements up to the last one above format version 1. After a rollback to
+   * release 0.1.0, statements of version 1 can follow that.
+   */
+  int countAttributedStatements() {
+    return (int) statements.reversed().stream().dropWhile(statement -> statement.formatVersion() == 1).count();
   }
 
   List<UnauditedRange> listUnauditedRanges() {

@@ -30,8 +30,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class StatementStore implements StatementSource {
   private static final Logger LOGGER = LoggerFactory.getLogger(StatementStore.class);
-  private static final String VERSION_1_KIND = "statement";
-  private static final String CONTENT_KIND = "statement-content";
+  static final String VERSION_1_KIND = "statement";
+  static final String CONTENT_KIND = "statement-content";
   private static final String POSITION_KIND = "statement-position";
   private static final String CANCELLATION_KIND = "statement-cancellation";
   private static final int CANCELLATION_FORMAT_VERSION = 1;
@@ -43,7 +43,7 @@ public final class StatementStore implements StatementSource {
   /** Records that a displaced statement conflicted with the statement whose id is replacedBy. */
   private record Cancellation(int formatVersion, String replacedBy) {}
 
-  private record LedgerEntry(
+  record LedgerEntry(
       int formatVersion, String id, Timestamp createdAt, StatementPeriod period) {}
 
   private final DocumentStore documents;

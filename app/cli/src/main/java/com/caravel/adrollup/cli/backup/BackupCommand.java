@@ -140,6 +140,26 @@ public final class BackupCommand {
         manifest.id(), Instant.ofEpochMilli(manifest.createdAtMs()));
   }
 
+  @Command(
+      name = "downgrade-statements",
+      description = "In a rollback, adds the later statements to a stopped node that release 0.1.0 has restored.")
+  int downgradeStatements(
+      @Parameters(paramLabel = "URL", description = URL_DESCRIPTION) String url,
+      @Option(
+              names = "--config",
+              required = true,
+              paramLabel = "FILE",
+              description = "The node's configuration file.")
+          Path configFile)
+      throws IOException {
+    List<String> skippedIds = NodeRestore.downgradeStatements(NodeConfig.read(configFile), openRepository(url));
+    System.out.println(
+        skippedIds.isEmpty()
+            ? "Release 0.1.0 will show every valid statement"
+            : "Release 0.1.0 cannot express the bounds of these statements. They return with the next upgrade; do not bill their periods again: " + skippedIds);
+    return skippedIds.isEmpty() ? 0 : 1;
+  }
+
   @Command(name = "list-drills", description = "Lists the drills that keep archived rows.")
   void listDrills(@Mixin DirectoryOption directoryOption) throws IOException {
     ArrayNode rows = Json.MAPPER.createArrayNode();

@@ -1,5 +1,7 @@
 package com.caravel.adrollup.server.backup;
 
+import java.util.List;
+import com.caravel.adrollup.billing.StatementDowngrade;
 import com.caravel.adrollup.backup.BackupId;
 import com.caravel.adrollup.backup.BackupManifest;
 import com.caravel.adrollup.backup.BackupRepository;
@@ -26,13 +28,30 @@ public final class NodeRestore {
   public static BackupManifest restoreNode(
       NodeConfig config, BackupRepository repository, @Nullable BackupId selectedId)
       throws IOException {
-    Topology topology =
-        ConfigFiles.readJson("topology_file", config.topologyFile(), Topology.class);
-    var restorer = new BackupRestorer(new ClusterStorage(topology), repository, config.name());
+    BackupRestorer restorer = createRestorer(config, repository);
     Path dataDirectory = Path.of(config.dataDir());
     Disk disk = new LocalDisk(dataDirectory);
     try (var _ = DataDirectoryLock.acquireLock(dataDirectory)) {
       return restorer.restoreBackup(selectedId, disk, new SecureRandom().nextLong());
     }
+  }
+
+  /**
+   * Adds the statements of later releases to a node that release 0.1.0 has restored. Returns the ids
+   * of those that it keeps but does not show.
+   */
+  public static List<String> downgradeStatements(NodeConfig config, BackupRepository repository) throws IOException {
+    BackupRestorer restorer = createRestorer(config, repository);
+    Path dataDirectory = Path.of(config.dataDir());
+    Disk disk = new LocalDisk(dataDirectory);
+    try (var _ = DataDirectoryLock.acquireLock(dataDirectory)) {
+      return StatementDowngrade.writeStatements(disk, restorer.restoreStatements(disk));
+    }
+  }
+
+  private static BackupRestorer createRestorer(NodeConfig config, BackupRepository repository) throws IOException {
+    Topology topology =
+        ConfigFiles.readJson("topology_file", config.topologyFile(), Topology.class);
+    return new BackupRestorer(new ClusterStorage(topology), repository, config.name());
   }
 }

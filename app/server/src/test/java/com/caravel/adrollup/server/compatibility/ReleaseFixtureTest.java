@@ -1,5 +1,6 @@
 package com.caravel.adrollup.server.compatibility;
 
+import java.util.function.UnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.backup.BackupId;
@@ -180,40 +181,52 @@ class ReleaseFixtureTest {
     assertTotals();
   }
 
-  /** Release 0.1.0 restores only the files of a manifest with format version 1. */
+  @Test
+  void rollbackGivesTheFirstReleaseALaterStatement() throws Exception {
+    assertStatementSurvivesRollback(request -> request.put("time_zone", "UTC"));
+  }
+
   @Test
   @ExpectedToFail(
-      value = "A rollback to 0.1.0 drops later statements",
+      value = "A statement of release 0.1.0 has one range for all advertisers",
       withExceptions = AssertionError.class)
-  void statementAtFeatureLevel1IsInABackupThatTheFirstReleaseReads() throws Exception {
+  void rollbackGivesTheFirstReleaseAStatementInSeveralZones() throws Exception {
+    assertStatementSurvivesRollback(request -> request);
+  }
+
+  private void assertStatementSurvivesRollback(UnaryOperator<ObjectNode> requestChange) throws Exception {
     openFixture("0.1.0");
     startNodes(NodeRole.CENTRAL);
     startNodes(NodeRole.SITE);
-    JsonNode exchanges = Json.MAPPER.readTree(root.resolve("responses.json").toFile());
-    Map<String, String> request =
-        Map.of(
-            "from",
-            "2027-01-01",
-            "to",
-            "2027-01-06",
-            "time_zone",
-            "UTC",
-            "previous",
-            exchanges.at("/2/response/id").asText());
-    String id =
-        fetchJson("/v1/statements", Json.MAPPER.writeValueAsString(request)).get("id").asText();
+    JsonNode statement =
+        fetchJson("/v1/statements", requestChange.apply(createJanuaryRequest(readExchanges(9))).toString());
+    Path restored = Files.createDirectory(root.resolve("restored"));
+    extractFixture("0.1.0", restored);
+    Path dataDirectory = restored.resolve("data/central-1");
+    new ClusterInitializer(directory)
+        .writeNodeConfig(
+            directory.readTopology().getNode("central-1"),
+            new NodeOptions(dataDirectory, cluster.getAuditLogFile("central-1"), Map.of()));
 
-    BackupRepository repository = BackupRepository.open(storageUrl);
-    List<BackupManifest.StoredFile> readableFiles = new ArrayList<>();
-    for (BackupId backup : repository.listBackups()) {
-      var file = new StateFile<>("manifests/" + backup, 1, BackupManifest.class);
-      try {
-        readableFiles.addAll(file.decode(repository.storage().getObject(file.path())).files());
-      } catch (UnsupportedFormatException _) {
-        // Release 0.1.0 cannot restore this backup.
-      }
+    assertThat(NodeRestore.downgradeStatements(cluster.readConfig("central-1"), BackupRepository.open(storageUrl)))
+        .isEmpty();
+
+    JsonNode original = readVersion1Statement(dataDirectory, statement.get("previous").asText());
+    JsonNode converted = readVersion1Statement(dataDirectory, statement.get("id").asText());
+    assertThat(converted.get("format_version").asInt()).isOne();
+    // Release 0.1.0 refuses unknown fields.
+    for (String pointer : List.of("", "/period", "/rows/0")) {
+      assertThat(converted.at(pointer).propertyStream().map(Map.Entry::getKey))
+          .hasSameElementsAs(original.at(pointer).propertyStream().map(Map.Entry::getKey).toList());
     }
-    assertThat(readableFiles).anyMatch(file -> file.path().contains(id));
+    assertThat(converted.get("rows").findValuesAsText("cost_micros"))
+        .isEqualTo(statement.get("rows").findValuesAsText("cost_micros"));
+  }
+
+  private static JsonNode readVersion1Statement(Path dataDirectory, String id) throws IOException {
+    try (var paths = Files.newDirectoryStream(dataDirectory.resolve("documents/v1"), "statement." + id + ".*")) {
+      return Json.MAPPER.readTree(paths.iterator().next().toFile());
+    }
   }
 
   @ParameterizedTest

@@ -1,0 +1,72 @@
+package com.caravel.adrollup.billing;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.List;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.transport.Disk;
+import com.caravel.adrollup.metadata.Ledger;
+import com.caravel.adrollup.metadata.DocumentStore;
+import com.caravel.adrollup.metadata.DocumentId;
+/** Writes statements in format version 1, for a rollback to release 0.1.0. Methods block. */
+public final class StatementDowngrade {
+  private StatementDowngrade() {}
+
+  /**
+   * Adds to a stopped node's disk a version 1 document, under the same id, for each valid statement
+   * of the ledger. Later releases prefer the original.
+   *
+   * @param ids the documents on disk, in the order of their keys
+   * @return the ids of the statements that version 1 cannot express, and of their successors
+   */
+  public static List<String> writeStatements(Disk disk, List<DocumentId> ids) throws IOException {
+    Set<String> validIds = new LinkedHashSet<>();
+    for (DocumentId id : ids) {
+      if (id.kind().equals(Ledger.DOCUMENT_KIND)) {
+        var entry = Json.MAPPER.readValue(disk.readAll(DocumentStore.getPath(id)), StatementStore.LedgerEntry.class);
+        validIds.remove(entry.period().replaces());
+        validIds.add(entry.id());
+      }
+    }
+    List<String> skippedIds = new ArrayList<>();
+    for (String id : validIds) {
+      String path = DocumentStore.getPath(new DocumentId(StatementStore.CONTENT_KIND, id, 0, id));
+      Statement statement = Statement.decode(id, disk.readAll(path));
+      if (hasOneRange(statement) && !skippedIds.contains(statement.period().previous())) {
+        byte[] content = encodeVersion1(statement);
+        var copyId = new DocumentId(StatementStore.VERSION_1_KIND, id, 0, DocumentId.computeDigest(content));
+        disk.writeAtomically(DocumentStore.getPath(copyId), content);
+      } else {
+        skippedIds.add(id);
+      }
+    }
+    return skippedIds;
+  }
+
+  /** Release 0.1.0 recounts a chain over one range, and bills every difference as an adjustment. */
+  private static boolean hasOneRange(Statement statement) {
+    StatementPeriod period = statement.period();
+    return statement.notes().expiredBefore() == null
+        && statement.bounds().stream()
+            .allMatch(bounds -> bounds.from().equals(period.from()) && bounds.to().equals(period.to()));
+  }
+
+  private static byte[] encodeVersion1(Statement statement) {
+    ObjectNode document = Json.MAPPER.createObjectNode().put("format_version", 1);
+    document.set("period", Json.MAPPER.<ObjectNode>valueToTree(statement.period()).remove(List.of("replaces")));
+    return Json.toBytes(
+        document
+            .putPOJO("rows", convertRows(statement.rows()))
+            .putPOJO("adjustments", convertRows(statement.adjustments()))
+            .putPOJO("data_loss", statement.dataLoss()));
+  }
+
+  private static List<ObjectNode> convertRows(List<StatementRow> rows) {
+    return Statement.sumByCampaign(rows).stream()
+        .map(row -> Json.MAPPER.<ObjectNode>valueToTree(row).remove(List.of("currency")))
+        .toList();
+  }
+}
