@@ -1,13 +1,13 @@
 package com.caravel.adrollup.replica;
 
-import java.util.HashSet;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.transport.Futures;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,7 +39,7 @@ final class RetentionEnforcer {
             .whenComplete(
                 (_, failure) -> {
                   running = false;
-logFailure(failure);
+                  logFailure(failure);
                 });
   }
 

@@ -1,19 +1,19 @@
 package com.caravel.adrollup.store;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.util.Set;
-import java.time.Duration;
-import com.caravel.adrollup.transport.DiskReserve;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.simulation.SimulatedDisk;
+import com.caravel.adrollup.transport.DiskReserve;
+import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FullDiskTest {
   private final StoreFixture fixture = new StoreFixture(1, Settings.DEFAULTS);

@@ -6,6 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * Objects under slash-separated keys, outside the node. Reading a missing object throws {@link
@@ -64,6 +65,11 @@ public interface ObjectStorage {
   /** Returns the names of {@link #listObjects}. */
   default List<String> listNames(String directory) throws IOException {
     return listObjects(directory).stream().map(ListedObject::name).toList();
+  }
+
+  /** Returns when an object was written, by the storage's own clock, if it records that. */
+  default OptionalLong findWriteTimeMs(String key) throws IOException {
+    return OptionalLong.empty();
   }
 
   /** Deletes an object if it exists. */

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -94,6 +95,11 @@ public record BackupRepository(ObjectStorage storage) {
       }
     }
     return null;
+  }
+
+  /** Returns when the storage received the manifest of id, by its own clock. */
+  OptionalLong findWriteTimeMs(BackupId id) throws IOException {
+    return storage.findWriteTimeMs(getManifestFile(id).path());
   }
 
   void writeManifest(BackupManifest manifest) throws IOException {

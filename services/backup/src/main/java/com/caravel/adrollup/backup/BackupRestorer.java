@@ -1,9 +1,10 @@
 package com.caravel.adrollup.backup;
 
-import com.caravel.adrollup.metadata.catalog.FormerZones;
-import com.caravel.adrollup.metadata.catalog.AdvertiserCatalog;
 import com.caravel.adrollup.metadata.DocumentId;
 import com.caravel.adrollup.metadata.DocumentStore;
+import com.caravel.adrollup.metadata.catalog.AdvertiserCatalog;
+import com.caravel.adrollup.metadata.catalog.FormerZones;
+import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.settings.LineageSettings;
 import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.store.access.StoreLayout;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,7 @@ public record BackupRestorer(ClusterStorage storage, BackupRepository repository
     } else {
       checkTakeover(ids, token);
     }
+    OptionalLong writeTimeMs = repository.findWriteTimeMs(manifest.id());
     deleteOtherFiles(manifest, disk);
     downloadNewerDocuments(manifest, disk);
     downloadFiles(manifest, disk);
@@ -58,8 +61,7 @@ public record BackupRestorer(ClusterStorage storage, BackupRepository repository
     if (!drill && !getClaims().claimNumber(getShardId(), token)) {
       throw createRestoredError();
     }
-    disk.rename(
-        FileDownloader.getTemporaryPath(StoreLayout.MANIFEST_PATH), StoreLayout.MANIFEST_PATH);
+    installStoreManifest(disk, writeTimeMs);
     disk.syncDirectory(StoreLayout.DIRECTORY);
     disk.delete(TOKEN_FILE.path());
     return manifest;
@@ -73,9 +75,11 @@ public record BackupRestorer(ClusterStorage storage, BackupRepository repository
     if (!disk.exists(StoreLayout.MANIFEST_PATH)) {
       throw new IOException("data_dir holds no store; run 'adrollup backup restore' first");
     }
-    StoredDocuments stored = listDocuments(selectManifest(repository.listBackups(getShardId()), null));
+    StoredDocuments stored =
+        listDocuments(selectManifest(repository.listBackups(getShardId()), null));
     Set<String> catalogKinds = Set.of(AdvertiserCatalog.DOCUMENT_KIND, FormerZones.DOCUMENT_KIND);
-    List<DocumentId> ids = stored.listNewest().stream().filter(id -> !catalogKinds.contains(id.kind())).toList();
+    List<DocumentId> ids =
+        stored.listNewest().stream().filter(id -> !catalogKinds.contains(id.kind())).toList();
     for (DocumentId id : ids) {
       downloadDocument(stored, id, disk);
     }
@@ -169,7 +173,8 @@ public record BackupRestorer(ClusterStorage storage, BackupRepository repository
     }
   }
 
-  private static void downloadDocument(StoredDocuments stored, DocumentId id, Disk disk) throws IOException {
+  private static void downloadDocument(StoredDocuments stored, DocumentId id, Disk disk)
+      throws IOException {
     String path = DocumentStore.getPath(id);
     disk.createDirectory(Disk.getParent(path));
     disk.writeAtomically(path, stored.readContent(id));
@@ -194,6 +199,22 @@ public record BackupRestorer(ClusterStorage storage, BackupRepository repository
     for (String directory : directories) {
       disk.syncDirectory(directory);
     }
+  }
+
+  /**
+   * Drops the watermarks that are after writeTimeMs, when the storage received the backup. They
+   * come from fast clocks, which no node can detect once that time has passed.
+   */
+  private static void installStoreManifest(Disk disk, OptionalLong writeTimeMs) throws IOException {
+    String temporaryPath = FileDownloader.getTemporaryPath(StoreLayout.MANIFEST_PATH);
+    byte[] contents = disk.readAll(temporaryPath);
+    if (writeTimeMs.isPresent()) {
+      contents =
+          StoreLayout.removeWatermarks(
+              contents, timeMs -> CommonSettings.isInFuture(timeMs, writeTimeMs.getAsLong()));
+    }
+    disk.delete(temporaryPath);
+    disk.writeAtomically(StoreLayout.MANIFEST_PATH, contents);
   }
 
   /** The claims are at backup_url, because repository may be one of several copies of it. */

@@ -50,7 +50,9 @@ final class ChainBalance {
       }
       balance.terms.add(statement.getTerms());
     }
-    for (int index = chain.countAttributedStatements(); index < chain.statements().size(); index++) {
+    for (int index = chain.countAttributedStatements();
+        index < chain.statements().size();
+        index++) {
       for (StatementRow adjustment : chain.statements().get(index).adjustments()) {
         balance.attributeAdjustment(adjustment, balance.periods.subList(0, index));
       }

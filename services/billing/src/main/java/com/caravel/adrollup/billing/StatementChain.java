@@ -122,7 +122,10 @@ record StatementChain(
    * release 0.1.0, statements of version 1 can follow that.
    */
   int countAttributedStatements() {
-    return (int) statements.reversed().stream().dropWhile(statement -> statement.formatVersion() == 1).count();
+    return (int)
+        statements.reversed().stream()
+            .dropWhile(statement -> statement.formatVersion() == 1)
+            .count();
   }
 
   List<UnauditedRange> listUnauditedRanges() {

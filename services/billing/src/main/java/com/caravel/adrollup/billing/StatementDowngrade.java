@@ -1,16 +1,17 @@
 package com.caravel.adrollup.billing;
 
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.List;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.io.IOException;
+import com.caravel.adrollup.metadata.DocumentId;
+import com.caravel.adrollup.metadata.DocumentStore;
+import com.caravel.adrollup.metadata.Ledger;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.transport.Disk;
-import com.caravel.adrollup.metadata.Ledger;
-import com.caravel.adrollup.metadata.DocumentStore;
-import com.caravel.adrollup.metadata.DocumentId;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
 /** Writes statements in format version 1, for a rollback to release 0.1.0. Methods block. */
 public final class StatementDowngrade {
   private StatementDowngrade() {}
@@ -26,7 +27,9 @@ public final class StatementDowngrade {
     Set<String> validIds = new LinkedHashSet<>();
     for (DocumentId id : ids) {
       if (id.kind().equals(Ledger.DOCUMENT_KIND)) {
-        var entry = Json.MAPPER.readValue(disk.readAll(DocumentStore.getPath(id)), StatementStore.LedgerEntry.class);
+        var entry =
+            Json.MAPPER.readValue(
+                disk.readAll(DocumentStore.getPath(id)), StatementStore.LedgerEntry.class);
         validIds.remove(entry.period().replaces());
         validIds.add(entry.id());
       }
@@ -37,7 +40,8 @@ public final class StatementDowngrade {
       Statement statement = Statement.decode(id, disk.readAll(path));
       if (hasOneRange(statement) && !skippedIds.contains(statement.period().previous())) {
         byte[] content = encodeVersion1(statement);
-        var copyId = new DocumentId(StatementStore.VERSION_1_KIND, id, 0, DocumentId.computeDigest(content));
+        var copyId =
+            new DocumentId(StatementStore.VERSION_1_KIND, id, 0, DocumentId.computeDigest(content));
         disk.writeAtomically(DocumentStore.getPath(copyId), content);
       } else {
         skippedIds.add(id);
@@ -51,12 +55,15 @@ public final class StatementDowngrade {
     StatementPeriod period = statement.period();
     return statement.notes().expiredBefore() == null
         && statement.bounds().stream()
-            .allMatch(bounds -> bounds.from().equals(period.from()) && bounds.to().equals(period.to()));
+            .allMatch(
+                bounds -> bounds.from().equals(period.from()) && bounds.to().equals(period.to()));
   }
 
   private static byte[] encodeVersion1(Statement statement) {
     ObjectNode document = Json.MAPPER.createObjectNode().put("format_version", 1);
-    document.set("period", Json.MAPPER.<ObjectNode>valueToTree(statement.period()).remove(List.of("replaces")));
+    document.set(
+        "period",
+        Json.MAPPER.<ObjectNode>valueToTree(statement.period()).remove(List.of("replaces")));
     return Json.toBytes(
         document
             .putPOJO("rows", convertRows(statement.rows()))

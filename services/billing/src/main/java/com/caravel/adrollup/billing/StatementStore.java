@@ -43,8 +43,7 @@ public final class StatementStore implements StatementSource {
   /** Records that a displaced statement conflicted with the statement whose id is replacedBy. */
   private record Cancellation(int formatVersion, String replacedBy) {}
 
-  record LedgerEntry(
-      int formatVersion, String id, Timestamp createdAt, StatementPeriod period) {}
+  record LedgerEntry(int formatVersion, String id, Timestamp createdAt, StatementPeriod period) {}
 
   private final DocumentStore documents;
   private final Ledger ledger;

@@ -1,7 +1,7 @@
 package com.caravel.adrollup.metadata;
 
-import com.caravel.adrollup.transport.DiskReserve;
 import com.caravel.adrollup.transport.Disk;
+import com.caravel.adrollup.transport.DiskReserve;
 import com.caravel.adrollup.transport.Message;
 import java.io.IOException;
 import java.io.InputStream;

@@ -109,7 +109,9 @@ public record OpenVoids(NodeEnvironment environment, DocumentStore documents) {
   private record Document(Number formatVersion, @Nullable OpenVoid value) {
     Optional<OpenVoid> findVoid() {
       return Optional.ofNullable(value)
-          .map(stored -> stored.withAutomatic(formatVersion.doubleValue() >= AUTOMATIC_FORMAT_VERSION));
+          .map(
+              stored ->
+                  stored.withAutomatic(formatVersion.doubleValue() >= AUTOMATIC_FORMAT_VERSION));
     }
   }
 
@@ -188,8 +190,7 @@ public record OpenVoids(NodeEnvironment environment, DocumentStore documents) {
 
   /** Makes the cluster apply a void to late events. Returns false if no void has id. */
   public boolean markAutomatic(String id) throws IOException, InterruptedException {
-    return updateVoid(
-        id, openVoid -> openVoid.withAutomatic(true));
+    return updateVoid(id, openVoid -> openVoid.withAutomatic(true));
   }
 
   /**
@@ -259,7 +260,8 @@ public record OpenVoids(NodeEnvironment environment, DocumentStore documents) {
         throw StatementGate.createError(
             "the open void with id=%s is being changed".formatted(id.name()));
       }
-VersionedDocuments.parseDocument(content, FORMAT_VERSION, Document.class).findVoid()
+      VersionedDocuments.parseDocument(content, FORMAT_VERSION, Document.class)
+          .findVoid()
           .ifPresent(openVoids::add);
     }
     return openVoids;
@@ -282,7 +284,9 @@ VersionedDocuments.parseDocument(content, FORMAT_VERSION, Document.class).findVo
 
   private static byte[] encodeDocument(@Nullable OpenVoid value) {
     return Json.toBytes(
-value != null && value.automatic() ? new Document(AUTOMATIC_FORMAT_VERSION, value.withAutomatic(false)) : new Document(FORMAT_VERSION, value));
+        value != null && value.automatic()
+            ? new Document(AUTOMATIC_FORMAT_VERSION, value.withAutomatic(false))
+            : new Document(FORMAT_VERSION, value));
   }
 
   private static RequestValue parseRequest(ObjectNode selection) {

@@ -142,7 +142,8 @@ public final class BackupCommand {
 
   @Command(
       name = "downgrade-statements",
-      description = "In a rollback, adds the later statements to a stopped node that release 0.1.0 has restored.")
+      description =
+          "In a rollback, adds the later statements to a stopped node that release 0.1.0 has restored.")
   int downgradeStatements(
       @Parameters(paramLabel = "URL", description = URL_DESCRIPTION) String url,
       @Option(
@@ -152,11 +153,13 @@ public final class BackupCommand {
               description = "The node's configuration file.")
           Path configFile)
       throws IOException {
-    List<String> skippedIds = NodeRestore.downgradeStatements(NodeConfig.read(configFile), openRepository(url));
+    List<String> skippedIds =
+        NodeRestore.downgradeStatements(NodeConfig.read(configFile), openRepository(url));
     System.out.println(
         skippedIds.isEmpty()
             ? "Release 0.1.0 will show every valid statement"
-            : "Release 0.1.0 cannot express the bounds of these statements. They return with the next upgrade; do not bill their periods again: " + skippedIds);
+            : "Release 0.1.0 cannot express the bounds of these statements. They return with the next upgrade; do not bill their periods again: "
+                + skippedIds);
     return skippedIds.isEmpty() ? 0 : 1;
   }
 

@@ -1,12 +1,11 @@
 package com.caravel.adrollup.server.backup;
 
-import java.util.List;
-import com.caravel.adrollup.billing.StatementDowngrade;
 import com.caravel.adrollup.backup.BackupId;
 import com.caravel.adrollup.backup.BackupManifest;
 import com.caravel.adrollup.backup.BackupRepository;
 import com.caravel.adrollup.backup.BackupRestorer;
 import com.caravel.adrollup.backup.ClusterStorage;
+import com.caravel.adrollup.billing.StatementDowngrade;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.server.config.ConfigFiles;
 import com.caravel.adrollup.server.config.NodeConfig;
@@ -16,6 +15,7 @@ import com.caravel.adrollup.transport.system.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Fills the data directory of a stopped central node from a backup. */
@@ -37,10 +37,11 @@ public final class NodeRestore {
   }
 
   /**
-   * Adds the statements of later releases to a node that release 0.1.0 has restored. Returns the ids
-   * of those that it keeps but does not show.
+   * Adds the statements of later releases to a node that release 0.1.0 has restored. Returns the
+   * ids of those that it keeps but does not show.
    */
-  public static List<String> downgradeStatements(NodeConfig config, BackupRepository repository) throws IOException {
+  public static List<String> downgradeStatements(NodeConfig config, BackupRepository repository)
+      throws IOException {
     BackupRestorer restorer = createRestorer(config, repository);
     Path dataDirectory = Path.of(config.dataDir());
     Disk disk = new LocalDisk(dataDirectory);
@@ -49,7 +50,8 @@ public final class NodeRestore {
     }
   }
 
-  private static BackupRestorer createRestorer(NodeConfig config, BackupRepository repository) throws IOException {
+  private static BackupRestorer createRestorer(NodeConfig config, BackupRepository repository)
+      throws IOException {
     Topology topology =
         ConfigFiles.readJson("topology_file", config.topologyFile(), Topology.class);
     return new BackupRestorer(new ClusterStorage(topology), repository, config.name());

@@ -1,7 +1,7 @@
 package com.caravel.adrollup.server.export;
 
-import com.caravel.adrollup.metadata.DocumentId;
 import com.caravel.adrollup.export.changes.ExpiredData;
+import com.caravel.adrollup.metadata.DocumentId;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.store.ShardStore;

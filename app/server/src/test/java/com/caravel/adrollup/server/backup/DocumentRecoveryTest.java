@@ -1,6 +1,5 @@
 package com.caravel.adrollup.server.backup;
 
-import com.caravel.adrollup.model.Json;
 import static com.caravel.adrollup.server.backup.RecoverySteps.CENTRAL_NODES;
 import static com.caravel.adrollup.server.backup.RecoverySteps.MARCH;
 import static com.caravel.adrollup.server.backup.RecoverySteps.assertTotals;
@@ -13,14 +12,17 @@ import static com.caravel.adrollup.server.backup.RecoverySteps.verifyBackups;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.backup.BackupRepository;
+import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.server.Features;
 import com.caravel.adrollup.server.TestCluster;
 import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.billing.BillingCluster;
+import com.caravel.adrollup.store.version.Manifest;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -84,7 +86,29 @@ class DocumentRecoveryTest {
         .hasSizeGreaterThan(1)
         .allSatisfy(
             copy ->
-                assertThat(Json.MAPPER.readValue(copy.toFile(), Document.class).formatVersion()).isOne());
+                assertThat(Json.MAPPER.readValue(copy.toFile(), Document.class).formatVersion())
+                    .isOne());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 3_600_000})
+  void restoreDropsOnlyWatermarksThatAreAheadOfTheStorage(long clockOffsetMs) throws Exception {
+    assertThat(createBackup(cluster, "central-1").requestError()).isNull();
+    destroyCentralNodes(cluster);
+    try (var manifests = Files.newDirectoryStream(storage.resolve("manifests"))) {
+      for (Path path : manifests) {
+        Files.setLastModifiedTime(
+            path, FileTime.fromMillis(Files.getLastModifiedTime(path).toMillis() - clockOffsetMs));
+      }
+    }
+    takeOver(cluster);
+    NodeRestore.restoreNode(
+        cluster.nodes.readConfig("central-1"), BackupRepository.open(storage.toString()), null);
+
+    byte[] manifest =
+        Files.readAllBytes(getDataDirectory("central-1").resolve(Manifest.FILE.path()));
+    assertThat(Manifest.FILE.decode(manifest).progress().watermarksMs().isEmpty())
+        .isEqualTo(clockOffsetMs > 0);
   }
 
   @Test

@@ -1,16 +1,12 @@
 package com.caravel.adrollup.server.compatibility;
 
-import java.util.function.UnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.caravel.adrollup.backup.BackupId;
-import com.caravel.adrollup.backup.BackupManifest;
 import com.caravel.adrollup.backup.BackupRepository;
 import com.caravel.adrollup.backup.BackupVerifier;
 import com.caravel.adrollup.backup.ClusterStorage;
 import com.caravel.adrollup.backup.Takeover;
 import com.caravel.adrollup.model.Json;
-import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.NodeSpec;
@@ -38,7 +34,6 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -46,6 +41,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.UnaryOperator;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.jspecify.annotations.Nullable;
@@ -194,12 +190,15 @@ class ReleaseFixtureTest {
     assertStatementSurvivesRollback(request -> request);
   }
 
-  private void assertStatementSurvivesRollback(UnaryOperator<ObjectNode> requestChange) throws Exception {
+  private void assertStatementSurvivesRollback(UnaryOperator<ObjectNode> requestChange)
+      throws Exception {
     openFixture("0.1.0");
     startNodes(NodeRole.CENTRAL);
     startNodes(NodeRole.SITE);
     JsonNode statement =
-        fetchJson("/v1/statements", requestChange.apply(createJanuaryRequest(readExchanges(9))).toString());
+        fetchJson(
+            "/v1/statements",
+            requestChange.apply(createJanuaryRequest(readExchanges(9))).toString());
     Path restored = Files.createDirectory(root.resolve("restored"));
     extractFixture("0.1.0", restored);
     Path dataDirectory = restored.resolve("data/central-1");
@@ -208,7 +207,9 @@ class ReleaseFixtureTest {
             directory.readTopology().getNode("central-1"),
             new NodeOptions(dataDirectory, cluster.getAuditLogFile("central-1"), Map.of()));
 
-    assertThat(NodeRestore.downgradeStatements(cluster.readConfig("central-1"), BackupRepository.open(storageUrl)))
+    assertThat(
+            NodeRestore.downgradeStatements(
+                cluster.readConfig("central-1"), BackupRepository.open(storageUrl)))
         .isEmpty();
 
     JsonNode original = readVersion1Statement(dataDirectory, statement.get("previous").asText());
@@ -224,7 +225,8 @@ class ReleaseFixtureTest {
   }
 
   private static JsonNode readVersion1Statement(Path dataDirectory, String id) throws IOException {
-    try (var paths = Files.newDirectoryStream(dataDirectory.resolve("documents/v1"), "statement." + id + ".*")) {
+    try (var paths =
+        Files.newDirectoryStream(dataDirectory.resolve("documents/v1"), "statement." + id + ".*")) {
       return Json.MAPPER.readTree(paths.iterator().next().toFile());
     }
   }

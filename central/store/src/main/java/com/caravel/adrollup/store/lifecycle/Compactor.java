@@ -1,6 +1,5 @@
 package com.caravel.adrollup.store.lifecycle;
 
-import java.util.Comparator;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.compaction.CompactionJob;
 import com.caravel.adrollup.store.compaction.CompactionPolicy;
@@ -14,6 +13,7 @@ import com.caravel.adrollup.store.version.Progress;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -324,7 +324,8 @@ final class Compactor {
                 .allMatch(memtable -> memtable.getRowCount() == 0);
     int backlog = 0;
     long firstDayMs = state.hasCurrentZones() ? Long.MIN_VALUE : consideredRetention.rawFloorMs();
-    List<Long> dayStartsMs = new ArrayList<>(activityByDay.tailMap(firstDayMs, true).descendingKeySet());
+    List<Long> dayStartsMs =
+        new ArrayList<>(activityByDay.tailMap(firstDayMs, true).descendingKeySet());
     // Deletions come first, because on a full disk every other job fails and postpones the rest.
     dayStartsMs.sort(Comparator.comparing(dayMs -> dayMs >= consideredRetention.rollupFloorMs()));
     for (long dayStartMs : dayStartsMs) {

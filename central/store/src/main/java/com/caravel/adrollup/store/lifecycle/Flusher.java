@@ -1,10 +1,8 @@
 package com.caravel.adrollup.store.lifecycle;
 
-import java.util.Set;
-import java.util.Map;
-import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.store.Grain;
+import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.compaction.PartitionWriter;
 import com.caravel.adrollup.store.dictionary.Dictionary;
 import com.caravel.adrollup.store.dictionary.DictionaryFile;
@@ -24,9 +22,11 @@ import com.caravel.adrollup.transport.WorkerPool;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -143,7 +143,8 @@ final class Flusher {
     if (!state.isUsable() || floorMs <= state.getView().getDurableRetention().rollupFloorMs()) {
       return CompletableFuture.allOf();
     }
-    Progress floor = new Progress(Coverage.EMPTY, Map.of(), new Retention(floorMs, floorMs, Set.of()));
+    Progress floor =
+        new Progress(Coverage.EMPTY, Map.of(), new Retention(floorMs, floorMs, Set.of()));
     frozenProgress = frozenProgress.union(floor);
     return state
         .commitChange(

@@ -1,9 +1,9 @@
 package com.caravel.adrollup.store.version;
 
-import com.caravel.adrollup.transport.DiskReserve;
 import com.caravel.adrollup.store.file.StoreDirectory;
 import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.transport.Disk;
+import com.caravel.adrollup.transport.DiskReserve;
 import com.caravel.adrollup.transport.StateFile;
 import com.caravel.adrollup.transport.UnreadableFileException;
 import java.io.IOException;

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.UUID;
 
 /** Stores each object as a file. */
@@ -79,6 +80,11 @@ final class DirectoryStorage implements ObjectStorage {
   @Override
   public List<String> listNames(String directory) throws IOException {
     return disk.list(directory);
+  }
+
+  @Override
+  public OptionalLong findWriteTimeMs(String key) throws IOException {
+    return OptionalLong.of(Files.getLastModifiedTime(root.resolve(key)).toMillis());
   }
 
   @Override

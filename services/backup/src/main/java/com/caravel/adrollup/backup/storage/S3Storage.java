@@ -7,10 +7,12 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -146,6 +148,23 @@ final class S3Storage implements ObjectStorage {
     } while (Boolean.TRUE.equals(page.isTruncated()));
     objects.sort(Comparator.comparing(ListedObject::name));
     return objects;
+  }
+
+  @Override
+  public OptionalLong findWriteTimeMs(String key) throws IOException {
+    Instant time =
+        RetryPolicy.LISTING
+            .sendRequest(
+                baseUrl + key,
+                attempt ->
+                    client.headObject(
+                        request ->
+                            request
+                                .bucket(bucket)
+                                .key(keyPrefix + key)
+                                .overrideConfiguration(attempt)))
+            .lastModified();
+    return time == null ? OptionalLong.empty() : OptionalLong.of(time.toEpochMilli());
   }
 
   @Override
