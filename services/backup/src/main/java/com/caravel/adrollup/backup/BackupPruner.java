@@ -26,6 +26,9 @@ final class BackupPruner {
       BackupRepository repository, int shardId, BackupId.Author author, int retainedCount)
       throws IOException {
     NavigableMap<BackupId, ListedObject> manifests = repository.listManifests(shardId);
+    if (manifests.isEmpty()) {
+      throw new IOException("The listing has no backup of shard=%d".formatted(shardId));
+    }
     manifests.keySet().removeIf(id -> id.lineage() != author.lineage());
     Set<String> unusedChunks = repository.listChunks(author).keySet();
     while (manifests.size() > retainedCount) {
@@ -51,7 +54,10 @@ final class BackupPruner {
         readManifests.add(entry.getValue());
       }
     }
-    unusedChunks.removeAll(lastSequenceByDigest.keySet());
-    repository.deleteChunks(author, unusedChunks);
+    // A manifest that failed its checksum may be intact at the next read, and need any chunk.
+    if (readManifests.containsAll(manifests.values())) {
+      unusedChunks.removeAll(lastSequenceByDigest.keySet());
+      repository.deleteChunks(author, unusedChunks);
+    }
   }
 }

@@ -94,6 +94,16 @@ class DocumentCopiesTest {
         .anyMatch(name -> name.startsWith("displaced-ledger.0000000002-"));
   }
 
+  @Test
+  void prunerKeepsTheChunksOfAManifestThatItCannotRead() throws IOException {
+    BackupId id = repository.listBackups().getFirst();
+    byte[] manifest = objects.getObject("manifests/" + id);
+    objects.putObject("manifests/" + id, new byte[0]);
+    new BackupPruner().deleteExpiredBackups(repository, id.shard(), id.getAuthor(), 1);
+    objects.putObject("manifests/" + id, manifest);
+    assertThat(verifyBackups()).isEmpty();
+  }
+
   /** Returns the kinds of the documents that a migration copies to an empty location. */
   private List<String> migrateDocuments() throws IOException {
     MemoryStorage targetObjects = new MemoryStorage();

@@ -76,6 +76,8 @@ record RetryPolicy(Duration attemptTimeout, Duration retryTimeout, Duration maxB
     List<Throwable> causes =
         Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause).toList();
     return failure instanceof ApiCallTimeoutException
+        // The SDK has no type for a header or body that it cannot parse, such as a truncated one.
+        || String.valueOf(failure.getMessage()).startsWith("Unable to unmarshall response")
         || (causes.stream().anyMatch(IOException.class::isInstance)
             && causes.stream().noneMatch(CertificateException.class::isInstance));
   }

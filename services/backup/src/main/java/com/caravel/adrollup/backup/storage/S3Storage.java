@@ -130,14 +130,15 @@ final class S3Storage implements ObjectStorage {
           RetryPolicy.LISTING.sendRequest(
               baseUrl + directory,
               attempt ->
-                  client.listObjectsV2(
-                      request ->
-                          request
-                              .bucket(bucket)
-                              .prefix(prefix)
-                              .maxKeys(pageSize)
-                              .continuationToken(token)
-                              .overrideConfiguration(attempt)));
+                  checkComplete(
+                      client.listObjectsV2(
+                          request ->
+                              request
+                                  .bucket(bucket)
+                                  .prefix(prefix)
+                                  .maxKeys(pageSize)
+                                  .continuationToken(token)
+                                  .overrideConfiguration(attempt))));
       for (S3Object object : page.contents()) {
         if (object.key().length() > prefix.length()) {
           objects.add(
@@ -192,9 +193,26 @@ final class S3Storage implements ObjectStorage {
                 S3Storage::readBody));
   }
 
+  /** The HTTP client takes a connection that ends within the headers for an empty response. */
+  private static ListObjectsV2Response checkComplete(ListObjectsV2Response page) {
+    if (page.isTruncated() == null) {
+      throw new UncheckedIOException(new EOFException("The listing lacks the element IsTruncated"));
+    }
+    return page;
+  }
+
   private static byte[] readBody(GetObjectResponse response, InputStream body) throws IOException {
     if (response.contentLength() == null) {
-      return body.readAllBytes();
+      byte[] contents = body.readAllBytes();
+      if (contents.length == 0
+          && response
+              .sdkHttpResponse()
+              .firstMatchingHeader("Transfer-Encoding")
+              .filter("chunked"::equalsIgnoreCase)
+              .isEmpty()) {
+        throw new EOFException("The response has neither Content-Length nor a body");
+      }
+      return contents;
     }
     byte[] contents = new byte[Math.toIntExact(response.contentLength())];
     new DataInputStream(body).readFully(contents);

@@ -22,6 +22,8 @@ final class FaultyProxy implements AutoCloseable {
     NONE,
     CLOSED_CONNECTION,
     TRUNCATED_RESPONSE,
+    TRUNCATED_HEADERS,
+    TRUNCATED_DATE,
     GATEWAY_TIMEOUT,
     SLOW_DOWN
   }
@@ -73,6 +75,9 @@ final class FaultyProxy implements AutoCloseable {
               byte[] complete = forwardRequest(request);
               yield Arrays.copyOf(complete, complete.length - 10);
             }
+            case TRUNCATED_HEADERS -> "HTTP/1.1 200 OK\r\n".getBytes(StandardCharsets.ISO_8859_1);
+            case TRUNCATED_DATE ->
+                "HTTP/1.1 200 OK\r\nLast-Modified: Sat, 0".getBytes(StandardCharsets.ISO_8859_1);
             case GATEWAY_TIMEOUT -> createResponse(504, "<html>Gateway Timeout</html>");
             case SLOW_DOWN -> createResponse(503, "<Error><Code>SlowDown</Code></Error>");
           };

@@ -22,6 +22,7 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.assertj.core.data.Offset;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -108,6 +109,14 @@ class ObjectStorageTest {
       assertThat(faults).isEmpty();
     }
     assertThat(storage.listNames("retried")).isEmpty();
+
+    storage.putObject("retried/b", contents);
+    faults.add(Fault.TRUNCATED_HEADERS);
+    assertThat(storage.listNames("retried")).containsExactly("b");
+    faults.addAll(List.of(Fault.TRUNCATED_HEADERS, Fault.TRUNCATED_DATE));
+    assertThat(storage.getObject("retried/b")).isEqualTo(contents);
+    assertThat(storage.findWriteTimeMs("retried/b").orElseThrow())
+        .isCloseTo(System.currentTimeMillis(), Offset.offset(600_000L));
 
     faults.addAll(Collections.nCopies(100, Fault.SLOW_DOWN));
     assertThatThrownBy(() -> storage.getRange("first", 0, 1))
