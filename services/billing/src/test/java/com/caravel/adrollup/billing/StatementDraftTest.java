@@ -142,6 +142,15 @@ class StatementDraftTest {
   }
 
   @Test
+  void countsTheAdjustmentsOfAVersion1StatementThatFollowsARollback() throws Exception {
+    assertThat(appendStatement("2026-08-01", "2026-09-01")).isEmpty();
+    addCharge("2026-08-10T00:00:00Z", 3);
+    appendVersion1Statement("2026-09-01", "2026-10-01", List.of(createRow(1, 3)));
+    assertThat(appendStatement("2026-10-01", "2026-11-01")).isEmpty();
+    assertThat(appendStatement("2026-11-01", "2026-12-01")).isEmpty();
+  }
+
+  @Test
   void dividesTheAdjustmentsOfFormatVersion1AmongTheirPeriods() throws Exception {
     appendVersion1Statement("2026-08-01", "2026-09-01", List.of());
     appendVersion1Statement("2026-09-01", "2026-10-01", List.of());
