@@ -285,3 +285,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, site: silent}
             exp_annotations: {summary: "silent receives under a quarter of its events of an hour ago"}
+
+  - interval: 1m
+    input_series:
+      - {series: 'adrollup_backup_enabled{instance="n",job="adrollup"}', values: 0+0x40 1+0x10}
+    alert_rule_test:
+      - alertname: BackupsDisabled
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "The cluster writes no backups"}
+      - alertname: BackupsDisabled
+        eval_time: 45m

@@ -173,6 +173,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lacks the newest topology"
 
+      - alert: BackupsDisabled
+        expr: max(adrollup_backup_enabled) == 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster writes no backups"
+
       - alert: BackupOverdue
         expr: time() - adrollup_backup_last_success_timestamp_seconds > 2 * adrollup_backup_interval_seconds
         for: 30m

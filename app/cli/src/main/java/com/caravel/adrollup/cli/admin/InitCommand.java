@@ -1,6 +1,7 @@
 package com.caravel.adrollup.cli.admin;
 
 import com.caravel.adrollup.cli.connection.DirectoryOption;
+import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Topology;
@@ -84,6 +85,10 @@ public final class InitCommand implements Callable<Integer> {
     if (originalDirectory != null) {
       System.out.println(
           "Before you start a node, run 'adrollup backup restore' on one replica of each shard.");
+    } else if (topology.settings().get(CommonSettings.BACKUP_URL).isEmpty()) {
+      System.out.printf(
+          "%nWARNING: Backups are off, so the loss of a shard's three disks loses events and statements.%nOnce the nodes run: adrollup topology set --data-dir %s backup_url=URL%n",
+          directory.root());
     }
     return 0;
   }

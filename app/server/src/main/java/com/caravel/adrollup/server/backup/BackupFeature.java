@@ -5,6 +5,7 @@ import com.caravel.adrollup.backup.BackupSettings;
 import com.caravel.adrollup.backup.BackupStatus;
 import com.caravel.adrollup.backup.ClusterStorage;
 import com.caravel.adrollup.metadata.DocumentStore;
+import com.caravel.adrollup.model.settings.LineageSettings;
 import com.caravel.adrollup.model.settings.Setting;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.Topology;
@@ -56,6 +57,12 @@ public final class BackupFeature implements Feature {
   }
 
   private static void collectMetrics(MetricSink sink, BackupService service, Topology topology) {
+    if (!LineageSettings.isDrill(topology.settings())) {
+      sink.addGauge(
+          "adrollup_backup_enabled",
+          "1 if the setting backup_url is not empty.",
+          service.isConfigured() ? 1 : 0);
+    }
     if (!service.isConfigured()) {
       return;
     }
