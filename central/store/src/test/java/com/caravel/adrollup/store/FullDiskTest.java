@@ -66,9 +66,8 @@ class FullDiskTest {
       value = "Raw rows are deleted only after their long-term rollups are written",
       withExceptions = AssertionError.class)
   void expiryOfOnlyRawRowsFreesAFullDisk() {
-    fixture.foldEvents(0, events);
-    fixture.await(fixture.getStore().compact());
-    List<String> paths = fixture.listPaths("");
+    fixture.foldEvents(0, new RandomEvents(new SplittableRandom(2), true).createEvents(5_000));
+    long eventCount = fixture.await(fixture.getStore().compact()).eventCount();
     SimulatedDisk disk = fixture.getMachine().getDisk();
     DiskReserve.fillReserve(disk);
     disk.setTotalBytes(disk.getTotalBytes() - disk.getUsableBytes());
@@ -77,7 +76,7 @@ class FullDiskTest {
     var _ = fixture.getStore().applyRetention(new Retention(floorMs, Long.MIN_VALUE, Set.of()));
     fixture.getSimulation().runFor(60_000);
 
-    assertThat(fixture.listPaths("").containsAll(paths)).isFalse();
+    assertThat(fixture.getStore().getStatus().eventCount()).isLessThan(eventCount);
   }
 
   @Test

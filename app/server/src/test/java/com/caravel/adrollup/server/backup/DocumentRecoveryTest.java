@@ -80,7 +80,12 @@ class DocumentRecoveryTest {
     record OpenVoid(String id, JsonNode selection, String reason) {}
     record Document(int formatVersion, @Nullable OpenVoid value) {}
     String id = fetchJson(OPEN_VOIDS, createSelection(1)).get("id").asText();
-    fetchJson(OPEN_VOIDS + "/" + id + "/automatic", Map.of());
+    assertThat(
+            cluster
+                .sendRequest(
+                    "central-1", Scope.BACKFILL, OPEN_VOIDS + "/" + id + "/automatic", Map.of())
+                .statusCode())
+        .isEqualTo(200);
 
     assertThat(listCopies("open-void.").stream().filter(path -> !path.toString().endsWith(".tmp")))
         .hasSizeGreaterThan(1)
@@ -93,6 +98,10 @@ class DocumentRecoveryTest {
   @ParameterizedTest
   @ValueSource(longs = {0, 3_600_000})
   void restoreDropsOnlyWatermarksThatAreAheadOfTheStorage(long clockOffsetMs) throws Exception {
+    // The statement waits for a watermark, which the flush of the next events stores.
+    fetchJson(STATEMENTS, MARCH);
+    sendEvents(cluster, 10, 20);
+    assertTotals(cluster, "central-1", 20);
     assertThat(createBackup(cluster, "central-1").requestError()).isNull();
     destroyCentralNodes(cluster);
     try (var manifests = Files.newDirectoryStream(storage.resolve("manifests"))) {
