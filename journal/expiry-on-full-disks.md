@@ -1,7 +1,17 @@
-# An expiry frees nothing on full central disks (open)
+# An expiry frees nothing on full central disks
 
-**Found by** an independent test of full disks, run by a model. No fix has been tried, and no test shows it yet.
+**Found by** an independent test of full disks, run by a model.
 
 **Symptom.** With all three disks full, `retention expire` exits with 0. The stores keep their size, and the nodes are not ready until other space is freed; the expiry then completes.
 
 **Cause.** The topology can use the node's reserve, but the store's manifest and the record of the expiry cannot.
+The floors also became durable only with a flush, whose segments can be far larger than any reserve.
+
+**Fix.** The manifest and the record may use the reserve. After a failed flush, the store commits the rollup floor alone, and compaction starts with the days before it.
+The raw floor cannot be committed early: after a crash, the replay of unflushed rows before it would be dropped instead of entering the rollups.
+
+**Open.** An expiry of only raw rows must write a day's long-term rollups before it deletes the rows, and those have no bounded size. Lending it the reserve was not built.
+
+**Cost.** None while the disk has space.
+
+**Tests.** `FullDiskTest.expiryFreesSpaceForAFlushThatFails`, and `expiryOfOnlyRawRowsFreesAFullDisk`, which is expected to fail.

@@ -19,6 +19,6 @@ applies the rules of a backfill. The voids are ordinary log events, so replicas,
 Filtering reports by the open voids was not built: every query would need the dimensions of every void, and so lose its cubes.
 
 **Cost.** A report counts a late event for up to one interval and one pass. Each automatic void costs one report per pass, and a scan of its raw rows if that finds an event.
-A central node's certificate can now void events. An automatic void is stored in format 2, which 0.2.0 cannot read. A site node of 0.2.0 refuses the voids, and the next one is tried.
+A central node's certificate can now void events. A site node of 0.2.0 refuses the voids, and the next one is tried.
 
 **Test.** `OpenVoidTest.clusterAppliesAutomaticVoidsAndForgetsClosedOnes`.

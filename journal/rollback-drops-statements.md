@@ -1,13 +1,18 @@
-# A rollback to 0.1.0 drops later statements (open)
+# A rollback to 0.1.0 dropped later statements
 
-**Found by** the author of the upgrade procedure, who listed it in docs/upgrade.md. It was confirmed from the formats, not on processes of 0.1.0.
+**Found by** the author of the upgrade procedure, who listed it in docs/upgrade.md.
 
-**Cause.** Release 0.1.0 restores only the files of a manifest with format version 1. It reads neither `statements/` nor the ledger, and a later statement has zones,
-currencies and adjustments by period, which its format cannot express. No change to a later release alters what it reads.
+**Cause.** Release 0.1.0 restores only the files of its own backup. It reads neither `statements/` nor the ledger, and refuses a statement of a later format.
 
-| Considered, but not built | Why not |
-|---|---|
-| Refuse statements until the feature level is raised | It refuses valid work for as long as one site is unreachable, and breaks programs that follow the manual of 0.2.0. |
-| Write each statement in the first format too, into a manifest of version 1 | That release would compute the next adjustments from other period bounds than were billed. |
+**Fix.** `backup downgrade-statements` adds the later documents to the restored disk, and a version 1 copy of each valid statement. That release does not compare a document's name with its digest,
+so the copy keeps the id. After the next upgrade the original takes precedence, and the adjustments of version 1 statements that follow it are counted.
 
-**Test.** `ReleaseFixtureTest.statementAtFeatureLevel1IsInABackupThatTheFirstReleaseReads` is expected to fail.
+Refusing statements until the feature level is raised was rejected: it refuses valid work for as long as one site is unreachable.
+
+**Open.** Release 0.1.0 recounts a chain over one range for all advertisers, and bills each difference. It would continue a statement with other bounds for some advertiser wrongly, so the command names that
+statement and writes no copy. No change to a later release alters this. The statement returns with the next upgrade.
+
+**Cost.** One more step in a rollback.
+
+**Tests.** `ReleaseFixtureTest.rollbackGivesTheFirstReleaseALaterStatement`, `StatementDraftTest.countsTheAdjustmentsOfAVersion1StatementThatFollowsARollback`.
+`rollbackGivesTheFirstReleaseAStatementInSeveralZones` is expected to fail.

@@ -9,7 +9,8 @@ the first backup there. The takeover needed `--set backup_url=PREVIOUS`, and the
 location, it says so and continues, because a lost bucket is the other reason for `--set`. Writing each copy to both locations was rejected, since the previous one
 may be gone, and would then block every statement.
 
-**Limit.** The command knows only the latest location. After two changes without a backup, a document that only the middle one has is not restored.
+**Two changes.** The first fix knew only the latest location, and lost what only an intermediate one had. The topology now lists all previous ones in `backup_previous_urls`,
+and every takeover reads them. Nodes of earlier releases ignore that setting. `reclaim` writes a backup, and then clears it.
 
 **Cost.** Such a takeover lists both locations, which takes 20 s if a bucket does not answer.
 

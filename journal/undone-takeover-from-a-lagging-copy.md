@@ -13,7 +13,7 @@ diverge only if it cannot read that.
 
 Merging at each read, without an append, was rejected: a later replacement would change the check's result.
 
-**Limit.** If both lineages have billed the same times, listing both statements would bill them twice. The later lineage's stays, and a warning names the other.
+A statement that fails the check is [listed as replaced](undone-takeover-bills-twice.md).
 
 **Cost.** Each listing of statements has two more rounds of requests to the central nodes.
 

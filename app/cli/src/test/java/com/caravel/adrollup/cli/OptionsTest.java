@@ -23,6 +23,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.StdIo;
+import org.junitpioneer.jupiter.StdOut;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -139,6 +141,22 @@ class OptionsTest {
     TokenVerifier verifier =
         new TokenVerifier(new ClusterDirectory(root)::readTopology, Clock.SYSTEM);
     assertThat(verifier.authenticate("Bearer " + token).scopes()).containsExactly(Scope.BACKFILL);
+  }
+
+  @Test
+  @StdIo
+  void initWarnsThatBackupsAreOff(StdOut output, @TempDir Path directory) throws IOException {
+    Path hosts =
+        Files.write(
+            directory.resolve("hosts"),
+            IntStream.range(0, 6)
+                .mapToObj(index -> (index < 3 ? "east" : "central") + " 127.0.0." + (index + 1))
+                .toList());
+    assertThat(
+            Main.createCommandLine(new InitCommand())
+                .execute("--hosts", hosts.toString(), "--data-dir", directory.toString()))
+        .isZero();
+    assertThat(output.capturedString()).contains("Backups are off");
   }
 
   /** Returns the command's standard error. */
