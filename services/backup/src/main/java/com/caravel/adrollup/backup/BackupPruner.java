@@ -57,6 +57,16 @@ final class BackupPruner {
     // A manifest that failed its checksum may be intact at the next read, and need any chunk.
     if (readManifests.containsAll(manifests.values())) {
       unusedChunks.removeAll(lastSequenceByDigest.keySet());
+      // The children of a later split reuse the node names, and so the chunks, of a cancelled one.
+      for (BackupId id : repository.listBackups()) {
+        BackupManifest other =
+            id.shard() != shardId && id.getAuthor().equals(author)
+                ? repository.findIntactManifest(id)
+                : null;
+        if (other != null) {
+          other.listChunkDigests().forEach(unusedChunks::remove);
+        }
+      }
       repository.deleteChunks(author, unusedChunks);
     }
   }

@@ -253,6 +253,7 @@ public final class BackupService implements AutoCloseable {
       newest = null;
       scheduleStartMs = clock.getMonotonicMs();
     }
+    MountCheck.checkLocation(storage, environment.disk());
     BackupRepository repository = storage.openBackups();
     NavigableMap<BackupId, ListedObject> listing = repository.listManifests(shard.id());
     lastSequence = listing.isEmpty() ? 0 : listing.lastKey().sequence();
@@ -397,7 +398,10 @@ public final class BackupService implements AutoCloseable {
               files,
               archiveUrl.equals(url) ? "" : archiveUrl,
               snapshot.getDescriptor().archiveIds());
+      MountCheck.checkLocation(storage, environment.disk());
       repository.writeManifest(manifest);
+      // This records the first backup at a location.
+      MountCheck.checkLocation(storage, environment.disk());
       newest = manifest;
       scheduleStartMs = startMs;
       uploadedBytes.addAndGet(writer.getUploadedBytes());

@@ -49,6 +49,7 @@ public final class DocumentCopies {
       return;
     }
     try (TransferPool pool = TransferPool.createForNode(() -> {})) {
+      MountCheck.checkLocation(storage, environment.disk());
       uploadMissing(storage.withoutArchive(), documents, pool, environment.random().nextLong());
     } catch (IOException e) {
       throw ServiceException.unavailable(
@@ -68,6 +69,7 @@ public final class DocumentCopies {
     ClusterStorage storage = new ClusterStorage(environment.topology()).withoutArchive();
     if (storage.hasBackupUrl() && !LineageSettings.isDrill(storage.topology().settings())) {
       storage.checkOwnership();
+      MountCheck.checkLocation(storage, environment.disk());
       String key = getKey(storage.getLineage(), id, environment.random().nextLong());
       storage.openBackups().storage().putObject(key, content);
       storage.checkOwnership();

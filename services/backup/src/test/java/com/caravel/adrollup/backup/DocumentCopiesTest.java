@@ -104,6 +104,18 @@ class DocumentCopiesTest {
     assertThat(verifyBackups()).isEmpty();
   }
 
+  @Test
+  void prunerKeepsTheChunksOfAnotherShardWithTheSameAuthor() throws IOException {
+    BackupManifest first = repository.readManifest(repository.listBackups().getFirst());
+    BackupId id = new BackupId(1, first.id().lineage(), 1, first.id().node());
+    repository.writeManifest(
+        new BackupManifest(
+            id, first.clusterId(), first.range(), 0, first.coverage(), List.of(), "", List.of()));
+    new BackupPruner().deleteExpiredBackups(repository, id.shard(), id.getAuthor(), 1);
+    assertThat(repository.listChunks(id.getAuthor()).keySet())
+        .containsAll(first.listChunkDigests());
+  }
+
   /** Returns the kinds of the documents that a migration copies to an empty location. */
   private List<String> migrateDocuments() throws IOException {
     MemoryStorage targetObjects = new MemoryStorage();

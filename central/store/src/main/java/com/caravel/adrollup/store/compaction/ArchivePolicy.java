@@ -36,8 +36,8 @@ public record ArchivePolicy(long endMs, long cubeEndMs, long fullRowCount, Reten
         .filter(partition -> !isUnpurged(partition))
         .filter(
             partition ->
-                partition.hasArchivedRows()
-                    || (dayEndMs <= endMs && partition.getRowCount() >= minRowCount))
+                dayEndMs <= endMs
+                    && (partition.hasArchivedRows() || partition.getRowCount() >= minRowCount))
         .flatMap(
             partition ->
                 listDueFiles(partition, dayEndMs)
