@@ -6,10 +6,14 @@ import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.simulation.SimulatedDisk;
+import com.caravel.adrollup.transport.DiskReserve;
+import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FullDiskTest {
   private final StoreFixture fixture = new StoreFixture(1, Settings.DEFAULTS);
@@ -36,6 +40,43 @@ class FullDiskTest {
     assertThat(fixture.getStore().getStatus().writeError()).isNull();
     fixture.restartAfterPowerCut();
     fixture.assertContents(events);
+  }
+
+  @Test
+  void expiryFreesSpaceForAFlushThatFails() {
+    fixture.foldEvents(0, new RandomEvents(new SplittableRandom(2), true).createEvents(5_000));
+    fixture.await(fixture.getStore().compact());
+    SimulatedDisk disk = fixture.getMachine().getDisk();
+    DiskReserve.fillReserve(disk);
+    disk.setTotalBytes(disk.getTotalBytes() - disk.getUsableBytes());
+    fixture.foldEvents(1, events);
+    long floorMs = RandomEvents.FIRST_TIME_MS + Duration.ofDays(2).toMillis();
+    Retention retention = new Retention(floorMs, floorMs, Set.of());
+
+    CompletableFuture<Retention> result = fixture.getStore().applyRetention(retention);
+    fixture.getSimulation().runFor(60_000);
+
+    assertThat(result).isCompletedWithValue(retention);
+    assertThat(fixture.getStore().getStatus().writeError()).isNull();
+    assertThat(disk.getUsableBytes()).isPositive();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Raw rows are deleted only after their long-term rollups are written",
+      withExceptions = AssertionError.class)
+  void expiryOfOnlyRawRowsFreesAFullDisk() {
+    fixture.foldEvents(0, new RandomEvents(new SplittableRandom(2), true).createEvents(5_000));
+    long eventCount = fixture.await(fixture.getStore().compact()).eventCount();
+    SimulatedDisk disk = fixture.getMachine().getDisk();
+    DiskReserve.fillReserve(disk);
+    disk.setTotalBytes(disk.getTotalBytes() - disk.getUsableBytes());
+    long floorMs = RandomEvents.FIRST_TIME_MS + Duration.ofDays(2).toMillis();
+
+    var _ = fixture.getStore().applyRetention(new Retention(floorMs, Long.MIN_VALUE, Set.of()));
+    fixture.getSimulation().runFor(60_000);
+
+    assertThat(fixture.getStore().getStatus().eventCount()).isLessThan(eventCount);
   }
 
   @Test

@@ -12,14 +12,17 @@ import static com.caravel.adrollup.server.backup.RecoverySteps.verifyBackups;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.backup.BackupRepository;
+import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.server.Features;
 import com.caravel.adrollup.server.TestCluster;
 import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.billing.BillingCluster;
+import com.caravel.adrollup.store.version.Manifest;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +39,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Statements, catalog uploads and open voids that are newer than a backup or a node's disk. */
 class DocumentRecoveryTest {
   private static final String STATEMENTS = "/v1/statements";
+  private static final String VALID_STATEMENTS = STATEMENTS + "?replaced=false";
   private static final String OPEN_VOIDS = "/v1/open-voids";
 
   @TempDir private Path root;
@@ -68,6 +72,67 @@ class DocumentRecoveryTest {
     restoreCluster();
     assertThat(fetchJson("/v1/catalog/7", null).get("name").asText()).isEqualTo("New");
     assertThat(fetchJson(OPEN_VOIDS, null).get("open_voids")).containsExactly(openVoid);
+  }
+
+  /** A rollback restores the copies, and release 0.2.0 parses them strictly as these records. */
+  @Test
+  void secondReleaseReadsTheCopyOfAnAutomaticVoid() throws Exception {
+    record OpenVoid(String id, JsonNode selection, String reason) {}
+    record Document(int formatVersion, @Nullable OpenVoid value) {}
+    String id = fetchJson(OPEN_VOIDS, createSelection(1)).get("id").asText();
+    assertThat(
+            cluster
+                .sendRequest(
+                    "central-1", Scope.BACKFILL, OPEN_VOIDS + "/" + id + "/automatic", Map.of())
+                .statusCode())
+        .isEqualTo(200);
+
+    assertThat(listCopies("open-void.").stream().filter(path -> !path.toString().endsWith(".tmp")))
+        .hasSizeGreaterThan(1)
+        .allSatisfy(
+            copy ->
+                assertThat(Json.MAPPER.readValue(copy.toFile(), Document.class).formatVersion())
+                    .isOne());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 3_600_000})
+  void restoreDropsOnlyWatermarksThatAreAheadOfTheStorage(long clockOffsetMs) throws Exception {
+    // The statement waits for a watermark, which the flush of the next events stores.
+    fetchJson(STATEMENTS, MARCH);
+    sendEvents(cluster, 10, 20);
+    assertTotals(cluster, "central-1", 20);
+    assertThat(createBackup(cluster, "central-1").requestError()).isNull();
+    destroyCentralNodes(cluster);
+    try (var manifests = Files.newDirectoryStream(storage.resolve("manifests"))) {
+      for (Path path : manifests) {
+        Files.setLastModifiedTime(
+            path, FileTime.fromMillis(Files.getLastModifiedTime(path).toMillis() - clockOffsetMs));
+      }
+    }
+    takeOver(cluster);
+    NodeRestore.restoreNode(
+        cluster.nodes.readConfig("central-1"), BackupRepository.open(storage.toString()), null);
+
+    byte[] manifest =
+        Files.readAllBytes(getDataDirectory("central-1").resolve(Manifest.FILE.path()));
+    assertThat(Manifest.FILE.decode(manifest).progress().watermarksMs().isEmpty())
+        .isEqualTo(clockOffsetMs > 0);
+  }
+
+  @Test
+  void nothingIsWrittenToAnEmptyMountPointAfterARestart() throws Exception {
+    assertThat(createBackup(cluster, "central-1").requestError()).isNull();
+    cluster.nodes.stopNode("central-1");
+    Files.move(storage, root.resolve("unmounted"));
+    Files.createDirectory(storage);
+    cluster.nodes.startNode("central-1", Features.ALL);
+    TestCluster.waitUntil(
+        () -> cluster.nodes.getContext("central-1").collectNotReadyReasons().isEmpty());
+
+    assertThat(createBackup(cluster, "central-1").requestError()).contains("may not be mounted");
+    assertThat(fetchOutcome("/v1/catalog", createCatalog("Acme"))).contains("backup_unavailable");
+    assertThat(storage).isEmptyDirectory();
   }
 
   @Test
@@ -130,14 +195,18 @@ class DocumentRecoveryTest {
     Files.move(unmounted, storage);
 
     String id = statement.get("id").asText();
-    assertThat(fetchJson(STATEMENTS, null).findValuesAsText("id")).containsExactly(id);
+    assertThat(fetchJson(VALID_STATEMENTS, null).findValuesAsText("id")).containsExactly(id);
+    JsonNode replaced = fetchJson(STATEMENTS + "?replaced=true", null);
+    assertThat(replaced.findValuesAsText("replaced_by")).containsExactly(id, id);
+    assertThat(replaced.findValuesAsText("id")).contains(unconfirmedId);
+    assertThat(fetchJson(STATEMENTS + "/" + unconfirmedId, null).get("rows")).isNotNull();
     assertThat(fetchJson("/v1/catalog/7", null).get("name").asText()).isEqualTo("Acme");
     assertThat(fetchJson(OPEN_VOIDS, null).get("open_voids")).containsExactly(openVoid);
     String nextId =
         fetchJson(STATEMENTS, Map.of("from", "2026-04-01", "to", "2026-05-01", "previous", id))
             .get("id")
             .asText();
-    assertThat(fetchJson(STATEMENTS, null).findValuesAsText("id"))
+    assertThat(fetchJson(VALID_STATEMENTS, null).findValuesAsText("id"))
         .containsExactlyInAnyOrder(id, nextId);
     assertThat(createBackup(cluster, "central-1").requestError()).isNull();
     BackupRepository repository = BackupRepository.open(storage.toString());

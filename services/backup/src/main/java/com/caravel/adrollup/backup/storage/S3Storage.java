@@ -6,11 +6,14 @@ import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.URI;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -128,14 +131,15 @@ final class S3Storage implements ObjectStorage {
           RetryPolicy.LISTING.sendRequest(
               baseUrl + directory,
               attempt ->
-                  client.listObjectsV2(
-                      request ->
-                          request
-                              .bucket(bucket)
-                              .prefix(prefix)
-                              .maxKeys(pageSize)
-                              .continuationToken(token)
-                              .overrideConfiguration(attempt)));
+                  checkComplete(
+                      client.listObjectsV2(
+                          request ->
+                              request
+                                  .bucket(bucket)
+                                  .prefix(prefix)
+                                  .maxKeys(pageSize)
+                                  .continuationToken(token)
+                                  .overrideConfiguration(attempt))));
       for (S3Object object : page.contents()) {
         if (object.key().length() > prefix.length()) {
           objects.add(
@@ -146,6 +150,23 @@ final class S3Storage implements ObjectStorage {
     } while (Boolean.TRUE.equals(page.isTruncated()));
     objects.sort(Comparator.comparing(ListedObject::name));
     return objects;
+  }
+
+  @Override
+  public OptionalLong findWriteTimeMs(String key) throws IOException {
+    Instant time =
+        RetryPolicy.LISTING
+            .sendRequest(
+                baseUrl + key,
+                attempt ->
+                    client.headObject(
+                        request ->
+                            request
+                                .bucket(bucket)
+                                .key(keyPrefix + key)
+                                .overrideConfiguration(attempt)))
+            .lastModified();
+    return time == null ? OptionalLong.empty() : OptionalLong.of(time.toEpochMilli());
   }
 
   @Override
@@ -173,9 +194,26 @@ final class S3Storage implements ObjectStorage {
                 S3Storage::readBody));
   }
 
+  /** The HTTP client takes a connection that ends within the headers for an empty response. */
+  private static ListObjectsV2Response checkComplete(ListObjectsV2Response page) {
+    if (page.isTruncated() == null) {
+      throw new UncheckedIOException(new EOFException("The listing lacks the element IsTruncated"));
+    }
+    return page;
+  }
+
   private static byte[] readBody(GetObjectResponse response, InputStream body) throws IOException {
     if (response.contentLength() == null) {
-      return body.readAllBytes();
+      byte[] contents = body.readAllBytes();
+      if (contents.length == 0
+          && response
+              .sdkHttpResponse()
+              .firstMatchingHeader("Transfer-Encoding")
+              .filter("chunked"::equalsIgnoreCase)
+              .isEmpty()) {
+        throw new EOFException("The response has neither Content-Length nor a body");
+      }
+      return contents;
     }
     byte[] contents = new byte[Math.toIntExact(response.contentLength())];
     new DataInputStream(body).readFully(contents);
