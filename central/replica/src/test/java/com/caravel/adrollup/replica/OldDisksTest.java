@@ -36,6 +36,46 @@ class OldDisksTest {
     assertThat(fixture.getGroupStatus("central-1").holdReason()).contains("declare-interval-lost");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoOldDisksHoldTheWatermarkAfterFurtherRestartsDuringTheCut(boolean isRolling) {
+    Map<String, SimulatedDisk> copies = copyDisks(writers);
+    simulation.getMachine(thirdNode).kill();
+    writeAndWait();
+
+    assertLossHoldsWatermark(
+        copies,
+        () -> {
+          for (int restartCount = 0; restartCount < 3; restartCount++) {
+            writeAndWait();
+            restartSite(isRolling);
+          }
+        });
+    assertThat(fixture.getGroupStatus("central-1").holdReason()).contains("declare-interval-lost");
+  }
+
+  @Test
+  void storedStartsOnOldDisksHoldNothingUnderSlowClocks() {
+    fixture.setLinkCut(true);
+    restartSite(false);
+    Map<String, SimulatedDisk> copies = copyDisks(writers);
+    fixture.siteNodes.forEach(name -> simulation.getMachine(name).setClockOffsetMs(-3_600_000));
+    restartSite(false);
+    fixture.siteNodes.forEach(name -> simulation.getMachine(name).setClockOffsetMs(0));
+    fixture.setLinkCut(false);
+    simulation.runFor(10_000);
+    writeAndWait();
+
+    fixture.setLinkCut(true);
+    for (String nodeName : writers) {
+      simulation.getMachine(nodeName).replaceDisk(copies.get(nodeName));
+      fixture.startNode(nodeName);
+      writeAndWait();
+    }
+    fixture.setLinkCut(false);
+    fixture.awaitConvergence(60_000);
+  }
+
   @Test
   @ExpectedToFail(
       value = "Only the two lost disk states knew of the write, so no node can detect the loss",
@@ -61,8 +101,22 @@ class OldDisksTest {
     fixture.awaitConvergence(60_000);
   }
 
-  /** Loses a write that only the two writers have, and restarts every node. */
+  private void restartSite(boolean isRolling) {
+    if (!isRolling) {
+      fixture.siteNodes.forEach(nodeName -> simulation.getMachine(nodeName).cutPower());
+    }
+    for (String nodeName : fixture.siteNodes) {
+      fixture.startNode(nodeName);
+      simulation.runFor(isRolling ? 5_000 : 0);
+    }
+  }
+
   private void assertLossHoldsWatermark(Map<String, SimulatedDisk> copies) {
+    assertLossHoldsWatermark(copies, () -> {});
+  }
+
+  /** Loses a write that only the two writers have, and restarts every node. */
+  private void assertLossHoldsWatermark(Map<String, SimulatedDisk> copies, Runnable beforeHealing) {
     fixture.setLinkCut(true);
     simulation.getMachine(thirdNode).kill();
     simulation.runFor(1_000);
@@ -74,6 +128,7 @@ class OldDisksTest {
     fixture.centralNodes.forEach(fixture::startNode);
     fixture.siteNodes.forEach(fixture::startNode);
     simulation.runFor(10_000);
+    beforeHealing.run();
     fixture.setLinkCut(false);
     simulation.runFor(30_000);
 

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param unreleasedBytes an estimate, at most {@code log_sync_interval} old
  * @param disk null at feature level 1, and until the node has stored an identity
  * @param watermarkBoundMs the latest time of a checkpoint with this node's inventory, or 0
+ * @param startTimeMs the wall time of the node's start, raised above that of each earlier start on
+ *     its disk; 0 at feature level 1 and before release 0.3.0
  * @param startReport null, except in the response to a catch-up
  */
 public record Inventory(
@@ -29,6 +31,7 @@ public record Inventory(
     OutageTimes outageTimes,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable DiskIdentity disk,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long watermarkBoundMs,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long startTimeMs,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StartReport startReport) {
   /** Returns whether this inventory may count toward a checkpoint, if its disk is trusted. */
   public boolean caughtUp() {
@@ -54,6 +57,7 @@ public record Inventory(
         outageTimes,
         newDisk,
         watermarkBoundMs,
+        startTimeMs,
         startReport);
   }
 
@@ -68,6 +72,7 @@ public record Inventory(
         outageTimes,
         disk,
         watermarkBoundMs,
+        startTimeMs,
         report);
   }
 }

@@ -28,6 +28,7 @@ final class LogNode {
       ReleaseState releaseState,
       @Nullable DiskIdentity identity,
       DiskStateStore.Observations diskStates,
+      StartHistory.State starts,
       long watermarkBoundMs,
       long usableBytes) {
     static RecoveredState readFrom(Disk disk) throws IOException {
@@ -36,6 +37,7 @@ final class LogNode {
           ReleaseStore.readState(disk),
           DiskIdentityStore.readIdentity(disk),
           DiskStateStore.readObservations(disk),
+          StartHistory.readState(disk),
           WatermarkBound.readBoundMs(disk),
           disk.getUsableBytes());
     }
@@ -50,6 +52,7 @@ final class LogNode {
   private final DiskIdentityStore identity;
   private final List<String> peerNames;
   private final DiskStateStore diskStates;
+  private final StartHistory starts;
   private final RollbackDetector rollbacks;
   private final HeartbeatSender heartbeats;
   private final BackupCoverage backups;
@@ -81,9 +84,11 @@ final class LogNode {
     identity = new DiskIdentityStore(environment, recovered.identity());
     diskStates = new DiskStateStore(environment);
     diskStates.mergeObservations(recovered.diskStates());
+    starts = new StartHistory(environment, recovered.starts());
     rollbacks =
         new RollbackDetector(
             identity,
+            starts,
             stream.incarnation(),
             store.getStored().union(releases.getReleased()).getBatchCount());
     heartbeats = new HeartbeatSender(environment, stream.group(), store);
@@ -200,6 +205,7 @@ final class LogNode {
         releases.getState().outageTimes(),
         identity.getIdentity(),
         watermarkBound.getOwnBoundMs(),
+        identity.isEnabled() ? starts.getStartTimeMs() : 0,
         null);
   }
 
@@ -243,7 +249,7 @@ final class LogNode {
 
   private CompletableFuture<Message<InventoryResponse>> serveInventory(InventoryRequest request) {
     if (request.witnessed() != null) {
-      rollbacks.addWitnessedStates(request.witnessed());
+      rollbacks.addMirrorStates(request.witnessed());
     }
     // No mirror may make a checkpoint of an inventory whose history lacks a detected rollback.
     CompletableFuture<Void> stored =
@@ -304,6 +310,7 @@ final class LogNode {
     var _ = identity.persistIdentity();
     watermarkBound.persistBound();
     diskStates.persistObservations();
+    starts.persistState();
     return deleteUnneededBatches()
         .thenCompose(_ -> outageMonitor.refreshAppendTimes())
         .thenRun(
