@@ -1,5 +1,6 @@
 package com.caravel.adrollup.replica;
 
+import com.caravel.adrollup.log.LogProtocol;
 import com.caravel.adrollup.mirror.CoverageDelta;
 import com.caravel.adrollup.mirror.MirrorProtocol;
 import com.caravel.adrollup.mirror.MirrorSettings;
@@ -73,6 +74,11 @@ final class ReplicaNode {
             (_, request) ->
                 CompletableFuture.completedFuture(Message.of(answerPoll(request.body()))));
     environment.rpc().register(MirrorProtocol.GET_RELEASABLE, releaseReporter);
+    environment
+        .rpc()
+        .register(
+            LogProtocol.GET_CENTRAL_TIME,
+            (_, _) -> CompletableFuture.completedFuture(Message.of(readCentralTime())));
     snapshotServer.start();
     sealCoordinator.start();
     environment.topologyStore().addListener(this::applyTopology);
@@ -132,6 +138,12 @@ final class ReplicaNode {
         .schedule(
             MirrorSettings.getPollIntervalMs(context.environment().topology()),
             this::runMaintenance);
+  }
+
+  private LogProtocol.CentralTime readCentralTime() {
+    return new LogProtocol.CentralTime(
+        context.environment().clock().getWallTimeMs(),
+        watermarks.getValidWatermarksMs().values().stream().reduce(0L, Math::max));
   }
 
   private void updateRecovery() {

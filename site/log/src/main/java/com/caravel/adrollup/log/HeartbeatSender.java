@@ -1,10 +1,8 @@
 package com.caravel.adrollup.log;
 
-import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.Topology;
-import com.caravel.adrollup.transport.Caller;
 import com.caravel.adrollup.transport.Lane;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
@@ -31,9 +29,9 @@ final class HeartbeatSender {
     runRound();
   }
 
-  /** Skips the next heartbeat if caller is a central node, whose request carried its version. */
-  void recordRequest(Caller caller) {
-    polled |= environment.topology().getNode(caller.nodeName()).role() == NodeRole.CENTRAL;
+  /** Skips the next heartbeat, because a central node's request carried its topology version. */
+  void recordCentralRequest() {
+    polled = true;
   }
 
   private void runRound() {

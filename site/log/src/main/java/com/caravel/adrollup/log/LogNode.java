@@ -7,6 +7,7 @@ import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.Empty;
@@ -60,6 +61,7 @@ final class LogNode {
   private final OutageMonitor outageMonitor;
   private final StreamWriter writer;
   private final WatermarkBound watermarkBound;
+  private final CentralTimePoller centralTimes;
   private final List<PeerSynchronizer> synchronizers;
   private final InventoryEncoder inventoryEncoder = new InventoryEncoder();
   private long unreleasedBytes;
@@ -99,6 +101,7 @@ final class LogNode {
     LogClient client = new LogClient(environment.rpc());
     watermarkBound =
         new WatermarkBound(environment, clock, client, peerNames, recovered.watermarkBoundMs());
+    centralTimes = new CentralTimePoller(environment, watermarkBound);
     var context =
         new PeerSynchronizer.Context(
             environment,
@@ -134,7 +137,10 @@ final class LogNode {
     rpc.register(
         LogProtocol.INVENTORY,
         (caller, request) -> {
-          heartbeats.recordRequest(caller);
+          if (environment.topology().getNode(caller.nodeName()).role() == NodeRole.CENTRAL) {
+            heartbeats.recordCentralRequest();
+            centralTimes.pollIfDue();
+          }
           return serveInventory(request.body());
         });
     rpc.register(LogProtocol.RELEASE, (_, request) -> serveRelease(request.body()));
@@ -204,7 +210,8 @@ final class LogNode {
         unreleasedBytes,
         releases.getState().outageTimes(),
         identity.getIdentity(),
-        watermarkBound.getOwnBoundMs(),
+        // Nodes of release 0.1.0 reject a response with unknown properties.
+        identity.isEnabled() ? watermarkBound.getOwnBoundMs() : 0,
         identity.isEnabled() ? starts.getStartTimeMs() : 0,
         null);
   }

@@ -43,12 +43,20 @@ public final class LogProtocol {
   public static final Endpoint<Heartbeat, Empty> HEARTBEAT =
       new Endpoint<>("log.heartbeat", Heartbeat.class, Empty.class, Access.CURRENT_OR_RETIRED_SITE);
 
+  /** Served by central nodes. */
+  public static final Endpoint<Empty, CentralTime> GET_CENTRAL_TIME =
+      new Endpoint<>(
+          "log.get_central_time", Empty.class, CentralTime.class, Access.CURRENT_OR_RETIRED_SITE);
+
   /**
    * The interval between the heartbeats of a site node that is retired, or that no mirror polls.
    */
   public static final long HEARTBEAT_INTERVAL_MS = 5_000;
 
   private LogProtocol() {}
+
+  /** A central node's wall time, and its latest watermark of any group, or 0. */
+  public record CentralTime(long wallTimeMs, long maxWatermarkMs) {}
 
   /** Lists the batches on the disk of the calling site node. */
   public record Heartbeat(Coverage stored) {}

@@ -81,12 +81,26 @@ final class WatermarkBound {
 
   /** Records that a mirror may make a checkpoint from an inventory with the time wallTimeMs. */
   void recordCheckpoint(long mirrorTimeMs, long wallTimeMs) {
-    long latestMs = Math.max(mirrorTimeMs, wallTimeMs);
     adoptsPeerBounds = false;
-    setOwnBound(
-        isFromFastClocks(ownBoundMs - latestMs)
-            ? latestMs
-            : Math.max(ownBoundMs, Math.min(mirrorTimeMs, wallTimeMs)));
+    raiseBound(Math.min(mirrorTimeMs, wallTimeMs));
+  }
+
+  /** Records a time that has passed, unless several clocks are fast. */
+  void raiseBound(long timeMs) {
+    setOwnBound(Math.max(ownBoundMs, timeMs));
+  }
+
+  /** Returns whether {@link #correctBound} can lower the bound. */
+  boolean isAheadOfGroupClocks() {
+    return isFromFastClocks(ownBoundMs - environment.clock().getWallTimeMs());
+  }
+
+  /** Lowers a bound that is ahead of the group's clocks and of the latest central clock. */
+  void correctBound(long maxCentralTimeMs) {
+    long latestMs = Math.max(maxCentralTimeMs, environment.clock().getWallTimeMs());
+    if (isFromFastClocks(ownBoundMs - latestMs)) {
+      setOwnBound(latestMs);
+    }
   }
 
   private void setOwnBound(long boundMs) {
@@ -105,7 +119,7 @@ final class WatermarkBound {
   /** Records the response to a request that was sent at requestMonotonicMs. */
   void recordPeerBound(Inventory inventory, long requestMonotonicMs) {
     if (adoptsPeerBounds) {
-      setOwnBound(Math.max(ownBoundMs, inventory.watermarkBoundMs()));
+      raiseBound(inventory.watermarkBoundMs());
     }
     boundsByPeer.merge(
         inventory.writerStream().node(),
@@ -169,7 +183,7 @@ final class WatermarkBound {
   }
 
   /**
-   * Returns whether a bound that is leadMs ahead of this node's and a mirror's clock stems from
+   * Returns whether a bound that is leadMs ahead of this node's and the central clocks stems from
    * fast clocks. Both peers must agree with this node, or one if the bound would refuse all events.
    */
   private boolean isFromFastClocks(long leadMs) {

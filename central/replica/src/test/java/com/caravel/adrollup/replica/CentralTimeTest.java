@@ -1,0 +1,102 @@
+package com.caravel.adrollup.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.caravel.adrollup.log.SiteLog;
+import com.caravel.adrollup.model.settings.CommonSettings;
+import com.caravel.adrollup.model.settings.FeatureLevel;
+import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.simulation.SimulatedDisk;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Closed periods stay closed although no request of a mirror has the right time. */
+class CentralTimeTest {
+  private static final long HOUR_MS = Duration.ofHours(1).toMillis();
+  private static final long MAX_LATENESS_MS =
+      Settings.DEFAULTS.getMillis(CommonSettings.MAX_LATENESS);
+
+  @ParameterizedTest
+  @CsvSource({"3, 1", "2, 72"})
+  void slowMirrorLowersNoBound(int slowNodeCount, long offsetHours) {
+    ReplicationFixture fixture = createFixture(FeatureLevel.LATEST);
+    setClocksBack(fixture, fixture.siteNodes.subList(0, slowNodeCount), offsetHours);
+    setClocksBack(fixture, List.of(fixture.getCandidate(0)), offsetHours);
+    fixture.simulation.runFor(10_000);
+    fixture.simulation.getMachine(fixture.siteNodes.getLast()).kill();
+    fixture.simulation.runFor(200_000);
+
+    assertOnlyOpenPeriodsAdmitted(fixture);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void slowClocksChangeNoClosedPeriodAtLevel1(int slowNodeCount) {
+    ReplicationFixture fixture = createFixture(FeatureLevel.RELEASE_0_1);
+    fixture.simulation.runFor(10_000);
+    fixture.setLinkCut(true);
+    setClocksBack(fixture, fixture.siteNodes.subList(0, slowNodeCount), 1);
+    fixture.siteNodes.forEach(fixture::startNode);
+
+    assertOnlyOpenPeriodsAdmitted(fixture);
+  }
+
+  @Test
+  void nodesWhoseClocksWereNeverRightTakeTheCentralWatermark() {
+    ReplicationFixture fixture = createFixture(FeatureLevel.LATEST);
+    fixture.siteNodes.forEach(
+        name -> fixture.simulation.getMachine(name).replaceDisk(new SimulatedDisk(1)));
+    setClocksBack(fixture, fixture.siteNodes, 1);
+    fixture.siteNodes.forEach(fixture::startNode);
+    fixture.simulation.runFor(5_000);
+
+    assertOnlyOpenPeriodsAdmitted(fixture);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "At feature level 1, no message between site nodes can carry a watermark bound",
+      withExceptions = AssertionError.class)
+  void cutOffNodeThatMissedTheClosingAdmitsNoEventOfThePeriodAtLevel1() {
+    ReplicationFixture fixture = createFixture(FeatureLevel.RELEASE_0_1);
+    fixture.simulation.getMachine(fixture.siteNodes.getFirst()).kill();
+    fixture.simulation.skipTime(2 * HOUR_MS);
+    fixture.awaitConvergence(60_000);
+    fixture.setLinkCut(true);
+    setClocksBack(fixture, fixture.siteNodes, 2);
+    fixture.startNode(fixture.siteNodes.getFirst());
+
+    assertOnlyOpenPeriodsAdmitted(fixture);
+  }
+
+  private static ReplicationFixture createFixture(int featureLevel) {
+    return new ReplicationFixture(
+        1, 1, Settings.DEFAULTS.with(FeatureLevel.SETTING.key(), Integer.toString(featureLevel)));
+  }
+
+  private static void assertOnlyOpenPeriodsAdmitted(ReplicationFixture fixture) {
+    long closedBeforeMs =
+        fixture.getWatermarkMs(fixture.getCandidate(2))
+            - MAX_LATENESS_MS
+            - 2 * CommonSettings.CLOCK_TOLERANCE.toMillis();
+    SiteLog log = fixture.getLog(fixture.siteNodes.getFirst());
+    fixture.simulation.await(log.checkWritable());
+
+    assertThat(closedBeforeMs).isPositive();
+    assertThatThrownBy(() -> log.checkPeriodOpen(closedBeforeMs - 1))
+        .hasMessageContaining("is too late for a watermark");
+    log.checkPeriodOpen(fixture.simulation.getTimeMs() - MAX_LATENESS_MS);
+  }
+
+  private static void setClocksBack(
+      ReplicationFixture fixture, List<String> nodeNames, long hours) {
+    nodeNames.forEach(
+        name -> fixture.simulation.getMachine(name).setClockOffsetMs(-hours * HOUR_MS));
+  }
+}
