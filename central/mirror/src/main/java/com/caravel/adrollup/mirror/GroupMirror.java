@@ -252,6 +252,7 @@ final class GroupMirror {
             encoder.encodeCoverage(known, request.baseId()),
             freshLane.getPending(sequence),
             checkpoint == null ? null : checkpoint.timeMs(),
+            poller.getCheckpointAgeMs(),
             checkpoint == null ? Coverage.EMPTY : known.difference(checkpoint.coverage()),
             connectivity,
             problem,

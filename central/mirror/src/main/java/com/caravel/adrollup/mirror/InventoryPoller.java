@@ -128,6 +128,11 @@ final class InventoryPoller {
     return checkpoint;
   }
 
+  /** Returns the time since the round of the latest checkpoint started. */
+  long getCheckpointAgeMs() {
+    return getNowMs() - checkpointRoundStartMs;
+  }
+
   boolean hasCheckpointWithin(long ageMs) {
     return getCheckpoint() != null && getNowMs() - checkpointCreatedMs <= ageMs;
   }

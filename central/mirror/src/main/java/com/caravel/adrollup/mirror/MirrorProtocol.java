@@ -56,6 +56,7 @@ public final class MirrorProtocol {
    * @param known the batches that the group's nodes store or have released
    * @param pending the batches that later responses will deliver, so the reader need not ask
    * @param checkpointTimeMs the time of the newest checkpoint, or null if there is none
+   * @param checkpointAgeMs the age of that checkpoint by the mirror's monotonic clock
    * @param afterCheckpoint the part of known that is not in that checkpoint
    * @param problem why checkpoints or batches cannot be obtained, or null
    * @param groupIdle whether the mirror polls less often, so that its next response takes longer
@@ -66,6 +67,7 @@ public final class MirrorProtocol {
       CoverageDelta known,
       Coverage pending,
       @Nullable Long checkpointTimeMs,
+      long checkpointAgeMs,
       Coverage afterCheckpoint,
       Connectivity connectivity,
       @Nullable String problem,

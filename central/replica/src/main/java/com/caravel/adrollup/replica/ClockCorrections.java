@@ -1,6 +1,7 @@
 package com.caravel.adrollup.replica;
 
 import com.caravel.adrollup.model.query.TimeRange;
+import com.caravel.adrollup.transport.BootTime;
 import com.caravel.adrollup.transport.CorruptFileException;
 import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.NodeEnvironment;
@@ -10,6 +11,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,28 +23,53 @@ import org.slf4j.LoggerFactory;
  */
 final class ClockCorrections {
   private static final Logger LOGGER = LoggerFactory.getLogger(ClockCorrections.class);
-  private static final StateFile<Ranges> FILE =
-      new StateFile<>("clock-corrections", 1, Ranges.class);
+  private static final StateFile<State> FILE = new StateFile<>("clock-corrections", 2, State.class);
   private static final int MAX_RANGE_COUNT = 32;
+  private static final long BOOT_TIME_TOLERANCE_MS = 1_000;
 
-  private record Ranges(List<TimeRange> ranges) {}
-
-  private final StateFileWriter<Ranges> writer;
-  private List<TimeRange> ranges;
-
-  ClockCorrections(NodeEnvironment environment, List<TimeRange> storedRanges) {
-    writer = new StateFileWriter<>(environment, FILE);
-    ranges = storedRanges;
+  /** The file's contents. Version 1 has no bootTime. */
+  record State(List<TimeRange> ranges, @Nullable BootTime bootTime) {
+    static final State EMPTY = new State(List.of(), null);
   }
 
-  /** Returns the stored ranges. Blocks. */
-  static List<TimeRange> readRanges(Disk disk) throws IOException {
+  private final StateFileWriter<State> writer;
+  private List<TimeRange> ranges;
+  private @Nullable BootTime bootTime;
+
+  ClockCorrections(NodeEnvironment environment, State stored) {
+    writer = new StateFileWriter<>(environment, FILE);
+    ranges = List.copyOf(stored.ranges());
+    bootTime = stored.bootTime();
+  }
+
+  /** Blocks. */
+  static State readState(Disk disk) throws IOException {
     try {
-      Ranges stored = FILE.read(disk);
-      return stored == null ? List.of() : List.copyOf(stored.ranges());
+      return Objects.requireNonNullElse(FILE.read(disk), State.EMPTY);
     } catch (CorruptFileException e) {
       LOGGER.warn("Copying the clock corrections from the peers: {}", e.getMessage());
-      return List.of();
+      return State.EMPTY;
+    }
+  }
+
+  /**
+   * Returns how far the wall clock has been set back since the last {@link #recordBootTime}, which
+   * may be that of an earlier process. Returns 0 after a reboot.
+   */
+  long computeBackwardStepMs(@Nullable BootTime current) {
+    return bootTime == null || current == null || !bootTime.bootId().equals(current.bootId())
+        ? 0
+        : Math.max(0, bootTime.wallTimeMs() - current.wallTimeMs());
+  }
+
+  /** Stores current if it has changed. Call it after adding the ranges of that change. */
+  void recordBootTime(@Nullable BootTime current) {
+    if (current != null
+        && (bootTime == null
+            || !bootTime.bootId().equals(current.bootId())
+            || Math.abs(bootTime.wallTimeMs() - current.wallTimeMs()) > BOOT_TIME_TOLERANCE_MS)) {
+      bootTime = current;
+      writer.writeValue(new State(ranges, bootTime));
     }
   }
 
@@ -72,7 +100,7 @@ final class ClockCorrections {
       return false;
     }
     ranges = List.copyOf(merged);
-    writer.writeValue(new Ranges(ranges));
+    writer.writeValue(new State(ranges, bootTime));
     return true;
   }
 

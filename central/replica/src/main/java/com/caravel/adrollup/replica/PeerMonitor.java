@@ -26,7 +26,8 @@ final class PeerMonitor {
       @Nullable Coverage initialCoverage,
       List<TimeRange> clockCorrections,
       boolean corrupt,
-      List<Long> damagedDays) {}
+      List<Long> damagedDays,
+      Map<String, Long> checkpointClocksMs) {}
 
   private final ReplicaContext context;
   private final WatermarkTracker watermarks;
@@ -96,7 +97,8 @@ final class PeerMonitor {
                   response.initialCoverage(),
                   response.clockCorrections(),
                   message.body().corrupt(),
-                  message.body().damagedDays()));
+                  message.body().damagedDays(),
+                  message.body().checkpointClocksMs()));
         });
   }
 

@@ -62,10 +62,10 @@ public final class Replica {
             () -> {
               RangeMarker.claimDirectory(environment.disk(), shard);
               DayRebuild.deleteStore(environment.disk());
-              return ClockCorrections.readRanges(environment.disk());
+              return ClockCorrections.readState(environment.disk());
             })
         .thenComposeAsync(
-            ranges -> openStore(new ClockCorrections(environment, ranges)), environment.loop());
+            stored -> openStore(new ClockCorrections(environment, stored)), environment.loop());
   }
 
   private CompletableFuture<Void> openStore(ClockCorrections corrections) {
@@ -119,7 +119,7 @@ public final class Replica {
     if (!current.isAnswering()) {
       throw createCatchingUpError();
     }
-    return current.getContext().store().pinSnapshot();
+    return current.pinSnapshot();
   }
 
   /**

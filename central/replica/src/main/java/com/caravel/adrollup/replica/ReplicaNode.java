@@ -10,6 +10,7 @@ import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.replica.ReplicaProtocol.StateRequest;
 import com.caravel.adrollup.replica.ReplicaProtocol.StateResponse;
 import com.caravel.adrollup.store.DamagedDay;
+import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.transport.MemoryBudget;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
@@ -96,6 +97,11 @@ final class ReplicaNode {
     return catchUp.isAnswering();
   }
 
+  /** Thread-safe. */
+  StoreSnapshot pinSnapshot() {
+    return context.store().pinSnapshot(watermarks::limitWatermarkMs);
+  }
+
   private void applyTopology(Topology topology) {
     updatePeers(topology);
     GroupSubscription.updateSubscriptions(
@@ -161,7 +167,8 @@ final class ReplicaNode {
     return new ReplicaProtocol.PollResponse(
         describeState(request),
         context.isCorrupt(),
-        context.store().listDamagedDays().stream().map(DamagedDay::dayStartMs).toList());
+        context.store().listDamagedDays().stream().map(DamagedDay::dayStartMs).toList(),
+        watermarks.readMeasuredClocksMs());
   }
 
   private StateResponse describeState(StateRequest request) {

@@ -105,8 +105,13 @@ public final class ReplicaProtocol {
    *
    * @param corrupt whether any file is corrupt
    * @param damagedDays the starts of the UTC days for which the coverage does not hold
+   * @param checkpointClocksMs the measured {@link CheckpointClocks}, by group
    */
-  record PollResponse(StateResponse state, boolean corrupt, List<Long> damagedDays) {}
+  record PollResponse(
+      StateResponse state,
+      boolean corrupt,
+      List<Long> damagedDays,
+      Map<String, Long> checkpointClocksMs) {}
 
   record VerifyRequest(List<String> names) {}
 

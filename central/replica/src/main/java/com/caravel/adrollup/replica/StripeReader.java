@@ -173,7 +173,8 @@ final class StripeReader {
               : firstCheckpointMs;
       watermarks.addCheckpoint(
           group.name(),
-          new Checkpoint(checkpointTimeMs, reported.difference(response.afterCheckpoint())));
+          new Checkpoint(checkpointTimeMs, reported.difference(response.afterCheckpoint())),
+          checkpointTimeMs + response.checkpointAgeMs());
       watermarks.advanceWatermark(group.name());
     }
   }

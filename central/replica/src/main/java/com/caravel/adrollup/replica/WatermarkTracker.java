@@ -4,13 +4,17 @@ import com.caravel.adrollup.mirror.Checkpoint;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.model.settings.CommonSettings;
+import com.caravel.adrollup.transport.BootTime;
+import com.caravel.adrollup.transport.Clock;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** Raises each group's watermark to its newest checkpoint that is folded. Event loop only. */
 final class WatermarkTracker {
@@ -19,6 +23,7 @@ final class WatermarkTracker {
 
   private final ReplicaContext context;
   private final ClockCorrections corrections;
+  private final CheckpointClocks checkpointClocks;
   // The watermarks from checkpoints that arrived after the start and after the last clock
   // correction.
   private final Map<String, Long> confirmedMsByGroup = new HashMap<>();
@@ -33,17 +38,59 @@ final class WatermarkTracker {
     this.corrections = corrections;
     lastWallTimeMs = getWallTimeMs();
     lastMonotonicMs = context.getNowMs();
+    Clock clock = context.environment().clock();
+    checkpointClocks = new CheckpointClocks(clock);
+    long previousClockMs = lastWallTimeMs + corrections.computeBackwardStepMs(clock.getBootTime());
+    context
+        .store()
+        .getWatermarksMs()
+        .forEach(
+            (group, timeMs) ->
+                checkpointClocks.recordCheckpoint(
+                    group, timeMs, Math.max(timeMs, previousClockMs), false));
   }
 
-  /** Stores checkpoint for later calls of {@link #advanceWatermarks}. */
-  void addCheckpoint(String group, Checkpoint checkpoint) {
-    if (!CommonSettings.isInFuture(checkpoint.timeMs(), getWallTimeMs())
-        && checkpoint.timeMs()
-            > context.store().getWatermarksMs().getOrDefault(group, Long.MIN_VALUE)) {
+  /**
+   * Stores checkpoint for later calls of {@link #advanceWatermarks}.
+   *
+   * @param checkpointClockMs the sender's reading of {@link CheckpointClocks}; null if it does not
+   *     know the age of checkpoint
+   */
+  void addCheckpoint(String group, Checkpoint checkpoint, @Nullable Long checkpointClockMs) {
+    long wallTimeMs = getWallTimeMs();
+    long clockMs =
+        Math.max(checkpoint.timeMs(), Objects.requireNonNullElse(checkpointClockMs, wallTimeMs));
+    long watermarkMs = context.store().getWatermarksMs().getOrDefault(group, Long.MIN_VALUE);
+    if (CommonSettings.isInFuture(clockMs, wallTimeMs) || checkpoint.timeMs() < watermarkMs) {
+      return;
+    }
+    checkpointClocks.recordCheckpoint(
+        group, checkpoint.timeMs(), clockMs, checkpointClockMs != null);
+    if (checkpoint.timeMs() > watermarkMs) {
       pendingByGroup
           .computeIfAbsent(group, _ -> new PendingCheckpoints())
           .addCheckpoint(checkpoint);
     }
+  }
+
+  /**
+   * Returns the watermark that an answer states. One of unknown age must be older than {@code
+   * max_lag}, because a slow wall clock can make it look recent. Thread-safe.
+   */
+  long limitWatermarkMs(String group, long watermarkMs) {
+    long wallTimeMs = getWallTimeMs();
+    if (checkpointClocks.isMeasured(group) || CommonSettings.isInFuture(watermarkMs, wallTimeMs)) {
+      return watermarkMs;
+    }
+    long maxLagMs = context.environment().settings().getMillis(CommonSettings.MAX_LAG);
+    return Math.min(watermarkMs, wallTimeMs - maxLagMs - 1);
+  }
+
+  /** Returns the checkpoint clocks of the groups whose newest checkpoint has a known age. */
+  Map<String, Long> readMeasuredClocksMs() {
+    Map<String, Long> clocksMs = checkpointClocks.readClocksMs();
+    clocksMs.keySet().removeIf(group -> !checkpointClocks.isMeasured(group));
+    return clocksMs;
   }
 
   /** Takes over the clock corrections of a peer, and its watermarks as checkpoints. */
@@ -57,7 +104,10 @@ final class WatermarkTracker {
               // A peer reports a time inside a correction that it knows only after confirming it.
               if (!ClockCorrections.containsTime(corrections.getRanges(), timeMs)
                   || ClockCorrections.containsTime(peer.clockCorrections(), timeMs)) {
-                addCheckpoint(group, new Checkpoint(timeMs, peer.coverage().filterByGroup(group)));
+                addCheckpoint(
+                    group,
+                    new Checkpoint(timeMs, peer.coverage().filterByGroup(group)),
+                    peer.checkpointClocksMs().get(group));
               }
             });
     advanceWatermarks();
@@ -77,7 +127,10 @@ final class WatermarkTracker {
 
   /** Forgets the checkpoints and watermarks that were made while the clocks were ahead. */
   void discardFutureTimes() {
+    BootTime bootTime = context.environment().clock().getBootTime();
     detectCorrection();
+    checkpointClocks.readClocksMs().forEach(this::detectFastCheckpointClock);
+    corrections.recordBootTime(bootTime);
     pendingByGroup.values().forEach(pending -> pending.removeFutureCheckpoints(getWallTimeMs()));
     if (lastDiscard.isDone()) {
       lastDiscard = context.store().discardWatermarks(createDiscardCondition());
@@ -131,9 +184,32 @@ final class WatermarkTracker {
     }
   }
 
-  private void recordCorrection(long correctTimeMs, long wrongTimeMs) {
+  /** Finds a watermark from fast clocks even if its time had passed before their correction. */
+  private void detectFastCheckpointClock(String group, long clockMs) {
+    long wallTimeMs = getWallTimeMs();
+    if (!CommonSettings.isInFuture(clockMs, wallTimeMs)) {
+      return;
+    }
+    // A confirmed watermark may still be on its way into the store.
+    long watermarkMs =
+        Math.max(
+            context.store().getWatermarksMs().getOrDefault(group, Long.MIN_VALUE),
+            confirmedMsByGroup.getOrDefault(group, Long.MIN_VALUE));
+    checkpointClocks.removeGroup(group);
+    pendingByGroup.remove(group);
+    confirmedMsByGroup.remove(group);
+    if (watermarkMs != Long.MIN_VALUE) {
+      addCorrectionRange(watermarkMs - (clockMs - wallTimeMs), watermarkMs);
+    }
+  }
+
+  private void addCorrectionRange(long correctTimeMs, long wrongTimeMs) {
     corrections.addRanges(
         List.of(new TimeRange(correctTimeMs, wrongTimeMs + CORRECTION_MARGIN_MS)));
+  }
+
+  private void recordCorrection(long correctTimeMs, long wrongTimeMs) {
+    addCorrectionRange(correctTimeMs, wrongTimeMs);
     confirmedMsByGroup.clear();
     pendingByGroup.values().forEach(pending -> pending.removeFutureCheckpoints(correctTimeMs));
   }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.log.SiteLog;
 import com.caravel.adrollup.model.coverage.Coverage;
-import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.model.topology.TopologyBuilder;
@@ -28,14 +27,14 @@ class KnownLimitsTest {
 
   @Test
   @ExpectedToFail(
-      value = "No replica ran while the watermark was visibly in the future",
+      value = "After a reboot, no clock and no disk shows that the clocks were set back",
       withExceptions = AssertionError.class)
-  void shardThatMissedTheCorrectionOfFastClocksDiscardsItsWatermark() {
+  void shardThatWasPoweredOffDuringTheCorrectionOfFastClocksDiscardsItsWatermark() {
     setClockOffsets(fixture.siteNodes, HOUR_MS);
     setClockOffsets(fixture.centralNodes, HOUR_MS);
     fixture.writeFor(5_000);
     fixture.setLinkCut(true);
-    fixture.centralNodes.forEach(nodeName -> simulation.getMachine(nodeName).kill());
+    fixture.centralNodes.forEach(nodeName -> simulation.getMachine(nodeName).cutPower());
     setClockOffsets(fixture.siteNodes, 0);
     setClockOffsets(fixture.centralNodes, 0);
     long writeTimeMs = simulation.getTimeMs();
@@ -47,25 +46,6 @@ class KnownLimitsTest {
     simulation.runFor(10_000);
 
     assertThat(fixture.getWatermarkMs("central-1")).isLessThanOrEqualTo(writeTimeMs);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Clocks that are slow by the age of a watermark make it look recent",
-      withExceptions = AssertionError.class)
-  void restartWithSlowClocksShowsADelayedSite() {
-    fixture.writeFor(5_000);
-    fixture.setLinkCut(true);
-    fixture.centralNodes.forEach(nodeName -> simulation.getMachine(nodeName).kill());
-    simulation.skipTime(HOUR_MS);
-
-    setClockOffsets(fixture.centralNodes, -HOUR_MS);
-    fixture.centralNodes.forEach(fixture::startNode);
-    simulation.runFor(5_000);
-
-    long nowMs = simulation.getMachine("central-1").getWallTimeMs();
-    assertThat(nowMs - fixture.getWatermarkMs("central-1"))
-        .isGreaterThan(Settings.DEFAULTS.getMillis(CommonSettings.MAX_LAG));
   }
 
   @Test

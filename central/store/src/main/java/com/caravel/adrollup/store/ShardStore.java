@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,6 +117,12 @@ public interface ShardStore {
 
   /** Pins the result of all completed folds, in constant time. Thread-safe. */
   StoreSnapshot pinSnapshot();
+
+  /**
+   * Works like {@link #pinSnapshot()}, with each watermark replaced by the result of the
+   * thread-safe watermarkLimiter for its group and time. The result must not be later.
+   */
+  StoreSnapshot pinSnapshot(ToLongBiFunction<String, Long> watermarkLimiter);
 
   /** Pins the files of the last flush, or throws if one is corrupt. Thread-safe. */
   default FileSnapshot pinFiles() {

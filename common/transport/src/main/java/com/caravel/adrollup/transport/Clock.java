@@ -1,5 +1,7 @@
 package com.caravel.adrollup.transport;
 
+import org.jspecify.annotations.Nullable;
+
 /** A node's view of time. Thread-safe. */
 public interface Clock {
   Clock SYSTEM =
@@ -15,6 +17,11 @@ public interface Clock {
         public long getMonotonicMs() {
           return (System.nanoTime() - originNanos) / 1_000_000;
         }
+
+        @Override
+        public @Nullable BootTime getBootTime() {
+          return BootTime.readSystemBootTime();
+        }
       };
 
   /** Returns epoch milliseconds. The value may be wrong and may jump in either direction. */
@@ -22,4 +29,9 @@ public interface Clock {
 
   /** Returns non-negative milliseconds since an arbitrary origin; never decreases in a process. */
   long getMonotonicMs();
+
+  /** Returns null if the operating system does not identify its boots. */
+  default @Nullable BootTime getBootTime() {
+    return null;
+  }
 }

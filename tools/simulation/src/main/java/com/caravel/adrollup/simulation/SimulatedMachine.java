@@ -1,6 +1,7 @@
 package com.caravel.adrollup.simulation;
 
 import com.caravel.adrollup.model.topology.Topology;
+import com.caravel.adrollup.transport.BootTime;
 import com.caravel.adrollup.transport.Clock;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.Rpc;
@@ -21,6 +22,7 @@ public final class SimulatedMachine implements Clock {
   private SimulatedDisk disk;
   private @Nullable SimulatedProcess process;
   private long clockOffsetMs;
+  private int bootCount;
   private Runnable taskListener = () -> {};
   private Consumer<Throwable> haltListener;
 
@@ -80,6 +82,7 @@ public final class SimulatedMachine implements Clock {
   public void cutPower() {
     kill();
     disk.cutPower();
+    bootCount++;
   }
 
   /** Suspends or resumes the process. Its tasks and incoming messages wait meanwhile. */
@@ -137,5 +140,10 @@ public final class SimulatedMachine implements Clock {
   @Override
   public long getMonotonicMs() {
     return scheduler.getTimeMs() - Simulation.START_TIME_MS;
+  }
+
+  @Override
+  public BootTime getBootTime() {
+    return new BootTime(nodeName + '.' + bootCount, getWallTimeMs() - getMonotonicMs());
   }
 }

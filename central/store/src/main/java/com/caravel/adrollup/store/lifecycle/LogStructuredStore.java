@@ -37,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
+import java.util.function.ToLongBiFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -278,6 +279,11 @@ public final class LogStructuredStore implements ShardStore {
   @Override
   public StoreSnapshot pinSnapshot() {
     return snapshots.pinSnapshot();
+  }
+
+  @Override
+  public StoreSnapshot pinSnapshot(ToLongBiFunction<String, Long> watermarkLimiter) {
+    return snapshots.pinSnapshot().limitWatermarks(watermarkLimiter);
   }
 
   @Override

@@ -1,7 +1,6 @@
 package com.caravel.adrollup.store.lifecycle;
 
 import com.caravel.adrollup.model.error.ServiceException;
-import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.store.read.PinnedSnapshot;
 import com.caravel.adrollup.store.version.Progress;
 import com.caravel.adrollup.store.version.StoreView;
@@ -44,8 +43,8 @@ record SnapshotFactory(
   }
 
   /** Pins the flushed rows, which include those of earlier once the memtables are flushed. */
-  private CompletableFuture<StoreSnapshot> pinAfterFlush(Progress earlier) {
-    CompletableFuture<StoreSnapshot> result = new CompletableFuture<>();
+  private CompletableFuture<PinnedSnapshot> pinAfterFlush(Progress earlier) {
+    CompletableFuture<PinnedSnapshot> result = new CompletableFuture<>();
     var _ =
         scheduler
             .requestFlush()
@@ -73,7 +72,7 @@ record SnapshotFactory(
   }
 
   /** A store that cannot flush still answers, as far as the budget allows. */
-  private void pollWriteError(CompletableFuture<StoreSnapshot> result) {
+  private void pollWriteError(CompletableFuture<PinnedSnapshot> result) {
     if (result.isDone()) {
       return;
     }
@@ -84,7 +83,7 @@ record SnapshotFactory(
     }
   }
 
-  private StoreSnapshot pinUnflushed() {
+  private PinnedSnapshot pinUnflushed() {
     PinnedSnapshot snapshot = pinSnapshot();
     if (!snapshot.getMemory().tryRetain()) {
       snapshot.close();
@@ -109,7 +108,7 @@ record SnapshotFactory(
     }
 
     @Override
-    public CompletableFuture<StoreSnapshot> pinReplacement() {
+    public CompletableFuture<PinnedSnapshot> pinReplacement() {
       // The lambda must not capture this record, which references the memtables.
       SnapshotFactory owner = factory;
       Progress earlier = progress;

@@ -28,13 +28,16 @@ import com.caravel.adrollup.store.segment.Segment;
 import com.caravel.adrollup.store.version.Partition;
 import com.caravel.adrollup.store.version.StoreView;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link StoreSnapshot} that owns one reference to its view's version. */
@@ -43,6 +46,8 @@ public final class PinnedSnapshot implements StoreSnapshot {
   private final ScanTranslator translator;
   private final Memory memory;
   private final AtomicBoolean closed = new AtomicBoolean();
+  private final ToLongBiFunction<String, Long> watermarkLimiter;
+  private final Map<String, Long> watermarksMs;
 
   /** The store's count of the memtables that a snapshot pins. */
   public interface Memory {
@@ -52,15 +57,32 @@ public final class PinnedSnapshot implements StoreSnapshot {
     boolean tryRetain();
 
     /** Pins a retained snapshot that is at least as recent, after a flush. */
-    CompletableFuture<StoreSnapshot> pinReplacement();
+    CompletableFuture<PinnedSnapshot> pinReplacement();
 
     void release();
   }
 
   public PinnedSnapshot(StoreView view, ScanTranslator translator, Memory memory) {
+    this(view, translator, memory, (_, timeMs) -> timeMs);
+  }
+
+  private PinnedSnapshot(
+      StoreView view,
+      ScanTranslator translator,
+      Memory memory,
+      ToLongBiFunction<String, Long> watermarkLimiter) {
     this.memory = memory;
     this.view = view;
     this.translator = translator;
+    this.watermarkLimiter = watermarkLimiter;
+    Map<String, Long> limitedMs = new TreeMap<>(view.progress().watermarksMs());
+    limitedMs.replaceAll(watermarkLimiter::applyAsLong);
+    watermarksMs = Collections.unmodifiableMap(limitedMs);
+  }
+
+  /** Returns a snapshot that takes over this one, and whose watermarks are results of limiter. */
+  public PinnedSnapshot limitWatermarks(ToLongBiFunction<String, Long> limiter) {
+    return new PinnedSnapshot(view, translator, memory, limiter);
   }
 
   public Memory getMemory() {
@@ -73,7 +95,9 @@ public final class PinnedSnapshot implements StoreSnapshot {
       return CompletableFuture.completedFuture(this);
     }
     close();
-    return memory.pinReplacement();
+    return memory
+        .pinReplacement()
+        .thenApply(replacement -> replacement.limitWatermarks(watermarkLimiter));
   }
 
   @Override
@@ -93,7 +117,7 @@ public final class PinnedSnapshot implements StoreSnapshot {
 
   @Override
   public Map<String, Long> getWatermarksMs() {
-    return view.progress().watermarksMs();
+    return watermarksMs;
   }
 
   @Override

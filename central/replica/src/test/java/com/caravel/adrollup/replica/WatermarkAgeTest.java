@@ -1,0 +1,147 @@
+package com.caravel.adrollup.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.caravel.adrollup.model.settings.CommonSettings;
+import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.simulation.Simulation;
+import com.caravel.adrollup.store.StoreSnapshot;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The watermarks that answers state while a site is cut off and wall clocks are wrong. */
+class WatermarkAgeTest {
+  private static final long HOUR_MS = Duration.ofHours(1).toMillis();
+  private static final long MAX_LAG_MS = Settings.DEFAULTS.getMillis(CommonSettings.MAX_LAG);
+
+  private final ReplicationFixture fixture =
+      new ReplicationFixture(1, 1, Settings.DEFAULTS.with("store_flush_interval", "1s"));
+  private final Simulation simulation = fixture.simulation;
+
+  @Test
+  void shardThatMissedTheCorrectionOfFastClocksDiscardsItsWatermark() {
+    long cutTimeMs = cutLinkUnderFastClocks();
+    killCentralNodes();
+    setClockOffsets(fixture.centralNodes, 0);
+    simulation.skipTime(2 * HOUR_MS);
+
+    for (int startCount = 0; startCount < 2; startCount++) {
+      fixture.centralNodes.forEach(fixture::startNode);
+      simulation.runFor(10_000);
+      assertNoWatermarkAfter(cutTimeMs);
+    }
+  }
+
+  @Test
+  void correctionDiscardsAWatermarkWhoseTimeHasPassed() {
+    long cutTimeMs = cutLinkUnderFastClocks();
+    simulation.skipTime(2 * HOUR_MS);
+
+    for (String nodeName : fixture.centralNodes) {
+      setClockOffsets(List.of(nodeName), 0);
+      simulation.runFor(10_000);
+    }
+
+    assertNoWatermarkAfter(cutTimeMs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void slowClocksNeverMakeAnOldWatermarkLookRecent(boolean restarts) {
+    fixture.writeFor(5_000);
+    fixture.setLinkCut(true);
+    if (restarts) {
+      fixture.centralNodes.forEach(nodeName -> simulation.getMachine(nodeName).cutPower());
+    }
+    simulation.skipTime(HOUR_MS);
+
+    setClockOffsets(fixture.centralNodes, -HOUR_MS);
+    if (restarts) {
+      fixture.centralNodes.forEach(fixture::startNode);
+    }
+
+    assertSiteLooksDelayed("central-1");
+  }
+
+  @Test
+  void slowReplicaTakesNoOldWatermarkFromPeersAsRecent() {
+    fixture.writeFor(5_000);
+    fixture.setLinkCut(true);
+    simulation.skipTime(HOUR_MS);
+
+    setClockOffsets(List.of("central-1"), -HOUR_MS - 15_000);
+    fixture.startNode("central-1");
+
+    assertSiteLooksDelayed("central-1");
+  }
+
+  @Test
+  void restartKeepsTheWatermarkOfACutOffSite() {
+    fixture.writeFor(5_000);
+    fixture.setLinkCut(true);
+    long cutTimeMs = simulation.getTimeMs();
+    killCentralNodes();
+
+    fixture.centralNodes.forEach(fixture::startNode);
+    simulation.runFor(2 * MAX_LAG_MS);
+
+    assertThat(readStatedWatermarkMs("central-1")).isBetween(cutTimeMs - 3_000, cutTimeMs);
+  }
+
+  @Test
+  void oneTemporarilySlowClockCostsNoWatermark() {
+    fixture.writeFor(5_000);
+    fixture.setLinkCut(true);
+    simulation.runFor(10_000);
+    long watermarkMs = readStatedWatermarkMs("central-1");
+    simulation.skipTime(2 * HOUR_MS);
+
+    for (long offsetMs : List.of(-HOUR_MS, 0L)) {
+      setClockOffsets(List.of("central-1"), offsetMs);
+      simulation.runFor(10_000);
+    }
+
+    assertThat(fixture.centralNodes).map(this::readStatedWatermarkMs).containsOnly(watermarkMs);
+  }
+
+  /** Returns the true time of the cut. */
+  private long cutLinkUnderFastClocks() {
+    setClockOffsets(fixture.siteNodes, HOUR_MS);
+    setClockOffsets(fixture.centralNodes, HOUR_MS);
+    fixture.writeFor(5_000);
+    fixture.setLinkCut(true);
+    return simulation.getTimeMs();
+  }
+
+  private void assertNoWatermarkAfter(long timeMs) {
+    for (String nodeName : fixture.centralNodes) {
+      assertThat(readStatedWatermarkMs(nodeName)).isLessThanOrEqualTo(timeMs);
+    }
+  }
+
+  private void assertSiteLooksDelayed(String nodeName) {
+    simulation.runFor(3_000);
+    for (int second = 0; second < 40; second++) {
+      assertThat(simulation.getMachine(nodeName).getWallTimeMs() - readStatedWatermarkMs(nodeName))
+          .isGreaterThan(MAX_LAG_MS);
+      simulation.runFor(1_000);
+    }
+  }
+
+  private long readStatedWatermarkMs(String nodeName) {
+    try (StoreSnapshot snapshot = fixture.getReplica(nodeName).pinSnapshot()) {
+      return snapshot.getWatermarksMs().getOrDefault(ReplicationFixture.SITE, 0L);
+    }
+  }
+
+  private void killCentralNodes() {
+    fixture.centralNodes.forEach(nodeName -> simulation.getMachine(nodeName).kill());
+  }
+
+  private void setClockOffsets(List<String> nodeNames, long offsetMs) {
+    nodeNames.forEach(nodeName -> simulation.getMachine(nodeName).setClockOffsetMs(offsetMs));
+  }
+}
