@@ -67,6 +67,17 @@ final class LogRecovery {
       if (segment != null) {
         try (DiskFile file = disk.open(segment.getPath())) {
           segments.add(segment.withSize(file.size()));
+        } catch (IOException e) {
+          if (!SegmentFiles.isMediaFailure(e)) {
+            throw e;
+          }
+          // The catch-up copies the lost batches. Those in a retained file are listed later.
+          new SegmentSalvager(disk)
+                  .salvageFile(
+                      segment, offset -> offset >= segment.start() && offset < segment.end())
+                  .stream()
+                  .filter(part -> part.location() == null)
+                  .forEach(segments::add);
         }
       }
     }

@@ -16,10 +16,6 @@ final class SegmentFiles {
   private static final Logger LOGGER = LoggerFactory.getLogger(SegmentFiles.class);
   static final int READ_CHUNK_BYTES = 256 << 10;
 
-  /** The messages of EIO, EUCLEAN and EBADMSG. Java does not expose the error's number. */
-  private static final List<String> MEDIA_FAILURE_REASONS =
-      List.of("Input/output error", "Structure needs cleaning", "Bad message");
-
   /** An append failed, for instance on a full disk, and the file is as it was before. */
   static final class WriteRejectedException extends IOException {
     private static final long serialVersionUID = 1L;
@@ -49,7 +45,7 @@ final class SegmentFiles {
   static boolean isMediaFailure(Throwable failure) {
     return failure instanceof FileSystemException exception
         && exception.getReason() != null
-        && MEDIA_FAILURE_REASONS.contains(exception.getReason());
+        && MediaFailureMessages.containsMessage(exception.getReason());
   }
 
   /** Durably creates the file of an empty segment with contents, and returns it open. */

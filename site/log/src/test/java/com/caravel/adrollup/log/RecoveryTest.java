@@ -137,6 +137,18 @@ class RecoveryTest {
   }
 
   @Test
+  void startRepairsASealedFileThatFailsToOpenWithAnIoError() throws IOException {
+    group.appendBatches(10);
+    disk.damageInode(group.listSegmentPaths(WRITER).getFirst());
+    group.startNode(WRITER);
+    group.awaitCatchUp();
+
+    killPeers();
+    assertThat(group.readBatchNumbers(WRITER, stream))
+        .isEqualTo(LongStream.range(0, 10).boxed().toList());
+  }
+
+  @Test
   void corruptNodeCountsTowardNoCheckpointUntilRepaired() throws IOException {
     group.appendBatches(2);
     killPeers();
