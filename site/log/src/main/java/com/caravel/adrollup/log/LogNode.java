@@ -58,6 +58,7 @@ final class LogNode {
   private final HeartbeatSender heartbeats;
   private final BackupCoverage backups;
   private final LogRetention retention;
+  private final LogPurger purger;
   private final OutageMonitor outageMonitor;
   private final StreamWriter writer;
   private final WatermarkBound watermarkBound;
@@ -96,6 +97,7 @@ final class LogNode {
     heartbeats = new HeartbeatSender(environment, stream.group(), store);
     backups = new BackupCoverage(environment);
     retention = new LogRetention(environment, store, releases, backups);
+    purger = new LogPurger(environment, store, releases);
     outageMonitor = new OutageMonitor(environment, store, reader, releases);
     writer = new StreamWriter(environment, stream, peerNames, store);
     LogClient client = new LogClient(environment.rpc());
@@ -308,6 +310,7 @@ final class LogNode {
                 .getLostCoverage()
                 .filterByGroup(stream.group())
                 .union(topology.getMirroredFromLostDisks(stream.group())));
+    purger.runMaintenance();
     return retention.applyRetention();
   }
 

@@ -25,6 +25,13 @@ final class LogScrubber {
             MAX_INITIAL_DELAY_MS, environment.settings().getMillis(LogSettings.SCRUB_INTERVAL)));
   }
 
+  /** Returns the time that reading segment takes at {@code log_scrub_rate}. */
+  static long computeDelayMs(NodeEnvironment environment, Segment segment) {
+    return segment.sizeBytes()
+        * 1_000
+        / Math.max(1, environment.settings().get(LogSettings.SCRUB_RATE));
+  }
+
   private void schedulePass(long delayMs) {
     environment.loop().schedule(delayMs, () -> verifyNextSegment(store.listSegments().iterator()));
   }
@@ -35,10 +42,7 @@ final class LogScrubber {
       return;
     }
     Segment segment = segments.next();
-    long delayMs =
-        segment.sizeBytes()
-            * 1_000
-            / Math.max(1, environment.settings().get(LogSettings.SCRUB_RATE));
+    long delayMs = computeDelayMs(environment, segment);
     EventLoop loop = environment.loop();
     loop.haltOnFailure(
         reader

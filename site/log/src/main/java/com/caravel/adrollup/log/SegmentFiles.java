@@ -105,6 +105,16 @@ final class SegmentFiles {
     for (Segment segment : segments) {
       disk.delete(segment.getPath());
     }
+    syncDeletions();
+  }
+
+  /** Atomically replaces the file of segment with the durable file at sourcePath. */
+  void replaceFile(Segment segment, String sourcePath) throws IOException {
+    disk.rename(sourcePath, segment.getPath());
+    syncDeletions();
+  }
+
+  private void syncDeletions() throws IOException {
     try {
       disk.syncDirectory(Segment.DIRECTORY);
     } catch (IOException e) {

@@ -143,6 +143,35 @@ final class StreamLog {
                 .thenCompose(_ -> salvageSegment(offset)));
   }
 
+  boolean hasSegment(Segment segment) {
+    return segment.equals(segmentsByStart.get(segment.start()));
+  }
+
+  /**
+   * Replaces the sealed segment original, unless it was deleted or repaired meanwhile.
+   *
+   * @param sourcePath a durable file with the records of replacement, which has the same offsets
+   */
+  CompletableFuture<Void> replaceSegment(Segment original, Segment replacement, String sourcePath) {
+    return executor.submit(
+        () ->
+            !hasSegment(original)
+                ? CompletableFuture.allOf()
+                : environment
+                    .loop()
+                    .offload(
+                        WorkerPool.DISK,
+                        () -> {
+                          files.replaceFile(original, sourcePath);
+                          return true;
+                        })
+                    .thenAccept(
+                        _ -> {
+                          lastSealedIndex = Map.of();
+                          putSegment(replacement);
+                        }));
+  }
+
   private CompletableFuture<Void> commitQueuedRecords() {
     List<LogRecord> records =
         queuedRecords.values().stream()
