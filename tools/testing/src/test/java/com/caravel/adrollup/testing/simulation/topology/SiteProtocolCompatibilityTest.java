@@ -133,8 +133,9 @@ class SiteProtocolCompatibilityTest {
             "log.fetch response",
             "log.replicate response",
             "log.release");
-    // Release 0.1.0 never sends this request, so it never receives the response.
+    // Release 0.1.0 never sends these requests, so it never receives the responses.
     propertiesByMessage.remove("log.heartbeat response");
+    propertiesByMessage.remove("log.get_central_time response");
     assertThat(PROPERTIES_BY_MESSAGE.keySet()).containsAll(propertiesByMessage.keySet());
     propertiesByMessage.forEach(
         (name, properties) ->
