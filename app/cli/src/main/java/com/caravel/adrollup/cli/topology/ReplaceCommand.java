@@ -3,7 +3,9 @@ package com.caravel.adrollup.cli.topology;
 import com.caravel.adrollup.control.ClusterObservation;
 import com.caravel.adrollup.control.change.ReplaceNode;
 import com.caravel.adrollup.control.change.Step;
+import com.caravel.adrollup.control.change.UpdateSettings;
 import com.caravel.adrollup.model.topology.NodeSpec;
+import com.caravel.adrollup.server.auth.AuthSettings;
 import com.caravel.adrollup.server.config.ConfigFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -60,7 +62,23 @@ final class ReplaceCommand implements Callable<Integer> {
       ConfigFiles.writeJson(pendingFile, replacement);
     }
     executor.executeChange(change, List.of(replacement));
-    Files.deleteIfExists(pendingFile);
+    // Otherwise nothing was replaced, and the node may still use a certificate that was renewed.
+    if (Files.exists(pendingFile)) {
+      revokePreviousCertificates(executor);
+      Files.deleteIfExists(pendingFile);
+    }
     return 0;
+  }
+
+  private void revokePreviousCertificates(ChangeExecutor executor)
+      throws IOException, InterruptedException {
+    List<String> serialNumbers = executor.getDirectory().listSupersededSerialNumbers(nodeName);
+    if (!serialNumbers.isEmpty()) {
+      executor.executeChange(
+          new UpdateSettings(
+              settings ->
+                  AuthSettings.addElements(
+                      settings, AuthSettings.REPLACED_CERTIFICATES, serialNumbers)));
+    }
   }
 }

@@ -36,6 +36,13 @@ public final class AuthSettings {
           "",
           "Comma-separated hexadecimal serial numbers of node certificates that are refused.",
           text -> parseList(text, serial -> new BigInteger(serial, 16)));
+  public static final Setting<Set<BigInteger>> REPLACED_CERTIFICATES =
+      new Setting<>(
+          "replaced_certificates",
+          "",
+          "Like revoked_certificates, but the holder can still fetch the topology, and so stops.",
+          text -> parseList(text, serial -> new BigInteger(serial, 16)));
+
   public static final Setting<String> PROVIDER_ISSUER =
       Setting.ofString(
           "identity_provider_issuer",
@@ -87,6 +94,7 @@ public final class AuthSettings {
           TOKEN_KEYS,
           REVOKED_TOKENS,
           REVOKED_CERTIFICATES,
+          REPLACED_CERTIFICATES,
           PROVIDER_ISSUER,
           PROVIDER_AUDIENCE,
           PROVIDER_KEYS,

@@ -26,4 +26,13 @@ record TopologyPeerDirectory(Map<String, String> addressOverrides, TopologyStore
         .get(AuthSettings.REVOKED_CERTIFICATES)
         .contains(certificate.getSerialNumber());
   }
+
+  @Override
+  public boolean isReplaced(X509Certificate certificate) {
+    return topologyStore
+        .getTopology()
+        .settings()
+        .get(AuthSettings.REPLACED_CERTIFICATES)
+        .contains(certificate.getSerialNumber());
+  }
 }

@@ -29,6 +29,7 @@ abstract sealed class Connection extends SimpleChannelInboundHandler<ByteBuf>
   private final FrameDecoder decoder = new FrameDecoder();
   private @Nullable Channel channel;
   private @Nullable X509Certificate peerCertificate;
+  private boolean peerReplaced;
   private boolean flushScheduled;
   private boolean closed;
 
@@ -67,6 +68,11 @@ abstract sealed class Connection extends SimpleChannelInboundHandler<ByteBuf>
       ticksSinceWrite++;
       try {
         checkNotRevoked(peerCertificate);
+        if (directory.isReplaced(peerCertificate) != peerReplaced) {
+          throw new SSLPeerUnverifiedException(
+              "replaced_certificates has changed for serial=%x"
+                  .formatted(peerCertificate.getSerialNumber()));
+        }
         checkLiveness();
       } catch (IOException e) {
         close(e);
@@ -111,7 +117,9 @@ abstract sealed class Connection extends SimpleChannelInboundHandler<ByteBuf>
       SSLSession session = context.pipeline().get(SslHandler.class).engine().getSession();
       X509Certificate certificate = (X509Certificate) session.getPeerCertificates()[0];
       checkNotRevoked(certificate);
-      onAuthenticated(PeerDirectory.getNodeName(certificate));
+      peerReplaced = directory.isReplaced(certificate);
+      // Under a name that no node has, the peer can only fetch the topology, which makes it stop.
+      onAuthenticated(PeerDirectory.getNodeName(certificate) + (peerReplaced ? " (replaced)" : ""));
       peerCertificate = certificate;
       scheduleFlush();
     }

@@ -15,6 +15,11 @@ public interface PeerDirectory {
   /** Returns whether a certificate of a trusted authority must be refused. */
   boolean isRevoked(X509Certificate certificate);
 
+  /** Returns whether certificate is that of a replaced machine, and so identifies no node. */
+  default boolean isReplaced(X509Certificate certificate) {
+    return false;
+  }
+
   /** Returns the node that certificate identifies, which is its subject's one common name. */
   static String getNodeName(X509Certificate certificate) throws CertificateException {
     String subject = certificate.getSubjectX500Principal().getName();
