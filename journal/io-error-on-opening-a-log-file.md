@@ -7,6 +7,4 @@
 **Fix.** `EIO`, `EUCLEAN` and `EBADMSG` on opening count as corruption, as a failed read does: the node deletes the file and copies its batches from a peer. It halts if
 it cannot delete the file. Counting repeated failures was rejected, since a lack of descriptors can last too, on all three nodes.
 
-**Limit.** Java exposes only the error's message, so a process with translated system messages still skips such a file.
-
-**Test.** `RecoveryTest.scrubRepairsAFileThatFailsToOpenWithAnIoError` in the site log.
+**Test.** `RecoveryTest.scrubRepairsAFileThatFailsToOpenWithAnIoError` in the site log. [translated-io-errors.md](translated-io-errors.md) has two cases that this fix missed.

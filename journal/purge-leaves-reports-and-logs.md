@@ -10,8 +10,14 @@
 
 **Test.** `AsyncReportServiceTest.purgeDeletesTheRowsOfReportsThatCoverItsAdvertiser`.
 
-## Open: site logs
+## Site logs
 
-A batch mixes advertisers, and its copies and audits rely on its bytes never changing. Deleting released batches early would remove other advertisers' events, which a restore needs.
-Rewriting batches, or a key for each advertiser, needs a new log format; neither was tried. No answer contains these events, and they leave with `log_retention`.
-`SiteLogPurgeTest` is expected to fail.
+**Cause.** A batch mixes advertisers, and nothing changed a batch before `log_retention` ended.
+
+**Fix.** A site node copies each released file without the advertiser's rows, and renames the copy over it. The format stays: a batch keeps its offset, and may become empty. Nothing compares
+the bytes of two nodes' copies, and folds and audits already skip purged rows. Unreleased batches are left alone, because they may be the only copies.
+
+**Cost.** Once any advertiser is purged, each site node decodes every batch once, and its retained log again after a restart. That was not measured. A record of the checked files would save the
+second pass, but is wrong after a repair from a peer that has not purged yet. A node of a retired group rewrites nothing, as it deletes nothing.
+
+**Test.** `LogPurgeTest`; `SiteLogPurgeTest`.

@@ -20,6 +20,6 @@ Independent tests defeated the first version by emptying two disks in turn durin
 **Cost.** One small write a minute. The bound falls when a mirror and all three nodes agree on an earlier time, or two nodes if it would refuse everything.
 So while a node is down, events within a corrected error of the lateness limit get 503, and a stopped node's bound lasts 3 minutes.
 
-**Not covered.** Feature level 1; a new group whose clocks were never right; and a mirror's clock that is slow together with all three site clocks, or with two by more than `max_lateness`. That looks like a correction.
+[slow-mirror-changes-closed-period.md](slow-mirror-changes-closed-period.md) has the cases that this fix missed.
 
 **Test.** `ClosedPeriodTest`.

@@ -16,7 +16,9 @@ from which no disk descends. The existing rules then hold the watermark until `d
 
 **Cost.** Three states in each inventory request, and one small write on each node at most every 5 s. Two disks that lose records together need a declaration even if the third had them all.
 
-**Open.** If nobody saw a later state, every disk is exactly as if the write had never happened, so no detection is possible. The central site's evidence is also missed
-if both nodes restart again before the link heals, because the detector's state is in memory.
+**No fix exists without a witness.** Take two runs. In both, the disks of A and B are copied, C stops, and the link is cut. In the first, A and B acknowledge a write, stop, and
+get their copies back. In the second they only stop. A and B lose their memory and every byte written since the copy, and C and the central nodes have received no message since. So every node
+has the same state in both runs, and behaves alike from then on. The second run has only tolerated faults, so its watermark must advance without an operator. Then it advances in the first too.
+A third copy before each acknowledgement would be a witness, but a cut-off site must take writes with two nodes. Only the sender knows of the write: a query with its log position is refused.
 
 **Test.** `OldDisksTest`; `twoOldDisksHoldTheWatermarkWithoutAWitness` is expected to fail.

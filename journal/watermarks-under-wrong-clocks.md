@@ -1,12 +1,23 @@
-# Open: several wrong clocks overstate a watermark or hide `partial`
+# Several wrong clocks overstated a watermark or hid `partial`
 
-**Found by** reading; the manual admitted it. Both cases are reproduced in the simulator, and not on real processes.
+**Found by** reading; the manual admitted all but the second case.
 
-**Fast clocks.** A shard stores a watermark while all clocks are an hour ahead, and is down from before the correction until that hour has passed. A backup has the same effect.
-Its disks and clocks then equal those of a shard that stored the same watermark correctly an hour later, and whose site is cut off. Only distrusting every stored watermark
-separates the two, and then a power loss during a cut would block the statements of closed periods. A fast mirror with two fast site nodes likewise looks like three correct clocks beside slow ones.
+**Symptoms.** A watermark from fast clocks survived if its shard was stopped from before their correction until its time had passed. It also survived in a running shard, if its site had been cut off for longer than the
+error. And if the coordinator's and the replicas' clocks were slow by the age of an old watermark, answers were not `partial` for up to 20 s.
 
-**Slow clocks.** If the coordinator's and the replicas' clocks are slow by the age of a stale watermark, the answer is not `partial` for up to `max_lag` plus 5 s. The watermark that it states is true.
-Measuring the age by the monotonic clock would cover a step during a process's life, and was not built. It does not cover a restart, after which no clock shows that time has passed.
+**Cause.** Watermarks were compared only with the wall clock, which cannot show its own error.
 
-**Tests.** `KnownLimitsTest.shardThatMissedTheCorrectionOfFastClocksDiscardsItsWatermark` and `restartWithSlowClocksShowsADelayedSite`, both expected to fail.
+**Fix.** Mirrors and peers send each checkpoint with its age by monotonic clocks. A replica refuses or discards one whose time plus age is over 5 s ahead of its wall clock. It stores its machine's boot id and boot time,
+so its next process sees a step of the clock in between. Until it knows the age of a stored watermark, answers state one that is older than `max_lag`; an earlier watermark is always true.
+
+**Cost.** After all replicas of a shard restart, answers are `partial` until the first checkpoint. If all their clocks go back by over 5 s during a cut, that site has no watermark until it is reachable.
+The file `clock-corrections` has version 2.
+
+## Open: all machines of a shard reboot
+
+Take two runs in which a site is cut off, the shard loses power, and it returns at 12:00. In the first, all clocks are an hour fast, the cut is at 10:00, and they are corrected during the outage. In the second
+they are right, and the cut is at 11:00. Until the outage every clock reading and message is the same, so the disks are. A reboot resets the monotonic clock, and the site is unreachable, so all later inputs are the same too.
+The shard must therefore treat the stored watermark of 11:00 alike in both. The second run has only tolerated faults, and dropping the watermark there would refuse the statements and `require_closed` reports of every closed period
+for as long as the cut lasts. The first run has more than the one tolerated fast clock.
+
+**Test.** `WatermarkAgeTest`. `KnownLimitsTest.shardThatWasPoweredOffDuringTheCorrectionOfFastClocksDiscardsItsWatermark` is expected to fail.

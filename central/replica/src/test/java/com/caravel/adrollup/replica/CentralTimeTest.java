@@ -75,16 +75,32 @@ class CentralTimeTest {
     assertOnlyOpenPeriodsAdmitted(fixture);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Clocks that all go back look like the correction of fast ones",
+      withExceptions = AssertionError.class)
+  void slowClocksOnAllNodesChangeNoClosedPeriod() {
+    ReplicationFixture fixture = createFixture(FeatureLevel.LATEST);
+    long watermarkMs = fixture.getWatermarkMs("central-1");
+    setClocksBack(fixture, fixture.siteNodes, 1);
+    setClocksBack(fixture, fixture.centralNodes, 1);
+    fixture.simulation.runFor(30_000);
+
+    assertOnlyOpenPeriodsAdmitted(fixture, watermarkMs);
+  }
+
   private static ReplicationFixture createFixture(int featureLevel) {
     return new ReplicationFixture(
         1, 1, Settings.DEFAULTS.with(FeatureLevel.SETTING.key(), Integer.toString(featureLevel)));
   }
 
   private static void assertOnlyOpenPeriodsAdmitted(ReplicationFixture fixture) {
+    assertOnlyOpenPeriodsAdmitted(fixture, fixture.getWatermarkMs(fixture.getCandidate(2)));
+  }
+
+  private static void assertOnlyOpenPeriodsAdmitted(ReplicationFixture fixture, long watermarkMs) {
     long closedBeforeMs =
-        fixture.getWatermarkMs(fixture.getCandidate(2))
-            - MAX_LATENESS_MS
-            - 2 * CommonSettings.CLOCK_TOLERANCE.toMillis();
+        watermarkMs - MAX_LATENESS_MS - 2 * CommonSettings.CLOCK_TOLERANCE.toMillis();
     SiteLog log = fixture.getLog(fixture.siteNodes.getFirst());
     fixture.simulation.await(log.checkWritable());
 

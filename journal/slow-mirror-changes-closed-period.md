@@ -1,0 +1,19 @@
+# Slow site clocks changed a closed period although the central site knew the time
+
+**Found by** reading; the manual admitted it.
+
+**Cause.** A site node took its [watermark bound](slow-site-clock-changes-closed-period.md) from its own clock and a mirror's. So it had none at feature level 1, where a mirror sends no time, and
+a low one if its clock had never been right. A slow mirror beside slow site clocks looked like a correction, and lowered it.
+
+**Fix.** While a mirror polls it, a node asks the replicas of one shard every minute for their latest watermark of any group. It raises its bound to the second highest, which one fast replica cannot set.
+Before it lowers the bound it asks all central nodes, and any clock that agrees with the bound prevents that. Since the site node asks, nodes of 0.1.0 never see the message.
+
+**Cost.** Three small requests a minute for each site node. After the correction of fast clocks, the bound falls only once two central nodes answer.
+
+**Open.** Two cases remain, in which no message can tell the node that the period is closed.
+
+- The clocks of the site and of every reachable central node go back together. Each node then has exactly the inputs of a correction of fast clocks, after which the same events are valid and must be accepted.
+- At level 1, a node is down while the period closes, and returns during a link cut with its peers' clocks as slow as its own. It has the inputs of an immediate restart, after which it must take writes.
+  Only a peer could tell it, and at level 1 that may run 0.1.0, which stores no bound.
+
+**Test.** `CentralTimeTest`, with an expected failure for each open case.
