@@ -3,7 +3,6 @@ package com.caravel.adrollup.mirror;
 import com.caravel.adrollup.log.Inventory;
 import com.caravel.adrollup.log.LogClient;
 import com.caravel.adrollup.model.coverage.Coverage;
-import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.settings.FeatureLevel;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.ArrayList;
@@ -116,15 +115,7 @@ final class InventoryPoller {
     return getInventories().values().stream().map(part).reduce(Coverage.EMPTY, Coverage::union);
   }
 
-  /**
-   * Returns the latest checkpoint, after discarding one that was made while the clocks were ahead.
-   */
   @Nullable Checkpoint getCheckpoint() {
-    // Unlike the present time, this also shows a correction that was made during a long pause.
-    long createdAtMs = checkpointRoundStartMs - getNowMs() + environment.clock().getWallTimeMs();
-    if (checkpoint != null && CommonSettings.isInFuture(checkpoint.timeMs(), createdAtMs)) {
-      checkpoint = null;
-    }
     return checkpoint;
   }
 

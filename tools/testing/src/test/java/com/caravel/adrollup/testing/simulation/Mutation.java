@@ -33,12 +33,12 @@ enum Mutation {
   /** A replica keeps the watermarks from a corrected clock jump. */
   FUTURE_WATERMARK(
       "replica.ReplicaNode", "runMaintenance", "discardFutureTimes", (code, _) -> code.pop()),
-  /** A mirror keeps its checkpoint from a corrected clock jump. */
+  /** A mirror reports an age of 0 for its checkpoint from a corrected clock jump. */
   FUTURE_CHECKPOINT(
-      "mirror.InventoryPoller",
-      "getCheckpoint",
-      "isInFuture",
-      (code, _) -> code.pop2().pop2().iconst_0()),
+      "mirror.GroupMirror",
+      "sendResponse",
+      "getCheckpointAgeMs",
+      (code, _) -> code.pop().lconst_0()),
   /** A fold ignores the copies of an event that have been flushed. */
   DEDUPLICATION(
       "store.fold.PreparedChunk",

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.cli.local.ClusterFile;
 import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.server.auth.AuthSettings;
+import com.caravel.adrollup.server.setup.ClusterDirectory;
 import com.caravel.adrollup.testing.CommandRunner;
 import com.caravel.adrollup.testing.ingest.IngestCluster;
 import java.io.IOException;
@@ -54,6 +56,12 @@ class TopologyChangeIT {
       cluster.stopNodes(nodeName);
       assertCommand(cluster, "topology replace " + nodeName, 0, "has caught up");
     }
+    assertThat(
+            new ClusterDirectory(cluster.getDirectory())
+                .readTopology()
+                .settings()
+                .get(AuthSettings.REPLACED_CERTIFICATES))
+        .hasSize(2);
   }
 
   private static void splitShard(IngestCluster cluster) throws IOException {
