@@ -20,6 +20,7 @@ import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -41,7 +42,8 @@ class FoldQueueTest {
     FoldQueue queue =
         new FoldQueue(
             context,
-            new WatermarkTracker(context, new ClockCorrections(environment, List.of())),
+            new WatermarkTracker(
+                context, new ClockCorrections(environment, ClockCorrections.State.EMPTY)),
             BUDGET_BYTES);
 
     queue.addBatches(
@@ -86,6 +88,7 @@ class FoldQueueTest {
                         .forEach(batch -> waitingBatches.add((EventBatch) batch));
                     yield new CompletableFuture<>();
                   }
+                  case "getWatermarksMs" -> Map.of();
                   default -> throw new UnsupportedOperationException(method.getName());
                 });
   }

@@ -53,6 +53,7 @@ class WatermarkAgeTest {
   void slowClocksNeverMakeAnOldWatermarkLookRecent(boolean restarts) {
     fixture.writeFor(5_000);
     fixture.setLinkCut(true);
+    simulation.runFor(3_000);
     if (restarts) {
       fixture.centralNodes.forEach(nodeName -> simulation.getMachine(nodeName).cutPower());
     }
