@@ -58,6 +58,7 @@ class WatermarkAgeTest {
       fixture.centralNodes.forEach(nodeName -> simulation.getMachine(nodeName).cutPower());
     }
     simulation.skipTime(HOUR_MS);
+    simulation.runFor(1_000);
 
     setClockOffsets(fixture.centralNodes, -HOUR_MS);
     if (restarts) {

@@ -43,7 +43,7 @@ final class LogPurger {
 
   /** Starts a pass over the unchecked segments, unless one is running. Call it regularly. */
   void runMaintenance() {
-    Set<Long> purged = environment.settings().get(RetentionSettings.PURGED_ADVERTISERS);
+    Set<Long> purged = getPurgedAdvertisers();
     if (running || purged.isEmpty() || environment.clock().getMonotonicMs() < nextPassMs) {
       return;
     }
@@ -77,7 +77,7 @@ final class LogPurger {
   }
 
   private void purgeNextSegment(Iterator<Segment> segments) {
-    if (!segments.hasNext()) {
+    if (!segments.hasNext() || !advertisers.equals(getPurgedAdvertisers())) {
       running = false;
       return;
     }
@@ -134,6 +134,10 @@ final class LogPurger {
               return true;
             })
         .thenAccept(_ -> {});
+  }
+
+  private Set<Long> getPurgedAdvertisers() {
+    return environment.settings().get(RetentionSettings.PURGED_ADVERTISERS);
   }
 
   private static Set<Segment> createIdentitySet() {
