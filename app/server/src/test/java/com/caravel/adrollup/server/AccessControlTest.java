@@ -199,8 +199,9 @@ class AccessControlTest {
   }
 
   @Test
-  void siteCredentialsReachOnlyTheCentralHeartbeatAndCannotRelease() {
-    assertThat(listEndpointsOpenToSite("central-1")).containsExactly("log.heartbeat");
+  void siteCredentialsReachOnlyTheCentralHeartbeatAndTimeAndCannotRelease() {
+    assertThat(listEndpointsOpenToSite("central-1"))
+        .containsExactlyInAnyOrder("log.heartbeat", "log.get_central_time");
     assertThat(listEndpointsOpenToSite("east-2"))
         .contains("log.replicate")
         .doesNotContain("log.release")
