@@ -99,18 +99,6 @@ class KnownLimitsTest {
     assertThat(released.difference(originalCoverage)).isEqualTo(Coverage.EMPTY);
   }
 
-  @Test
-  @ExpectedToFail(
-      value =
-          "The log does not decode batches, so a fault of the encoder is found only when folding",
-      withExceptions = AssertionError.class)
-  void undecodableBatchIsNotAcknowledged() {
-    CompletableFuture<Long> append = fixture.getLog("east-1").append(ByteBuffer.allocate(50), 1);
-    simulation.runFor(15_000);
-
-    assertThat(append).isCompletedExceptionally();
-  }
-
   private void setClockOffsets(List<String> nodeNames, long offsetMs) {
     nodeNames.forEach(nodeName -> simulation.getMachine(nodeName).setClockOffsetMs(offsetMs));
   }
