@@ -24,6 +24,7 @@ final class LogPurger {
   // Recovery deletes files with this suffix.
   private static final String COPY_PATH = Segment.DIRECTORY + "/purge.tmp";
   private static final long RETRY_DELAY_MS = 60_000;
+  private static final long FAILED_COPY_BYTES = -1;
 
   private final NodeEnvironment environment;
   private final LogStore store;
@@ -103,13 +104,17 @@ final class LogPurger {
     return environment
         .loop()
         .offload(WorkerPool.BACKGROUND, () -> filter.writeFilteredCopy(segment, COPY_PATH))
-        .handle(
-            (copyBytes, failure) -> {
-              if (failure != null) {
-                LOGGER.warn(
-                    "Cannot purge file {}; the next pass tries again: {}",
-                    segment.getPath(),
-                    Futures.unwrap(failure).toString());
+        .exceptionally(
+            failure -> {
+              LOGGER.warn(
+                  "Cannot purge file {}; the next pass tries again: {}",
+                  segment.getPath(),
+                  Futures.unwrap(failure).toString());
+              return FAILED_COPY_BYTES;
+            })
+        .thenCompose(
+            copyBytes -> {
+              if (copyBytes == FAILED_COPY_BYTES) {
                 nextPassMs = environment.clock().getMonotonicMs() + RETRY_DELAY_MS;
                 return deleteCopy();
               } else if (copyBytes == 0) {
@@ -120,8 +125,7 @@ final class LogPurger {
               checkedSegments.add(replacement);
               return log.replaceSegment(segment, replacement, COPY_PATH)
                   .thenCompose(_ -> deleteCopy());
-            })
-        .thenCompose(result -> result);
+            });
   }
 
   private CompletableFuture<Void> deleteCopy() {
