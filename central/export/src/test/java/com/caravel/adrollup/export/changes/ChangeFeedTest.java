@@ -30,6 +30,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ChangeFeedTest {
   private static final List<Event> EVENTS =
@@ -131,6 +132,37 @@ class ChangeFeedTest {
 
     addCoverage();
     assertThat(listChanges()).contains(Pair.of(event));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A cursor does not describe the rows that were saved after its cutoff",
+      withExceptions = AssertionError.class)
+  void listsAnUnacknowledgedEventThatHasDisappeared() {
+    Event event = Event.builder("unacknowledged", START_MS, EventType.CLICK, 1).build();
+    saveEvents(List.of(event), cluster.simulation.getTimeMs() + 3_000);
+    assertThat(listChanges()).containsExactly(Pair.of(event));
+
+    ChangeFeedTest withoutEvent = new ChangeFeedTest();
+    withoutEvent.advanceWatermarks(60_000);
+    withoutEvent.lastPage = lastPage;
+
+    assertThat(withoutEvent.listChanges()).contains(Pair.of(event));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The position is the union of the shards' coverages, and each shard needs all of it",
+      withExceptions = AssertionError.class)
+  void returnsAPositionThatEveryShardHas() {
+    for (String nodeName : List.of("central-1", "central-2", "central-3")) {
+      cluster.simulation.await(
+          cluster.getNode(nodeName).store().fold(List.of(), REPAIRED_COVERAGE, Map.of()));
+    }
+    listChanges();
+
+    assertThat(lastPage.position().difference(cluster.getNode("central-9").store().getCoverage()))
+        .isEqualTo(Coverage.EMPTY);
   }
 
   @Test
