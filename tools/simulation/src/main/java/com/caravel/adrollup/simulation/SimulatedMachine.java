@@ -62,7 +62,7 @@ public final class SimulatedMachine implements Clock {
               nodeName,
               generation,
               started,
-              network.attachProcess(nodeName, generation, started),
+              network.attachProcess(nodeName, configuredTopology.version(), started),
               topologyStore);
       process = started;
       return new NodeEnvironment(nodeName, started, this, disk, rpc, topologyStore, random.split());

@@ -127,12 +127,13 @@ public final class SimulatedNetwork {
     return byteCount;
   }
 
-  Network attachProcess(String nodeName, int generation, SimulatedProcess process) {
-    Attachment attachment = new Attachment(nodeName, generation, process);
+  /** Routes nodeName to process, unless a machine was installed with a later topology version. */
+  Network attachProcess(String nodeName, long installedVersion, SimulatedProcess process) {
+    Attachment attachment = new Attachment(nodeName, installedVersion, process);
     attachments.merge(
         nodeName,
         attachment,
-        (previous, next) -> previous.generation > generation ? previous : next);
+        (previous, next) -> previous.installedVersion > installedVersion ? previous : next);
     return attachment;
   }
 
@@ -167,13 +168,13 @@ public final class SimulatedNetwork {
   /** The network as one process sees it. */
   private final class Attachment implements Network {
     private final String nodeName;
-    private final int generation;
+    private final long installedVersion;
     private final SimulatedProcess process;
     private @Nullable Receiver receiver;
 
-    Attachment(String nodeName, int generation, SimulatedProcess process) {
+    Attachment(String nodeName, long installedVersion, SimulatedProcess process) {
       this.nodeName = nodeName;
-      this.generation = generation;
+      this.installedVersion = installedVersion;
       this.process = process;
     }
 
