@@ -1,5 +1,6 @@
 package com.caravel.adrollup.replica;
 
+import com.caravel.adrollup.log.LogProtocol;
 import com.caravel.adrollup.mirror.CoverageDelta;
 import com.caravel.adrollup.mirror.MirrorProtocol;
 import com.caravel.adrollup.mirror.MirrorSettings;
@@ -9,6 +10,7 @@ import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.replica.ReplicaProtocol.StateRequest;
 import com.caravel.adrollup.replica.ReplicaProtocol.StateResponse;
 import com.caravel.adrollup.store.DamagedDay;
+import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.transport.MemoryBudget;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
@@ -73,6 +75,11 @@ final class ReplicaNode {
             (_, request) ->
                 CompletableFuture.completedFuture(Message.of(answerPoll(request.body()))));
     environment.rpc().register(MirrorProtocol.GET_RELEASABLE, releaseReporter);
+    environment
+        .rpc()
+        .register(
+            LogProtocol.GET_CENTRAL_TIME,
+            (_, _) -> CompletableFuture.completedFuture(Message.of(readCentralTime())));
     snapshotServer.start();
     sealCoordinator.start();
     environment.topologyStore().addListener(this::applyTopology);
@@ -88,6 +95,11 @@ final class ReplicaNode {
   /** Thread-safe. */
   boolean isAnswering() {
     return catchUp.isAnswering();
+  }
+
+  /** Thread-safe. */
+  StoreSnapshot pinSnapshot() {
+    return context.store().pinSnapshot(watermarks::limitWatermarkMs);
   }
 
   private void applyTopology(Topology topology) {
@@ -134,6 +146,12 @@ final class ReplicaNode {
             this::runMaintenance);
   }
 
+  private LogProtocol.CentralTime readCentralTime() {
+    return new LogProtocol.CentralTime(
+        context.environment().clock().getWallTimeMs(),
+        watermarks.getValidWatermarksMs().values().stream().reduce(0L, Math::max));
+  }
+
   private void updateRecovery() {
     if (!catchUp.isReady()) {
       catchUp.updatePhase(
@@ -149,7 +167,8 @@ final class ReplicaNode {
     return new ReplicaProtocol.PollResponse(
         describeState(request),
         context.isCorrupt(),
-        context.store().listDamagedDays().stream().map(DamagedDay::dayStartMs).toList());
+        context.store().listDamagedDays().stream().map(DamagedDay::dayStartMs).toList(),
+        watermarks.readMeasuredClocksMs());
   }
 
   private StateResponse describeState(StateRequest request) {

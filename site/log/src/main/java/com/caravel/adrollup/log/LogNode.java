@@ -7,6 +7,7 @@ import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
+import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.Empty;
@@ -28,6 +29,7 @@ final class LogNode {
       ReleaseState releaseState,
       @Nullable DiskIdentity identity,
       DiskStateStore.Observations diskStates,
+      StartHistory.State starts,
       long watermarkBoundMs,
       long usableBytes) {
     static RecoveredState readFrom(Disk disk) throws IOException {
@@ -36,6 +38,7 @@ final class LogNode {
           ReleaseStore.readState(disk),
           DiskIdentityStore.readIdentity(disk),
           DiskStateStore.readObservations(disk),
+          StartHistory.readState(disk),
           WatermarkBound.readBoundMs(disk),
           disk.getUsableBytes());
     }
@@ -50,13 +53,16 @@ final class LogNode {
   private final DiskIdentityStore identity;
   private final List<String> peerNames;
   private final DiskStateStore diskStates;
+  private final StartHistory starts;
   private final RollbackDetector rollbacks;
   private final HeartbeatSender heartbeats;
   private final BackupCoverage backups;
   private final LogRetention retention;
+  private final LogPurger purger;
   private final OutageMonitor outageMonitor;
   private final StreamWriter writer;
   private final WatermarkBound watermarkBound;
+  private final CentralTimePoller centralTimes;
   private final List<PeerSynchronizer> synchronizers;
   private final InventoryEncoder inventoryEncoder = new InventoryEncoder();
   private long unreleasedBytes;
@@ -81,19 +87,23 @@ final class LogNode {
     identity = new DiskIdentityStore(environment, recovered.identity());
     diskStates = new DiskStateStore(environment);
     diskStates.mergeObservations(recovered.diskStates());
+    starts = new StartHistory(environment, recovered.starts());
     rollbacks =
         new RollbackDetector(
             identity,
+            starts,
             stream.incarnation(),
             store.getStored().union(releases.getReleased()).getBatchCount());
     heartbeats = new HeartbeatSender(environment, stream.group(), store);
     backups = new BackupCoverage(environment);
     retention = new LogRetention(environment, store, releases, backups);
+    purger = new LogPurger(environment, store, releases);
     outageMonitor = new OutageMonitor(environment, store, reader, releases);
     writer = new StreamWriter(environment, stream, peerNames, store);
     LogClient client = new LogClient(environment.rpc());
     watermarkBound =
         new WatermarkBound(environment, clock, client, peerNames, recovered.watermarkBoundMs());
+    centralTimes = new CentralTimePoller(environment, watermarkBound);
     var context =
         new PeerSynchronizer.Context(
             environment,
@@ -129,7 +139,10 @@ final class LogNode {
     rpc.register(
         LogProtocol.INVENTORY,
         (caller, request) -> {
-          heartbeats.recordRequest(caller);
+          if (environment.topology().getNode(caller.nodeName()).role() == NodeRole.CENTRAL) {
+            heartbeats.recordCentralRequest();
+            centralTimes.pollIfDue();
+          }
           return serveInventory(request.body());
         });
     rpc.register(LogProtocol.RELEASE, (_, request) -> serveRelease(request.body()));
@@ -199,7 +212,9 @@ final class LogNode {
         unreleasedBytes,
         releases.getState().outageTimes(),
         identity.getIdentity(),
-        watermarkBound.getOwnBoundMs(),
+        // Nodes of release 0.1.0 reject a response with unknown properties.
+        identity.isEnabled() ? watermarkBound.getOwnBoundMs() : 0,
+        identity.isEnabled() ? starts.getStartTimeMs() : 0,
         null);
   }
 
@@ -243,7 +258,7 @@ final class LogNode {
 
   private CompletableFuture<Message<InventoryResponse>> serveInventory(InventoryRequest request) {
     if (request.witnessed() != null) {
-      rollbacks.addWitnessedStates(request.witnessed());
+      rollbacks.addMirrorStates(request.witnessed());
     }
     // No mirror may make a checkpoint of an inventory whose history lacks a detected rollback.
     CompletableFuture<Void> stored =
@@ -295,6 +310,7 @@ final class LogNode {
                 .getLostCoverage()
                 .filterByGroup(stream.group())
                 .union(topology.getMirroredFromLostDisks(stream.group())));
+    purger.runMaintenance();
     return retention.applyRetention();
   }
 
@@ -304,6 +320,7 @@ final class LogNode {
     var _ = identity.persistIdentity();
     watermarkBound.persistBound();
     diskStates.persistObservations();
+    starts.persistState();
     return deleteUnneededBatches()
         .thenCompose(_ -> outageMonitor.refreshAppendTimes())
         .thenRun(
