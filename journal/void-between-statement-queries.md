@@ -12,9 +12,3 @@ The event arrived after the first check, and the cluster voided it before the se
 **Cost.** One count for each query and each open void that overlaps it, only while the period is changing. It was not measured.
 
 **Test.** `ChangingPeriodTest.queryRefusesAnEventThatArrivesAfterTheCheckOfItsOpenVoid`.
-
-## Open
-
-The search for repeats reads later snapshots than the amounts. A copy that is voided in between is billed, and the next statement refunds it as it does any void.
-A search before the amounts would miss a copy that arrives later, and the search can outlast a query's snapshots. A fix must detect the voids that were folded in between; it was not tried.
-`ChangingPeriodTest.refusesACopyThatIsVoidedAfterItsAmountWasRead` is expected to fail.

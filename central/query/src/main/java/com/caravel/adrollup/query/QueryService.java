@@ -17,14 +17,12 @@ import com.caravel.adrollup.query.result.Report;
 import com.caravel.adrollup.query.session.ProgressOperation;
 import com.caravel.adrollup.query.session.SessionManager;
 import com.caravel.adrollup.query.session.ShardOperation;
-import com.caravel.adrollup.query.session.ShardRequest;
 import com.caravel.adrollup.store.StoreSnapshot;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -91,24 +89,6 @@ public final class QueryService {
         attempt -> composer.composeReport(query, attempt),
         result);
     return result;
-  }
-
-  /**
-   * Works like {@link #execute}, but reads only snapshots on which {@code check} has succeeded. If
-   * it fails with an UNAVAILABLE error, the shard's next replica is tried.
-   *
-   * @param resultListener receives the check's result of each attempt, on the event loop
-   */
-  public <P, R> CompletableFuture<Report> executeAfterCheck(
-      ReportQuery query, ShardOperation<P, R> check, P parameters, Consumer<R> resultListener) {
-    return runQuery(
-        query,
-        QueryKind.MULTIPLE_CALLS,
-        attempt ->
-            check
-                .gatherResult(new ShardRequest<>(query, parameters), attempt.getSession())
-                .thenAccept(resultListener)
-                .thenCompose(_ -> composer.composeReport(query, attempt)));
   }
 
   /** Answers {@code query} from the snapshots of {@code attempt}. Call it on the event loop. */

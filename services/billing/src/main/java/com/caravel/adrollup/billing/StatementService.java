@@ -9,6 +9,7 @@ import com.caravel.adrollup.reconcile.OpenVoids;
 import com.caravel.adrollup.reconcile.ReconciledView;
 import com.caravel.adrollup.reconcile.StatementGate;
 import com.caravel.adrollup.reconcile.repeats.RepeatFinder;
+import com.caravel.adrollup.reconcile.repeats.RepeatGate;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
@@ -88,17 +89,24 @@ public final class StatementService {
     List<BilledPeriod> periods = draft.listPeriods();
     openVoids.checkApplied(view, range, advertiser -> listRanges(periods, advertiser));
     PeriodQueries queries = new PeriodQueries(view::executeQuery, CompletenessRequirement.NONE);
-    StatementDraft.Amounts amounts = draft.computeAmounts(queries, environment::settings);
     Set<Long> acceptingAdvertisers = RepeatChecks.listAcceptingAdvertisers(entries);
+    // All periods are searched, because a void can cancel a copy in every sum.
+    RepeatGate repeatGate =
+        new RepeatGate(
+            repeats,
+            view,
+            range,
+            advertiser ->
+                acceptingAdvertisers.contains(advertiser)
+                    ? List.of()
+                    : listRanges(periods, advertiser));
     if (!request.acceptsRepeats()) {
-      // All periods are searched, because a void can cancel a copy in every sum.
-      repeats.checkNoRepeats(
-          view,
-          range,
-          advertiser ->
-              acceptingAdvertisers.contains(advertiser)
-                  ? List.of()
-                  : listRanges(periods, advertiser),
+      repeatGate.checkNoRepeats(
+          repeatChecks.selectAcceptedCopies(index, chain.lastId(), chain.listPeriods(), List.of()));
+    }
+    StatementDraft.Amounts amounts = draft.computeAmounts(queries, environment::settings);
+    if (!request.acceptsRepeats()) {
+      repeatGate.confirmAcceptedCopies(
           repeatChecks.selectAcceptedCopies(
               index, chain.lastId(), chain.listPeriods(), amounts.adjustments()));
     }

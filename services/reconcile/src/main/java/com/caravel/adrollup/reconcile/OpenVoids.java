@@ -216,7 +216,12 @@ public record OpenVoids(NodeEnvironment environment, DocumentStore documents) {
             environment.settings().get(RetentionSettings.RAW_FLOOR));
     for (OpenVoid openVoid : listVoids()) {
       gate.checkVoid(openVoid);
-      view.addQueryCheck((query, executor) -> gate.checkQuery(openVoid, query, executor));
+      view.addQueryCheck(
+          (query, snapshots) -> {
+            if (snapshots.isChanging()) {
+              gate.checkQuery(openVoid, query, snapshots::executeQuery);
+            }
+          });
     }
   }
 

@@ -24,14 +24,14 @@ public final class ReconciledView {
     Report executeQuery(ReportQuery query) throws InterruptedException;
   }
 
-  /** Throws if the result of query must be discarded. executor reads the snapshots of query. */
-  interface QueryCheck {
-    void checkQuery(ReportQuery query, QueryExecutor executor) throws InterruptedException;
+  /** Throws if the result of query must be discarded. */
+  public interface QueryCheck {
+    void checkQuery(ReportQuery query, QuerySnapshots snapshots) throws InterruptedException;
   }
 
   /** Runs the queries of one view. */
   interface Reader {
-    /** Runs checks too, unless the rows cannot have changed since the view was opened. */
+    /** Runs checks first, on the snapshots of query. */
     Report executeQuery(ReportQuery query, List<QueryCheck> checks) throws InterruptedException;
 
     /** Completes the verification of all that was read, and returns its sources. */
@@ -66,8 +66,8 @@ public final class ReconciledView {
     return reader.executeQuery(query, List.copyOf(queryChecks));
   }
 
-  /** Makes each later query run check on its own snapshots, if the period is changing. */
-  void addQueryCheck(QueryCheck check) {
+  /** Makes each later query run check on its own snapshots. */
+  public void addQueryCheck(QueryCheck check) {
     queryChecks.add(check);
   }
 

@@ -7,12 +7,9 @@ import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.query.QueryService;
 import com.caravel.adrollup.query.admission.AdmissionErrors;
-import com.caravel.adrollup.query.coordinator.QueryAttempt;
 import com.caravel.adrollup.query.coordinator.QueryKind;
 import com.caravel.adrollup.query.result.Report;
 import com.caravel.adrollup.query.session.ShardRequest;
-import com.caravel.adrollup.transport.EventLoop;
-import com.caravel.adrollup.transport.Futures;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
@@ -72,7 +68,10 @@ final class RecountingReader implements ReconciledView.Reader {
                   operation
                       .gatherResult(new ShardRequest<>(query, recount), attempt.getSession())
                       .thenAccept(result -> snapshots.addAll(result.snapshots()))
-                      .thenCompose(_ -> composeCheckedReport(query, checks, attempt))));
+                      .thenCompose(
+                          _ ->
+                              new QuerySnapshots(queries, attempt, true)
+                                  .composeCheckedReport(query, checks))));
     } catch (ServiceException e) {
       if (!e.getCode().equals(AdmissionErrors.QUERY_TIMEOUT)) {
         throw e;
@@ -85,22 +84,6 @@ final class RecountingReader implements ReconciledView.Reader {
         throw e;
       }
     }
-  }
-
-  private CompletableFuture<Report> composeCheckedReport(
-      ReportQuery query, List<ReconciledView.QueryCheck> checks, QueryAttempt attempt) {
-    EventLoop loop = client.environment().loop();
-    ReconciledView.QueryExecutor executor =
-        next -> Futures.await(Futures.composeOn(loop, () -> queries.composeReport(next, attempt)));
-    return SnapshotOperation.runTask(
-        loop,
-        Thread.ofVirtual().name("statement-query")::start,
-        () -> {
-          for (ReconciledView.QueryCheck check : checks) {
-            check.checkQuery(query, executor);
-          }
-          return executor.executeQuery(query);
-        });
   }
 
   @Override

@@ -4,7 +4,9 @@ import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.query.QueryService;
+import com.caravel.adrollup.query.coordinator.QueryKind;
 import com.caravel.adrollup.query.result.Report;
+import com.caravel.adrollup.query.session.ShardRequest;
 import com.caravel.adrollup.transport.Empty;
 import java.util.List;
 
@@ -17,7 +19,7 @@ record VerifiedReader(
     implements ReconciledView.Reader {
 
   @Override
-  public Report executeQuery(ReportQuery query, List<ReconciledView.QueryCheck> unusedChecks)
+  public Report executeQuery(ReportQuery query, List<ReconciledView.QueryCheck> checks)
       throws InterruptedException {
     SnapshotCheck check =
         new SnapshotCheck(
@@ -25,7 +27,17 @@ record VerifiedReader(
             scope.getBatchesByNode().values().stream().reduce(Coverage.EMPTY, Coverage::union),
             scope.minPosition(),
             scope.minWatermarkMsByGroup());
-    return StatementGate.awaitQuery(queries.executeAfterCheck(query, operation, check, _ -> {}));
+    return StatementGate.awaitQuery(
+        queries.runQuery(
+            query,
+            QueryKind.MULTIPLE_CALLS,
+            attempt ->
+                operation
+                    .gatherResult(new ShardRequest<>(query, check), attempt.getSession())
+                    .thenCompose(
+                        _ ->
+                            new QuerySnapshots(queries, attempt, false)
+                                .composeCheckedReport(query, checks))));
   }
 
   @Override

@@ -15,6 +15,7 @@ import com.caravel.adrollup.reconcile.ReadPosition;
 import com.caravel.adrollup.reconcile.ReconciledView;
 import com.caravel.adrollup.reconcile.StatementGate;
 import com.caravel.adrollup.reconcile.repeats.RepeatFinder;
+import com.caravel.adrollup.reconcile.repeats.RepeatGate;
 import com.caravel.adrollup.server.TestCluster;
 import com.caravel.adrollup.server.auth.Scope;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -30,7 +31,6 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Bills periods that change after each reconciliation. The last test leaves nodes stopped. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -110,25 +110,43 @@ class ChangingPeriodTest {
 
   @Test
   @Order(2)
-  @ExpectedToFail(
-      value = "The search for copies reads later snapshots than the queries of the amounts",
-      withExceptions = AssertionError.class)
   void refusesACopyThatIsVoidedAfterItsAmountWasRead() throws Exception {
     long dayStartMs = BillingCluster.MARCH_MS + 6 * DAY_MS;
     TimeRange day = new TimeRange(dayStartMs, dayStartMs + DAY_MS);
     Event copy = Event.builder("order", dayStartMs + 5_000, EventType.CONVERSION, 10).build();
-    foldEvents(Event.builder("order", dayStartMs, EventType.CONVERSION, 10).build(), copy);
+    foldEvents(Event.builder("order", dayStartMs, EventType.CONVERSION, 10).build());
     ReconciledView view = openChangingView(day);
-    var _ = view.executeQuery(ReportQuery.builder(day.fromMs(), day.toMs()).build());
+    RepeatFinder repeats = cluster.nodes.getContext("central-1").getComponent(RepeatFinder.class);
+    new RepeatGate(repeats, view, day, _ -> List.of(day)).checkNoRepeats(_ -> false);
+    ReportQuery query = ReportQuery.builder(day.fromMs(), day.toMs()).build();
+
+    foldEvents(copy);
+    assertThatThrownBy(() -> view.executeQuery(query))
+        .hasFieldOrPropertyWithValue("code", "repeated_events");
 
     foldEvents(copy.toBuilder().setVoid(true).setRevision(1).build());
+    assertThat(view.executeQuery(query).rows()).hasSize(1);
+  }
 
+  @Test
+  @Order(2)
+  void discardsTheAmountOfAVoidedCopyWhoseAcceptanceIsNotConfirmed() throws Exception {
+    long dayStartMs = BillingCluster.MARCH_MS + 8 * DAY_MS;
+    TimeRange day = new TimeRange(dayStartMs, dayStartMs + DAY_MS);
+    Event copy = Event.builder("order", dayStartMs + 5_000, EventType.CONVERSION, 11).build();
+    foldEvents(Event.builder("order", dayStartMs, EventType.CONVERSION, 11).build(), copy);
+    ReconciledView view = openChangingView(day);
     RepeatFinder repeats = cluster.nodes.getContext("central-1").getComponent(RepeatFinder.class);
-    assertThatThrownBy(
-        () -> {
-          repeats.checkNoRepeats(view, day, _ -> List.of(day), _ -> false);
-          view.confirmReads();
-        });
+    RepeatGate gate = new RepeatGate(repeats, view, day, _ -> List.of(day));
+    gate.checkNoRepeats(_ -> true);
+
+    gate.confirmAcceptedCopies(_ -> true);
+    assertThatThrownBy(() -> gate.confirmAcceptedCopies(_ -> false))
+        .hasFieldOrPropertyWithValue("code", "repeated_events");
+
+    foldEvents(copy.toBuilder().setVoid(true).setRevision(1).build());
+    assertThatThrownBy(() -> gate.confirmAcceptedCopies(_ -> false))
+        .hasMessageContaining("was voided");
   }
 
   @Test

@@ -11,9 +11,9 @@ import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.query.QueryService;
+import com.caravel.adrollup.query.coordinator.QueryAttempt;
 import com.caravel.adrollup.query.coordinator.QueryKind;
 import com.caravel.adrollup.reconcile.Hours;
-import com.caravel.adrollup.reconcile.ReconciledView;
 import com.caravel.adrollup.reconcile.SnapshotOperation;
 import com.caravel.adrollup.reconcile.StatementGate;
 import com.caravel.adrollup.store.HourDigest;
@@ -39,8 +39,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.LongFunction;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -90,34 +88,17 @@ public final class RepeatFinder implements AutoCloseable {
   }
 
   /**
-   * Throws {@code repeated_events} if view has copies in range.
-   *
-   * @param rangesByAdvertiser gives the parts of range in which an advertiser must have no copies
-   * @param isAccepted selects the copies that are allowed
-   */
-  public void checkNoRepeats(
-      ReconciledView view,
-      TimeRange range,
-      LongFunction<List<TimeRange>> rangesByAdvertiser,
-      Predicate<SavedEvent> isAccepted)
-      throws InterruptedException {
-    findCopies(
-            new RepeatRequest(
-                range,
-                rangesByAdvertiser,
-                view.getRequirement(),
-                view.getWatermarkMsByGroup(),
-                isAccepted,
-                Long.MAX_VALUE))
-        .checkEmpty();
-  }
-
-  /**
    * Returns the copies that request selects. Their originals may be outside its range.
    *
    * @throws ServiceException {@code not_reconciled} if the search continues in the background
    */
   public Repeats findCopies(RepeatRequest request) throws InterruptedException {
+    return findCopies(request, new HashSet<>());
+  }
+
+  /** If the result is empty, checkedHours then has the digests for which that holds. */
+  Repeats findCopies(RepeatRequest request, Set<HourDigest> checkedHours)
+      throws InterruptedException {
     List<SearchedHours.Hour> hours;
     try {
       hours =
@@ -136,8 +117,9 @@ public final class RepeatFinder implements AutoCloseable {
               .filter(advertiser -> request.overlapsRange(advertiser, range))
               .toList());
     }
+    checkedHours.addAll(advertisersByHour.keySet());
     advertisersByHour.values().removeIf(List::isEmpty);
-    return listCopies(request, advertisersByHour);
+    return listCopies(request, advertisersByHour, checkedHours);
   }
 
   /**
@@ -170,6 +152,10 @@ public final class RepeatFinder implements AutoCloseable {
     operations.close();
   }
 
+  RepeatSearch createSearch(ReportQuery query, QueryAttempt attempt) {
+    return new RepeatSearch(environment.loop(), operations, query, attempt.getSession(), limits);
+  }
+
   private long getClosedDaysEndMs() {
     return Instant.ofEpochMilli(environment.clock().getWallTimeMs())
         .minus(environment.settings().get(CommonSettings.MAX_LATENESS))
@@ -177,7 +163,11 @@ public final class RepeatFinder implements AutoCloseable {
         .toEpochMilli();
   }
 
-  private Repeats listCopies(RepeatRequest request, Map<HourDigest, List<Long>> advertisersByHour)
+  /** Removes from checkedHours those of advertisersByHour that it reads with another digest. */
+  private Repeats listCopies(
+      RepeatRequest request,
+      Map<HourDigest, List<Long>> advertisersByHour,
+      Set<HourDigest> checkedHours)
       throws InterruptedException {
     long deadlineMs = environment.clock().getMonotonicMs() + WAIT_MS;
     Map<EventIdentity, Event> copies = new LinkedHashMap<>();
@@ -194,6 +184,7 @@ public final class RepeatFinder implements AutoCloseable {
               range,
               QueryKind.BACKGROUND,
               (search, hours) -> {
+                day.stream().filter(hour -> !hours.contains(hour)).forEach(checkedHours::remove);
                 Set<Long> unpaired = new HashSet<>(advertisers);
                 boolean isComplete =
                     search.visitPairs(
@@ -304,9 +295,7 @@ public final class RepeatFinder implements AutoCloseable {
             attempt ->
                 runInBackground(
                     () -> {
-                      RepeatSearch search =
-                          new RepeatSearch(
-                              environment.loop(), operations, query, attempt.getSession(), limits);
+                      RepeatSearch search = createSearch(query, attempt);
                       return task.run(
                           search, search.readDigests(range, request.minWatermarkMsByGroup()));
                     })));
