@@ -29,10 +29,7 @@ times, so nobody billed them. And an own statement with an empty range took late
 A statement reads the bounds of all statements of the other kind; a node keeps them in memory. An advertiser with a chain of its own
 no longer appears in statements for all [while that chain continues](own-statement-removes-advertiser.md).
 
-## Not covered
-
-If stored chains overlap without a common bound, a change at the start of the overlap is adjusted by both. The stored sums give one
-equation for each period, which is one fewer than there are pieces between the bounds. `ChainOwnershipTest` has this as an expected failure.
+Stored chains with different bounds were [fixed later](overlaps-with-different-bounds.md).
 
 ## Tests
 

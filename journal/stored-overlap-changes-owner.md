@@ -13,7 +13,6 @@ Choosing the chain with the latest adjustment needs no mark of the release, but 
 
 **Cost.** A node looks up one document for each statement of overlapping chains, once.
 
-**Not covered.** If the chain that was continued last covers only part of the other's period, the other adjusts it, and repeats the changes that only the first has billed. The stored sums do not tell
-which part of a period a change lies in. Statements of 0.1.0 have no order of creation, so their ends stand in for it.
+**Not covered.** A chain that covers only part of the other's period was [fixed later](overlaps-with-different-bounds.md). Statements of 0.1.0 have no order of creation, so their ends stand in for it.
 
-**Tests.** `ChainOwnershipTest`, which has the partial cover as an expected failure. `BillingModelTest` had missed both cases: it changed nothing between old statements, had one old own chain, and never replaced an old statement. It now does all three.
+**Tests.** `ChainOwnershipTest`. `BillingModelTest` had missed both cases: it changed nothing between old statements, had one old own chain, and never replaced an old statement. It now does all three.

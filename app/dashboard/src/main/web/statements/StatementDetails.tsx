@@ -19,6 +19,7 @@ const WARNINGS = {
   overlaps: "Another statement bills a part of this period, which this one omits.",
   purged_advertisers: "The events of this advertiser were deleted, and are no longer billed.",
   expired_before: "Some earlier periods have expired, and are no longer adjusted.",
+  unadjusted_periods: "Changes to earlier periods may be missing, because events have expired.",
   conflicts: "Some events arrived in differing copies. Only one copy of each is billed.",
 };
 

@@ -1,11 +1,18 @@
 package com.caravel.adrollup.billing;
 
+import com.caravel.adrollup.billing.StatementNotes.UnadjustedPeriod;
+import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.query.result.Timestamp;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * For each period of a chain and for the one after it, the present totals minus everything that the
@@ -24,15 +31,32 @@ final class ChainBalance {
 
   private final List<StatementRow> attributedAdjustments = new ArrayList<>();
 
-  private ChainBalance(StatementChain chain) {
+  private final OverlapTotals overlapTotals;
+  private final List<ForeignChanges> unstoredChanges = new ArrayList<>();
+  private final Set<UnadjustedPeriod> unadjustedPeriods = new LinkedHashSet<>();
+
+  private ChainBalance(StatementChain chain, OverlapTotals overlapTotals) {
     this.chain = chain;
+    this.overlapTotals = overlapTotals;
   }
 
-  /** Counts next, and the periods of chain that have not expired under floors. */
+  /**
+   * Counts next, and the periods of chain that have not expired under floors.
+   *
+   * @param replaced the successor of chain that next replaces
+   */
   static ChainBalance compute(
-      StatementChain chain, BilledPeriod next, RetentionFloors floors, TotalsSource totals)
+      StatementChain chain,
+      BilledPeriod next,
+      @Nullable Statement replaced,
+      RetentionFloors floors,
+      TotalsSource totals)
       throws InterruptedException {
-    ChainBalance balance = new ChainBalance(chain);
+    List<SavedTotals> storedTotals =
+        Stream.concat(chain.statements().stream(), Stream.ofNullable(replaced))
+            .flatMap(statement -> statement.overlapTotals().stream())
+            .toList();
+    ChainBalance balance = new ChainBalance(chain, new OverlapTotals(totals, floors, storedTotals));
     List<BilledPeriod> billedPeriods = chain.listPeriods(next);
     for (BilledPeriod counted : chain.listCountedPeriods(next, floors)) {
       int index = balance.periods.size();
@@ -49,6 +73,10 @@ final class ChainBalance {
         balance.subtractBilled(row, balance.periods.get(balance.terms.size()));
       }
       balance.terms.add(statement.getTerms());
+    }
+    for (PeriodBalance period : balance.periods.subList(0, balance.terms.size())) {
+      balance.subtractForeignChanges(period);
+      balance.addUncountedRanges(period, floors);
     }
     if (chain.statements().stream().allMatch(statement -> statement.formatVersion() == 1)) {
       for (int index = 0; index < chain.statements().size(); index++) {
@@ -108,6 +136,21 @@ final class ChainBalance {
     return attributedAdjustments;
   }
 
+  /** Returns {@link Statement#overlapTotals} for the chain's successor. */
+  List<SavedTotals> listOverlapTotals() {
+    return overlapTotals.listUsedTotals();
+  }
+
+  /** Returns the foreign changes that have amounts, and that only raw rows identify. */
+  List<ForeignChanges> getUnstoredChanges() {
+    return unstoredChanges;
+  }
+
+  /** Returns {@link StatementNotes#unadjustedPeriods} for the chain's successor. */
+  List<UnadjustedPeriod> listUnadjustedPeriods() {
+    return List.copyOf(unadjustedPeriods);
+  }
+
   /** Returns whether the period of adjustment can no longer be recounted. */
   boolean hasExpired(StatementRow adjustment) {
     return getPeriod(adjustment).counted().isEmptyFor(adjustment.advertiser());
@@ -127,13 +170,58 @@ final class ChainBalance {
 
   /** Subtracts amount from period, or from the later one whose recount includes it. */
   private void subtractBilled(StatementRow amount, PeriodBalance period) {
-    long advertiser = amount.advertiser();
-    long fromMs = period.billed().getRange(advertiser).fromMs();
+    findRecount(period, billed -> billed.getRange(amount.advertiser()))
+        .ifPresent(recount -> recount.unbilled().subtractRow(amount));
+  }
+
+  /** Returns the period whose recount includes the range of period that getRange selects. */
+  private Optional<PeriodBalance> findRecount(
+      PeriodBalance period, Function<BilledPeriod, TimeRange> getRange) {
+    long fromMs = getRange.apply(period.billed()).fromMs();
     for (PeriodBalance candidate : periods.subList(period.index(), periods.size())) {
-      if (candidate.counted().getRange(advertiser).containsTime(fromMs)) {
-        candidate.unbilled().subtractRow(amount);
-        return;
+      if (getRange.apply(candidate.counted()).containsTime(fromMs)) {
+        return Optional.of(candidate);
       }
+    }
+    return Optional.empty();
+  }
+
+  private void subtractForeignChanges(PeriodBalance period) throws InterruptedException {
+    for (ForeignChanges changes : chain.foreignChanges().get(period.index())) {
+      if (findRecount(period, billed -> billed.getRange(changes.advertiser())).isPresent()) {
+        List<StatementRow> rows = overlapTotals.computeChanges(changes);
+        rows.forEach(row -> subtractBilled(row, period));
+        if (!rows.isEmpty() && overlapTotals.needsRawRows(changes)) {
+          unstoredChanges.add(changes);
+        }
+      }
+    }
+  }
+
+  /** Records the ranges of period that no recount includes, unless they have expired altogether. */
+  private void addUncountedRanges(PeriodBalance period, RetentionFloors floors) {
+    Long ownAdvertiser = period.billed().advertiser();
+    addUncountedRange(period, ownAdvertiser, floors);
+    if (ownAdvertiser == null) {
+      period
+          .billed()
+          .rangesByAdvertiser()
+          .keySet()
+          .forEach(id -> addUncountedRange(period, id, floors));
+    }
+  }
+
+  private void addUncountedRange(
+      PeriodBalance period, @Nullable Long advertiser, RetentionFloors floors) {
+    Function<BilledPeriod, TimeRange> getRange =
+        billed -> advertiser == null ? billed.defaultRange() : billed.getRange(advertiser);
+    TimeRange range = getRange.apply(period.billed());
+    if (!BilledPeriod.isEmpty(range)
+        && (range.fromMs() >= floors.rollupFloorMs() || range.toMs() > floors.rawFloorMs())
+        && (advertiser == null || !chain.isCeded(period.index(), advertiser))
+        && findRecount(period, getRange).isEmpty()
+        && !unadjustedPeriods.contains(UnadjustedPeriod.of(null, range))) {
+      unadjustedPeriods.add(UnadjustedPeriod.of(advertiser, range));
     }
   }
 
@@ -156,6 +244,15 @@ final class ChainBalance {
    * remainder, so the total is exact in every case.
    */
   private void attributeAdjustment(StatementRow adjustment, List<PeriodBalance> candidates) {
+    long advertiser = adjustment.advertiser();
+    // If adjustment belongs to an expired period, a change that it seems to settle is unbilled.
+    if (candidates.stream()
+        .anyMatch(period -> findRecount(period, billed -> billed.getRange(advertiser)).isEmpty())) {
+      candidates.stream()
+          .filter(period -> period.unbilled().findRow(adjustment) != null)
+          .map(period -> UnadjustedPeriod.of(advertiser, period.billed().getRange(advertiser)))
+          .forEach(unadjustedPeriods::add);
+    }
     for (PeriodBalance period : candidates) {
       if (!period.counted().isEmptyFor(adjustment.advertiser())
           && adjustment.equals(period.unbilled().findRow(adjustment))) {

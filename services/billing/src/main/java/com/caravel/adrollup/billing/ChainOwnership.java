@@ -8,8 +8,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -180,6 +182,45 @@ record ChainOwnership(List<Entry> ownEntries, List<Entry> sharedEntries) {
       }
     }
     return cededIds;
+  }
+
+  /**
+   * Returns the changes to the range of entry, which is not ceded, that later entries bill: all
+   * since the chain of entry last counted it or, for a ceded one, those up to its own last count.
+   *
+   * @param laterEntries those after entry in the argument of {@link #findCededStatements}
+   * @param countTimeMsById gives {@link LegacyCountOrder#readCountTimes}
+   */
+  static List<ForeignChanges> listForeignChanges(
+      Entry entry,
+      List<Entry> laterEntries,
+      Set<String> cededIds,
+      ToLongFunction<String> countTimeMsById) {
+    List<ForeignChanges> changes = new ArrayList<>();
+    // Format version 1 allowed overlaps within one kind, whose changes must be subtracted once.
+    long remainderFromMs = entry.range().fromMs();
+    for (Entry other : sortNonEmpty(laterEntries.stream())) {
+      TimeRange range =
+          new TimeRange(
+              Math.max(remainderFromMs, other.range().fromMs()),
+              Math.min(entry.range().toMs(), other.range().toMs()));
+      if (other.isOwn() == entry.isOwn() || BilledPeriod.isEmpty(range)) {
+        continue;
+      }
+      String otherId = other.summary().id();
+      changes.add(
+          new ForeignChanges(
+              Objects.requireNonNull(
+                  (entry.isOwn() ? entry : other).summary().period().advertiser()),
+              range,
+              new TimeRange(
+                  countTimeMsById.applyAsLong(entry.summary().id()),
+                  cededIds.contains(otherId)
+                      ? countTimeMsById.applyAsLong(otherId)
+                      : SavedTotals.PRESENT_MS)));
+      remainderFromMs = range.toMs();
+    }
+    return changes.stream().filter(part -> !part.getStart().equals(part.getEnd())).toList();
   }
 
   /** Returns false if the chain of own has moved on, and so can never bill the times it skipped. */

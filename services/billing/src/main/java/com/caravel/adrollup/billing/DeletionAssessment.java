@@ -26,6 +26,22 @@ import org.jspecify.annotations.Nullable;
  * Not thread-safe; methods block.
  */
 final class DeletionAssessment {
+  /** The part of totals that concerns advertiser. */
+  private record AdvertiserTotals(TotalsSource totals, long advertiser) implements TotalsSource {
+    @Override
+    public List<StatementRow> queryTotals(BilledPeriod period) throws InterruptedException {
+      return period.coversAdvertiser(advertiser)
+          ? totals.queryTotals(period.selectAdvertiser(advertiser))
+          : List.of();
+    }
+
+    @Override
+    public List<StatementRow> querySavedTotals(SavedTotals.Selection selection)
+        throws InterruptedException {
+      return selection.advertiser() == advertiser ? totals.querySavedTotals(selection) : List.of();
+    }
+  }
+
   private final @Nullable Long advertiser;
   private final Supplier<Settings> currentSettings;
   private final RetentionFloors floors;
@@ -57,7 +73,11 @@ final class DeletionAssessment {
       BilledPeriod remainder = computeRemainder(periodsByChain, chainIndex);
       Long ownAdvertiser = remainder.advertiser();
       if (ownAdvertiser == null || !isPurged(ownAdvertiser)) {
-        addRows(chain, remainder, period -> totals.queryTotals(selectAffected(period)), currencies);
+        addRows(
+            chain,
+            remainder,
+            advertiser == null ? totals : new AdvertiserTotals(totals, advertiser),
+            currencies);
         addObstacles(chain, remainder);
       }
     }
@@ -89,7 +109,16 @@ final class DeletionAssessment {
             counted,
             (range, countedRange) ->
                 BilledPeriod.isEmpty(countedRange) ? floors.roundStartUp(range) : range);
-    ChainBalance balance = ChainBalance.compute(chain, deleted, floors, totals);
+    ChainBalance balance = ChainBalance.compute(chain, deleted, null, floors, totals);
+    for (ForeignChanges changes : balance.getUnstoredChanges()) {
+      TimeRange expiring = new TimeRange(floors.rawFloorMs(), raisedFloors.rawFloorMs());
+      if (advertiser == null && BilledPeriod.hasCommonInstant(changes.range(), expiring)) {
+        addObstacle(
+            changes.range(),
+            "Without raw rows, the successor of statement id=%s would bill changes of advertiser=%d that an overlapping chain bills. Create it first"
+                .formatted(chain.lastId(), changes.advertiser()));
+      }
+    }
     for (StatementRow row : balance.listNextRows()) {
       rows.add(
           row.withLabels(

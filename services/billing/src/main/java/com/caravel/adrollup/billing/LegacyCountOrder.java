@@ -8,7 +8,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 
 /**
  * Orders statements by the last time that a release before 0.3.0 counted their periods, which it
@@ -56,5 +58,44 @@ final class LegacyCountOrder {
       }
     }
     return Comparator.comparingInt(id -> lastIndexesById.getOrDefault(id, -1));
+  }
+
+  /**
+   * Returns, for each of ids, the creation time of the last statement of its chain that a release
+   * before 0.3.0 created. Those statements bill what was saved before that time. May block.
+   *
+   * @param summaries the statements that are not replaced
+   */
+  static ToLongFunction<String> readCountTimes(
+      StatementSource store, List<StatementSummary> summaries, Set<String> ids)
+      throws IOException, InterruptedException {
+    Map<String, List<StatementSummary>> successorsById = new HashMap<>();
+    for (StatementSummary summary : summaries) {
+      String previous = summary.period().previous();
+      if (previous != null) {
+        successorsById.computeIfAbsent(previous, _ -> new ArrayList<>()).add(summary);
+      }
+    }
+    Map<String, Long> timeMsById = new HashMap<>();
+    for (StatementSummary summary : summaries) {
+      if (ids.contains(summary.id())) {
+        timeMsById.put(summary.id(), readCountTimeMs(store, summary, successorsById));
+      }
+    }
+    return id -> Objects.requireNonNull(timeMsById.get(id));
+  }
+
+  private static long readCountTimeMs(
+      StatementSource store,
+      StatementSummary summary,
+      Map<String, List<StatementSummary>> successorsById)
+      throws IOException, InterruptedException {
+    long timeMs = summary.getSavedBeforeMs();
+    for (StatementSummary successor : successorsById.getOrDefault(summary.id(), List.of())) {
+      if (store.isLegacy(successor)) {
+        timeMs = Math.max(timeMs, readCountTimeMs(store, successor, successorsById));
+      }
+    }
+    return timeMs;
   }
 }

@@ -11,6 +11,7 @@ import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.query.result.Completeness;
 import com.caravel.adrollup.query.result.Report;
 import com.caravel.adrollup.query.result.Timestamp;
+import com.caravel.adrollup.reconcile.ReconciledView;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,12 +30,33 @@ final class PeriodQueries implements TotalsSource {
   }
 
   private final QueryExecutor<Report> executor;
+  private final SavedTotalsReader savedTotals;
   private final CompletenessRequirement requirement;
+  private final CompletenessRequirement savedTotalsRequirement;
   private final List<Completeness> answerCompleteness = new ArrayList<>();
 
-  PeriodQueries(QueryExecutor<Report> executor, CompletenessRequirement requirement) {
+  PeriodQueries(
+      QueryExecutor<Report> executor,
+      SavedTotalsReader savedTotals,
+      CompletenessRequirement requirement) {
     this.executor = executor;
+    this.savedTotals = savedTotals;
     this.requirement = requirement;
+    savedTotalsRequirement = requirement;
+  }
+
+  /** Reads view, which applies its own requirement to the queries that it executes. */
+  PeriodQueries(ReconciledView view, SavedTotalsReader savedTotals) {
+    this.savedTotals = savedTotals;
+    executor = view::executeQuery;
+    requirement = CompletenessRequirement.NONE;
+    savedTotalsRequirement = view.getRequirement();
+  }
+
+  @Override
+  public List<StatementRow> querySavedTotals(SavedTotals.Selection selection)
+      throws InterruptedException {
+    return savedTotals.queryTotals(selection, savedTotalsRequirement);
   }
 
   @Override

@@ -5,8 +5,6 @@ import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.metadata.catalog.AdvertiserEntry;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.error.ServiceException;
-import com.caravel.adrollup.model.event.Event;
-import com.caravel.adrollup.query.result.Timestamp;
 import com.caravel.adrollup.reconcile.VersionedDocuments;
 import com.caravel.adrollup.reconcile.repeats.SavedEvent;
 import java.io.IOException;
@@ -96,9 +94,7 @@ public record RepeatChecks(DocumentStore documents) {
       throws IOException, InterruptedException {
     Map<Long, Long> timeMsByAdvertiser = new HashMap<>();
     for (String id = lastId; id != null; id = index.getSummary(id).period().previous()) {
-      Timestamp createdAt = index.getSummary(id).createdAt();
-      // Neither a statement nor an event of release 0.1.0 has a time.
-      long timeMs = createdAt == null ? Event.UNKNOWN_SAVE_TIME + 1 : createdAt.epochMs();
+      long timeMs = index.getSummary(id).getSavedBeforeMs();
       DocumentId revision = documents.findStoredRevision(DOCUMENT_KIND, id).orElse(null);
       byte[] content =
           revision == null

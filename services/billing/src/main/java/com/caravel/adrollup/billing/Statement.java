@@ -4,6 +4,7 @@ import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import com.caravel.adrollup.query.result.Completeness;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -20,6 +21,7 @@ import java.util.function.Predicate;
  * @param bounds in advertiser order
  * @param attributedAdjustments in the successor of a version 1 statement, the adjustments of the
  *     chain's version 1 statements, divided among their periods. They are already billed.
+ * @param overlapTotals the sums from which the {@link ForeignChanges} of its chain were computed
  */
 public record Statement(
     int formatVersion,
@@ -29,8 +31,9 @@ public record Statement(
     List<Completeness.LostRanges> dataLoss,
     List<AdvertiserBounds> bounds,
     List<StatementRow> attributedAdjustments,
-    StatementNotes notes) {
-  static final int FORMAT_VERSION = 2;
+    StatementNotes notes,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<SavedTotals> overlapTotals) {
+  static final int FORMAT_VERSION = 3;
 
   @JsonIgnoreProperties(ignoreUnknown = true)
   private record Header(int formatVersion) {}
@@ -39,6 +42,12 @@ public record Statement(
     bounds = Objects.requireNonNullElse(bounds, List.of());
     attributedAdjustments = Objects.requireNonNullElse(attributedAdjustments, List.of());
     notes = Objects.requireNonNullElse(notes, StatementNotes.NONE);
+    overlapTotals = Objects.requireNonNullElse(overlapTotals, List.of());
+  }
+
+  /** Returns 2, which release 0.2.0 can read, unless a field of version 3 is present. */
+  static int selectFormatVersion(StatementNotes notes, List<SavedTotals> overlapTotals) {
+    return notes.unadjustedPeriods().isEmpty() && overlapTotals.isEmpty() ? 2 : FORMAT_VERSION;
   }
 
   static Statement decode(String id, byte[] content) throws IOException {
@@ -60,7 +69,10 @@ public record Statement(
         dataLoss,
         bounds.stream().filter(entry -> isSelected.test(entry.advertiser())).toList(),
         attributedAdjustments.stream().filter(isRowSelected).toList(),
-        notes.selectAdvertisers(isSelected));
+        notes.selectAdvertisers(isSelected),
+        overlapTotals.stream()
+            .filter(totals -> isSelected.test(totals.selection().advertiser()))
+            .toList());
   }
 
   PeriodTerms getTerms() {

@@ -18,11 +18,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lastId null if the chain is empty
  * @param cededAdvertisers for each statement, the advertisers whose range another chain adjusts
+ * @param foreignChanges for each statement, what another chain bills of its other ranges
  */
 record StatementChain(
-    @Nullable String lastId, List<Statement> statements, List<Set<Long>> cededAdvertisers) {
+    @Nullable String lastId,
+    List<Statement> statements,
+    List<Set<Long>> cededAdvertisers,
+    List<List<ForeignChanges>> foreignChanges) {
   StatementChain(@Nullable String lastId, List<Statement> statements) {
-    this(lastId, statements, Collections.nCopies(statements.size(), Set.of()));
+    this(
+        lastId,
+        statements,
+        Collections.nCopies(statements.size(), Set.of()),
+        Collections.nCopies(statements.size(), List.of()));
   }
 
   @Nullable PeriodTerms findLastTerms() {

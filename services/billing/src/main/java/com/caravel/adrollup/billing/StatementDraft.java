@@ -25,7 +25,9 @@ record StatementDraft(
       List<StatementRow> rows,
       List<StatementRow> adjustments,
       List<StatementRow> attributedAdjustments,
-      List<Long> purgedAdvertisers) {}
+      List<Long> purgedAdvertisers,
+      List<SavedTotals> overlapTotals,
+      List<StatementNotes.UnadjustedPeriod> unadjustedPeriods) {}
 
   StatementDraft {
     // Only the continuation of a chain may start in expired time: it has no choice of start.
@@ -98,7 +100,7 @@ record StatementDraft(
     Map<Long, String> currencies = terms.getCurrencies();
     checkCountable();
     ChainBalance balance =
-        ChainBalance.compute(chain, getNewPeriod(), RetentionFloors.of(settings), totals);
+        ChainBalance.compute(chain, getNewPeriod(), replaced, RetentionFloors.of(settings), totals);
 
     // Some replicas may have applied a purge and others not. This node's topology is now at least
     // as new as that of each replica that answered.
@@ -123,7 +125,9 @@ record StatementDraft(
         rows,
         adjustments,
         balance.getAttributedAdjustments(),
-        purged.stream().filter(terms.period()::coversAdvertiser).toList());
+        purged.stream().filter(terms.period()::coversAdvertiser).toList(),
+        balance.listOverlapTotals(),
+        balance.listUnadjustedPeriods());
   }
 
   private List<BilledPeriod> listCountedPeriods() {

@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,7 +31,7 @@ public final class StatementIndex {
 
   private final StatementSource store;
   private final Map<String, StatementSummary> summariesById;
-  private @Nullable Map<String, Set<Long>> cededAdvertisersById;
+  private @Nullable StoredOverlaps storedOverlaps;
 
   StatementIndex(StatementSource store, Map<String, StatementSummary> summariesById) {
     this.store = store;
@@ -56,21 +55,24 @@ public final class StatementIndex {
 
   /** Returns the chain that ends with lastId, which is empty for null. */
   StatementChain readChain(@Nullable String lastId) throws IOException, InterruptedException {
-    if (cededAdvertisersById == null) {
-      cededAdvertisersById = readCededAdvertisers(null);
+    if (storedOverlaps == null) {
+      storedOverlaps = readStoredOverlaps(null);
     }
-    return readChain(lastId, cededAdvertisersById);
+    return readChain(lastId, storedOverlaps);
   }
 
-  private StatementChain readChain(@Nullable String lastId, Map<String, Set<Long>> cededById)
+  private StatementChain readChain(@Nullable String lastId, StoredOverlaps overlaps)
       throws IOException, InterruptedException {
     List<Statement> statements = new ArrayList<>();
     List<Set<Long>> cededAdvertisers = new ArrayList<>();
+    List<List<ForeignChanges>> foreignChanges = new ArrayList<>();
     for (String id = lastId; id != null; id = getSummary(id).period().previous()) {
       statements.add(store.readStatement(getSummary(id)));
-      cededAdvertisers.add(cededById.getOrDefault(id, Set.of()));
+      cededAdvertisers.add(overlaps.cededAdvertisersById().getOrDefault(id, Set.of()));
+      foreignChanges.add(overlaps.foreignChangesById().getOrDefault(id, List.of()));
     }
-    return new StatementChain(lastId, statements.reversed(), cededAdvertisers.reversed());
+    return new StatementChain(
+        lastId, statements.reversed(), cededAdvertisers.reversed(), foreignChanges.reversed());
   }
 
   /** Returns the chain that request continues. A replacement keeps the replaced one's previous. */
@@ -93,7 +95,7 @@ public final class StatementIndex {
                   replaced.advertiser(), replaced.previous(), request.getAdvertiser(), previous));
     }
     return readChain(
-        previous == null ? replaced.previous() : previous, readCededAdvertisers(replaces));
+        previous == null ? replaced.previous() : previous, readStoredOverlaps(replaces));
   }
 
   /** Returns the statements that are not replaced and that a request for period may repeat. */
@@ -333,35 +335,12 @@ public final class StatementIndex {
     return entries;
   }
 
-  /**
-   * Returns, by statement id, the advertisers whose range another chain adjusts.
-   *
-   * @param replacedId counts as replaced, so that its replacement adjusts what it will own
-   */
-  private Map<String, Set<Long>> readCededAdvertisers(@Nullable String replacedId)
+  private StoredOverlaps readStoredOverlaps(@Nullable String replacedId)
       throws IOException, InterruptedException {
-    if (streamCurrent().allMatch(summary -> summary.period().advertiser() != null)) {
-      return Map.of();
-    }
-    Map<Long, List<ChainOwnership.Entry>> overlappingByAdvertiser = new HashMap<>();
-    Set<String> overlappingIds = new HashSet<>();
-    for (var ownership : readOwnership(null).entrySet()) {
-      List<ChainOwnership.Entry> entries =
-          ownership.getValue().excludeStatement(replacedId).listOverlappingEntries();
-      overlappingByAdvertiser.put(ownership.getKey(), new ArrayList<>(entries));
-      entries.forEach(entry -> overlappingIds.add(entry.summary().id()));
-    }
-    Comparator<String> countOrder =
-        LegacyCountOrder.readComparator(store, summariesById.values(), overlappingIds);
-    Map<String, Set<Long>> advertisersById = new HashMap<>();
-    overlappingByAdvertiser.forEach(
-        (advertiser, entries) -> {
-          entries.sort(Comparator.comparing(entry -> entry.summary().id(), countOrder));
-          for (String id : ChainOwnership.findCededStatements(entries)) {
-            advertisersById.computeIfAbsent(id, _ -> new HashSet<>()).add(advertiser);
-          }
-        });
-    return advertisersById;
+    return streamCurrent().allMatch(summary -> summary.period().advertiser() != null)
+        ? StoredOverlaps.NONE
+        : StoredOverlaps.readOverlaps(
+            store, summariesById.values(), readOwnership(null), replacedId);
   }
 
   /** Returns true only if the periods cannot overlap, whatever their advertisers' bounds are. */

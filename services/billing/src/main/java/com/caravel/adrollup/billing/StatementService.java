@@ -2,7 +2,6 @@ package com.caravel.adrollup.billing;
 
 import com.caravel.adrollup.metadata.catalog.AdvertiserCatalog;
 import com.caravel.adrollup.metadata.catalog.AdvertiserEntry;
-import com.caravel.adrollup.model.query.CompletenessRequirement;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.reconcile.OpenVoids;
@@ -32,6 +31,7 @@ public final class StatementService {
   private final OpenVoids openVoids;
   private final RepeatFinder repeats;
   private final RepeatChecks repeatChecks;
+  private final SavedTotalsReader savedTotals;
   private final ConflictCounter conflicts;
 
   public StatementService(
@@ -50,6 +50,7 @@ public final class StatementService {
     this.openVoids = openVoids;
     this.repeats = repeats;
     this.repeatChecks = repeatChecks;
+    savedTotals = new SavedTotalsReader(gate.getQueryService());
     this.conflicts = conflicts;
   }
 
@@ -88,7 +89,7 @@ public final class StatementService {
             store.readPosition(chain.lastId()).union(store.readPosition(replacedId)));
     List<BilledPeriod> periods = draft.listPeriods();
     openVoids.checkApplied(view, range, advertiser -> listRanges(periods, advertiser));
-    PeriodQueries queries = new PeriodQueries(view::executeQuery, CompletenessRequirement.NONE);
+    PeriodQueries queries = new PeriodQueries(view, savedTotals);
     Set<Long> acceptingAdvertisers = RepeatChecks.listAcceptingAdvertisers(entries);
     // All periods are searched, because a void can cancel a copy in every sum.
     RepeatGate repeatGate =
@@ -122,17 +123,19 @@ public final class StatementService {
             view.getUnauditedRanges(),
             amounts.purgedAdvertisers(),
             draft.findExpiredBefore(),
-            index.listOverlaps(requested, available));
+            index.listOverlaps(requested, available),
+            amounts.unadjustedPeriods());
     Statement statement =
         new Statement(
-            Statement.FORMAT_VERSION,
+            Statement.selectFormatVersion(notes, amounts.overlapTotals()),
             terms.period(),
             amounts.rows(),
             amounts.adjustments(),
             queries.fetchCompleteness(terms.period().to().epochMs()).dataLoss(),
             List.copyOf(terms.boundsByAdvertiser().values()),
             amounts.attributedAdjustments(),
-            notes);
+            notes,
+            amounts.overlapTotals());
     String id = store.addStatement(statement, chain, view.getReadPosition());
     if (!request.acceptsRepeats()) {
       repeatChecks.recordCheck(id, acceptingAdvertisers);

@@ -56,6 +56,7 @@ public record UnbilledAmounts(
                     .listPeriods()
                     .getLast()
                     .mapRanges(range -> new TimeRange(range.toMs(), range.toMs())),
+                null,
                 RetentionFloors.of(environment.settings()),
                 totals)
             .listAdjustments(currencies, getPurgedAdvertisers());
@@ -79,7 +80,10 @@ public record UnbilledAmounts(
   }
 
   private PeriodQueries createQueries(CompletenessRequirement requirement) {
-    return new PeriodQueries(query -> Futures.await(queries.execute(query)), requirement);
+    return new PeriodQueries(
+        query -> Futures.await(queries.execute(query)),
+        new SavedTotalsReader(queries),
+        requirement);
   }
 
   /** Called after the queries, it includes every purge that an answering replica had applied. */

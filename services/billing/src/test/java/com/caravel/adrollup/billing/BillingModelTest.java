@@ -41,12 +41,7 @@ class BillingModelTest {
   void billsEveryAcknowledgedAmountOnceUnlessItIsDiscarded() {
     Map<String, Integer> countsByOutcome = new TreeMap<>();
     for (int seed = 0; seed < Integer.getInteger("billing.seeds", 400); seed++) {
-      Run run = new Run(seed, countsByOutcome);
-      try {
-        run.executeSteps();
-      } catch (Exception | AssertionError e) {
-        throw new AssertionError("seed=%d:\n%s".formatted(seed, String.join("\n", run.log)), e);
-      }
+      executeRun(new Run(seed, countsByOutcome), seed);
     }
     assertThat(countsByOutcome)
         .containsKeys(
@@ -61,6 +56,23 @@ class BillingModelTest {
             "purge forced",
             "stored overlap",
             "stored statement replaced");
+  }
+
+  @Test
+  void adjustsStoredChainsWithDifferentBoundsOnce() {
+    for (int seed = 0; seed < Integer.getInteger("billing.seeds", 400) / 2; seed++) {
+      Run run = new Run(seed, new TreeMap<>());
+      run.hasDifferentStoredBounds = true;
+      executeRun(run, seed);
+    }
+  }
+
+  private static void executeRun(Run run, int seed) {
+    try {
+      run.executeSteps();
+    } catch (Exception | AssertionError e) {
+      throw new AssertionError("seed=%d:\n%s".formatted(seed, String.join("\n", run.log)), e);
+    }
   }
 
   /** The requests that created a chain. Bounds are dates or UTC times, which sort as text. */
@@ -85,6 +97,7 @@ class BillingModelTest {
   private static final class Run {
     final List<String> log = new ArrayList<>();
 
+    boolean hasDifferentStoredBounds;
     private final Random random;
     private final Map<String, Integer> countsByOutcome;
     private final InMemoryBilling billing = new InMemoryBilling();
@@ -132,7 +145,7 @@ class BillingModelTest {
       for (int count = 0; count < 20; count++) {
         addCharge();
       }
-      if (random.nextInt(3) == 0) {
+      if (hasDifferentStoredBounds || random.nextInt(3) == 0) {
         storeOverlappingChains();
         if (random.nextBoolean()) {
           Chain chain = chains.get(random.nextInt(chains.size()));
@@ -206,7 +219,7 @@ class BillingModelTest {
     }
 
     /**
-     * Adds chains of both kinds with common bounds, as release 0.2.0 allowed, with backfills and
+     * Adds chains of both kinds that overlap, as release 0.2.0 allowed, with backfills and
      * corrections between their statements.
      */
     private void storeOverlappingChains() throws Exception {
@@ -218,7 +231,10 @@ class BillingModelTest {
           own = new Chain(1L, own.to);
         }
         Chain chain = random.nextBoolean() ? shared : own;
-        String to = LocalDate.parse(chain.to).plusDays(2).toString();
+        String to =
+            LocalDate.parse(chain.to)
+                .plusDays(hasDifferentStoredBounds ? 2L * random.nextInt(1, 4) : 2)
+                .toString();
         recordStatement(
             chain,
             chain.to,

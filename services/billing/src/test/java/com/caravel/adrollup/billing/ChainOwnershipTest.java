@@ -180,9 +180,6 @@ class ChainOwnershipTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The stored sums do not tell which changes a part of a period has billed",
-      withExceptions = AssertionError.class)
   void adjustsOnceWhereTheLaterStoredStatementCoversPartOfAnother() throws Exception {
     String own = billing.createIndependentStatement("2026-01-01", "2026-03-01", "advertiser", 1);
     billing.addCharge(1, "2026-01-20T00:00:00Z", 1);
@@ -195,8 +192,44 @@ class ChainOwnershipTest {
 
   @Test
   @ExpectedToFail(
-      value = "The stored sums do not tell in which part of a period a change lies",
+      value = "Times of saving expire with the raw rows",
       withExceptions = AssertionError.class)
+  void adjustsOnceAfterAnEarlierReleaseHasExpiredTheOverlap() throws Exception {
+    String january = billing.createIndependentStatement("2026-01-01", "2026-02-01");
+    String own = billing.createIndependentStatement("2026-01-15", "2026-02-15", "advertiser", 1);
+    billing.addCharge(1, "2026-01-20T00:00:00Z", 1);
+    billing.setFloors("2026-01-25", "");
+
+    billing.createStatement("2026-02-01", "2026-03-01", "previous", january);
+    billing.createStatement("2026-02-15", "2026-03-15", "advertiser", 1, "previous", own);
+
+    assertThat(billing.listBilledCosts()).containsExactly(1L);
+  }
+
+  @Test
+  void overlappingChainsAdjustOnceAfterTheirRawRowsHaveExpired() throws Exception {
+    billing.addCharge(1, "2026-01-18T00:00:00Z", 100);
+    String january = billing.createIndependentStatement("2026-01-01", "2026-02-01");
+    String own = billing.createIndependentStatement("2026-01-15", "2026-02-15", "advertiser", 1);
+    billing.addCharge(1, "2026-01-10T00:00:00Z", 1);
+    billing.addCharge(1, "2026-01-20T00:00:00Z", 2);
+    assertThat(billing.assessExpiry("2026-01-15", "").obstacles()).isEmpty();
+    assertThat(billing.assessExpiry("2026-01-25", "").obstacles())
+        .singleElement()
+        .matches(obstacle -> obstacle.detail().contains(january));
+
+    String february = billing.createStatement("2026-02-01", "2026-03-01", "previous", january);
+    assertThat(billing.assessExpiry("2026-01-25", "").obstacles()).isEmpty();
+    billing.setFloors("2026-01-25", "");
+    billing.addCharge(1, "2026-01-28T00:00:00Z", 4);
+    String replacement = billing.createStatement("2026-02-01", "2026-03-01", "replaces", february);
+    billing.createStatement("2026-03-01", "2026-04-01", "previous", replacement);
+    billing.createStatement("2026-02-15", "2026-02-15", "advertiser", 1, "previous", own);
+
+    assertThat(billing.listBilledCosts()).containsExactly(200L, 1L, 2L, 4L);
+  }
+
+  @Test
   void adjustsOnceWhereStoredChainsOverlapWithoutACommonBound() throws Exception {
     String january = billing.createIndependentStatement("2026-01-01", "2026-02-01");
     String own = billing.createIndependentStatement("2026-01-15", "2026-02-15", "advertiser", 1);

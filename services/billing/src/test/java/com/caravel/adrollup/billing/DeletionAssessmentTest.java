@@ -3,8 +3,10 @@ package com.caravel.adrollup.billing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.caravel.adrollup.query.result.Timestamp;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DeletionAssessmentTest {
   private static final String JANUARY_END = "2026-01-31T23:59:59Z";
@@ -110,6 +112,56 @@ class DeletionAssessmentTest {
         .matches(obstacle -> obstacle.detail().contains("0.1.0"));
     billing.createStatement("2026-04-01", "2026-05-01", "previous", march);
     assertThat(billing.assessExpiry("2026-02-01", "2026-02-01").obstacles()).isEmpty();
+  }
+
+  @Test
+  void statementNamesAPeriodThatAnUnguardedExpiryHasLeftWithoutAReadableStart() throws Exception {
+    String february = billing.createStatement(JANUARY_END, "2026-03-01");
+    String march = billing.createStatement("2026-03-01", "2026-04-01", "previous", february);
+    billing.setFloors("2026-02-10", "");
+    billing.addCharge(1, "2026-02-20T10:00:00Z", 5_000);
+
+    String april = billing.createStatement("2026-04-01", "2026-05-01", "previous", march);
+
+    assertThat(billing.getStatement(march).notes().unadjustedPeriods()).isEmpty();
+    assertThat(billing.getStatement(april).notes().unadjustedPeriods())
+        .containsExactly(
+            new StatementNotes.UnadjustedPeriod(
+                null, Timestamp.parse(JANUARY_END), Timestamp.parse("2026-03-01T00:00:00Z")));
+  }
+
+  @Test
+  void statementNamesAPeriodWhoseChangeAnExpiredAdjustmentOfFormatVersion1Hides() throws Exception {
+    billing.addCharge(1, "2026-02-10T10:00:00Z", 30);
+    String january = billing.addVersion1Statement("2026-01-01", "2026-02-01", null, List.of());
+    String february = billing.addVersion1Statement("2026-02-01", "2026-03-01", january, List.of());
+    String march =
+        billing.addVersion1Statement(
+            "2026-03-01", "2026-04-01", february, List.of(InMemoryBilling.createRow(1, 0, 100)));
+    billing.setFloors("2026-02-01", "2026-02-01");
+
+    String april = billing.createStatement("2026-04-01", "2026-05-01", "previous", march);
+
+    assertThat(billing.getStatement(april).notes().unadjustedPeriods())
+        .containsExactly(
+            new StatementNotes.UnadjustedPeriod(
+                1L,
+                Timestamp.parse("2026-02-01T00:00:00Z"),
+                Timestamp.parse("2026-03-01T00:00:00Z")));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The billed sum includes a part that can no longer be counted",
+      withExceptions = AssertionError.class)
+  void adjustsAPeriodThatAnUnguardedExpiryHasLeftWithoutAReadableStart() throws Exception {
+    String february = billing.createIndependentStatement(JANUARY_END, "2026-03-01");
+    billing.setFloors("2026-02-10", "");
+    billing.addCharge(1, "2026-02-20T10:00:00Z", 5_000);
+
+    billing.createStatement("2026-03-01", "2026-04-01", "previous", february);
+
+    assertThat(billing.listBilledCosts()).containsExactly(5_000L);
   }
 
   private static List<Long> listCosts(UnbilledAmounts.Exposure exposure) {

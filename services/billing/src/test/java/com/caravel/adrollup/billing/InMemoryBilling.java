@@ -20,12 +20,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The rules for statements and deletions, over a list of charges in place of a cluster. */
-final class InMemoryBilling {
+final class InMemoryBilling implements TotalsSource {
   /** An event. Its index is its campaign, so that statements show each event separately. */
   record Charge(long advertiser, long timeMs, long costMicros) {}
 
@@ -36,6 +37,9 @@ final class InMemoryBilling {
   private final Map<String, Statement> statementsById = new HashMap<>();
   private final Map<String, StatementSummary> summariesById = new LinkedHashMap<>();
   private final Set<String> independentIds = new HashSet<>();
+
+  /** The charges that each statement has read, by {@link StatementSummary#getSavedBeforeMs}. */
+  private final Map<Long, List<Charge>> chargesBySaveTimeMs = new HashMap<>();
 
   void addCharge(long advertiser, String time, long costMicros) {
     charges.add(new Charge(advertiser, Timestamp.parse(time).epochMs(), costMicros));
@@ -75,7 +79,8 @@ final class InMemoryBilling {
             List.of(),
             List.of(),
             List.of(),
-            StatementNotes.NONE));
+            StatementNotes.NONE,
+            List.of()));
   }
 
   Statement getStatement(String id) {
@@ -132,7 +137,7 @@ final class InMemoryBilling {
   private UnbilledAmounts.Exposure assessDeletion(@Nullable Long advertiser, RetentionFloors floors)
       throws IOException, InterruptedException {
     return new DeletionAssessment(advertiser, floors, () -> settings)
-        .computeExposure(createIndex(), this::sumCharges, Map.of());
+        .computeExposure(createIndex(), this, Map.of());
   }
 
   private StatementIndex createIndex() {
@@ -181,7 +186,7 @@ final class InMemoryBilling {
     StatementDraft draft =
         new StatementDraft(terms, chain, statementsById.get(request.getReplaces()), settings);
     var _ = draft.getEnclosingRange();
-    StatementDraft.Amounts amounts = draft.computeAmounts(this::sumCharges, () -> settings);
+    StatementDraft.Amounts amounts = draft.computeAmounts(this, () -> settings);
     return storeStatement(
         new Statement(
             Statement.FORMAT_VERSION,
@@ -197,14 +202,19 @@ final class InMemoryBilling {
                 List.of(),
                 amounts.purgedAdvertisers(),
                 draft.findExpiredBefore(),
-                index.listOverlaps(requested, available))));
+                index.listOverlaps(requested, available),
+                amounts.unadjustedPeriods()),
+            amounts.overlapTotals()));
   }
 
   private String storeStatement(Statement statement) {
     String id = "statement-" + statementsById.size();
     statementsById.put(id, statement);
-    Timestamp createdAt = statement.formatVersion() == 1 ? null : new Timestamp(0);
-    summariesById.put(id, new StatementSummary(id, statement.period(), createdAt, null));
+    Timestamp createdAt =
+        statement.formatVersion() == 1 ? null : new Timestamp(1_000L * statementsById.size());
+    StatementSummary summary = new StatementSummary(id, statement.period(), createdAt, null);
+    summariesById.put(id, summary);
+    chargesBySaveTimeMs.put(summary.getSavedBeforeMs(), List.copyOf(charges));
     summariesById.computeIfPresent(
         statement.period().replaces(),
         (replacedId, replaced) ->
@@ -212,8 +222,22 @@ final class InMemoryBilling {
     return id;
   }
 
+  @Override
+  public List<StatementRow> queryTotals(BilledPeriod period) {
+    return sumCharges(period, charges);
+  }
+
+  @Override
+  public List<StatementRow> querySavedTotals(SavedTotals.Selection selection) {
+    assertThat(selection.range().fromMs())
+        .isGreaterThanOrEqualTo(settings.get(RetentionSettings.RAW_FLOOR));
+    return sumCharges(
+        new BilledPeriod(selection.advertiser(), selection.range(), new TreeMap<>()),
+        Objects.requireNonNull(chargesBySaveTimeMs.get(selection.savedBeforeMs())));
+  }
+
   /** Fails for a range that a store would refuse as expired. */
-  private List<StatementRow> sumCharges(BilledPeriod period) {
+  private List<StatementRow> sumCharges(BilledPeriod period, List<Charge> charges) {
     for (TimeRange range : period.listRanges()) {
       for (long boundMs : List.of(range.fromMs(), range.toMs())) {
         assertThat(boundMs).isGreaterThanOrEqualTo(settings.get(RetentionSettings.ROLLUP_FLOOR));

@@ -178,7 +178,21 @@ class StatementDraftTest {
                 new RequestValue("", Json.MAPPER.valueToTree(Map.of("from", from, "to", to))))
             .resolveTerms(List.copyOf(catalog.values()), chain);
     StatementDraft draft = new StatementDraft(terms, chain, replaced, settings);
-    StatementDraft.Amounts amounts = draft.computeAmounts(this::sumCharges, () -> settings);
+    StatementDraft.Amounts amounts =
+        draft.computeAmounts(
+            new TotalsSource() {
+              @Override
+              public List<StatementRow> queryTotals(BilledPeriod period) {
+                return sumCharges(period);
+              }
+
+              @Override
+              public List<StatementRow> querySavedTotals(SavedTotals.Selection selection) {
+                throw new AssertionError(
+                    "A chain without overlaps has read selection=" + selection);
+              }
+            },
+            () -> settings);
     statements.add(
         Statement.decode(
             "id",
@@ -197,7 +211,9 @@ class StatementDraftTest {
                         List.of(),
                         amounts.purgedAdvertisers(),
                         draft.findExpiredBefore(),
-                        List.of())))));
+                        List.of(),
+                        amounts.unadjustedPeriods()),
+                    amounts.overlapTotals()))));
     return Stream.concat(amounts.rows().stream(), amounts.adjustments().stream())
         .map(row -> row.costMicros() + " " + row.currency() + " " + row.periodFrom())
         .toList();
@@ -221,7 +237,8 @@ class StatementDraftTest {
             List.of(),
             List.of(),
             List.of(),
-            StatementNotes.NONE));
+            StatementNotes.NONE,
+            List.of()));
   }
 
   private List<StatementRow> sumCharges(BilledPeriod period) {

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.server.billing;
 
+import com.caravel.adrollup.billing.SavedTotalsReader;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.metadata.catalog.AdvertiserCatalog;
 import com.caravel.adrollup.mirror.Mirror;
@@ -88,6 +89,7 @@ public final class BillingFeature implements Feature {
             node.getComponent(QueryService.class),
             node.getComponent(Mirror.class).getDiskRegistry());
     node.addComponent(StatementGate.class, gate);
+    new SavedTotalsReader(node.getComponent(QueryService.class)).registerOperation();
   }
 
   private static void startRun(Exchange exchange, Reconciler reconciler)

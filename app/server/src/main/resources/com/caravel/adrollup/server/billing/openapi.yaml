@@ -281,6 +281,7 @@ components:
               unaudited: {type: array, items: {type: object, required: [group, ranges, reason]}}
               purged_advertisers: {type: array, items: {type: integer}}
               expired_before: {type: string, format: date-time}
+              unadjusted_periods: {type: array, items: {type: object, required: [advertiser, from, to]}}
               overlaps: {type: array, items: {type: object, required: [advertiser, statement]}}
   schemas:
     OpenVoid:

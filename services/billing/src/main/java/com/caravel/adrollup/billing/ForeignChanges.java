@@ -1,0 +1,19 @@
+package com.caravel.adrollup.billing;
+
+import com.caravel.adrollup.model.query.TimeRange;
+
+/**
+ * The changes to a part of a statement's period that an overlapping chain bills.
+ *
+ * @param range the event times that both chains have billed
+ * @param savedRange the times at which those changes were saved
+ */
+record ForeignChanges(long advertiser, TimeRange range, TimeRange savedRange) {
+  SavedTotals.Selection getStart() {
+    return new SavedTotals.Selection(advertiser, range, savedRange.fromMs());
+  }
+
+  SavedTotals.Selection getEnd() {
+    return new SavedTotals.Selection(advertiser, range, savedRange.toMs());
+  }
+}
