@@ -10,10 +10,10 @@
 |---|---|
 | Refuse for every copy in those days | Not chosen. A copy whose original is retained would stop the expiry for no reason. |
 | Search from the expiring originals | Not chosen. An hour's stored result predates the copies that arrive later in other hours. |
-| Search the open days too | Not chosen. Their hours change during each search, so under load it might never complete. |
+| Search the open days too | [Added later](copies-outside-the-search.md), without stored results. |
 
 **Cost.** An expiry searches up to 100 more days, unless a statement or a scheduled run has done so. The command waits up to 5 minutes for that search, whose time is not measured. A rolling floor steps back a day at a time until it keeps the original.
 
-**Not covered.** A copy that arrives after its original has expired, or whose day is still open then.
+**Not covered.** A copy that arrives after its original has expired.
 
 **Test.** `RepeatGateTest.originalOfAnUnbilledCopyCannotExpire`.

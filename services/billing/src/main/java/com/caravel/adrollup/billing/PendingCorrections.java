@@ -104,7 +104,7 @@ public record PendingCorrections(
             .orElse(Long.MAX_VALUE);
     TimeRange range =
         new TimeRange(
-            Math.max(startMs, expiring.fromMs()), repeats.computeSearchEndMs(expiring.toMs()));
+            Math.max(startMs, expiring.fromMs()), RepeatFinder.computeSearchEndMs(expiring.toMs()));
     if (range.fromMs() >= range.toMs()) {
       return List.of();
     }
@@ -131,7 +131,7 @@ public record PendingCorrections(
             Map.of(),
             copy -> acceptances.stream().anyMatch(isAccepted -> isAccepted.test(copy)),
             expiring.toMs());
-    return repeats.findCopies(request).copies().stream()
+    return repeats.findCopiesAtExpiry(request).stream()
         .min(Comparator.comparingLong(Event::eventTimeMs))
         .map(
             copy ->

@@ -5,11 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.query.CompletenessRequirement;
+import com.caravel.adrollup.model.query.TimeRange;
+import com.caravel.adrollup.model.settings.RetentionSettings;
+import com.caravel.adrollup.reconcile.repeats.RepeatFinder;
+import com.caravel.adrollup.reconcile.repeats.RepeatRequest;
 import com.caravel.adrollup.server.TestCluster;
+import com.caravel.adrollup.store.StoreSnapshot;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.YearMonth;
+import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -142,15 +151,79 @@ class RepeatGateTest {
   }
 
   @Test
+  void originalOfACopyInAnOpenDayCannotExpire() throws Exception {
+    Instant now = Instant.now();
+    LocalDate day = LocalDate.ofInstant(now, ZoneOffset.UTC).minusDays(10);
+    cluster.sendEvents(List.of(createConversion(9, "order", day + "T10:00:00Z")));
+    cluster.sendEvents(List.of(createConversion(9, "order", now.minusSeconds(60).toString())));
+    long rawFloorMs = day.plusDays(1).atStartOfDay(ZoneOffset.UTC).toInstant().toEpochMilli();
+    for (String replica : List.of("central-1", "central-2", "central-3")) {
+      cluster.waitUntilFolded(replica);
+    }
+
+    assertThat(findCopiesAtExpiry(9, rawFloorMs - Duration.ofDays(1).toMillis())).isEmpty();
+    assertThat(findCopiesAtExpiry(9, rawFloorMs)).hasSize(1);
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "Clicks are compared only if one time is the other's, rounded",
+      value = "Impressions are compared only if one time is the other's, rounded",
       withExceptions = AssertionError.class)
+  void refusesAnImpressionThatWasRetriedWithALaterTime() throws Exception {
+    long timeMs = Instant.parse("2026-01-10T10:00:00.123Z").toEpochMilli();
+    cluster.sendEvents(
+        List.of(
+            Event.builder("view", timeMs, EventType.IMPRESSION, 10).build(),
+            Event.builder("view", timeMs + 2_345, EventType.IMPRESSION, 10).build()));
+
+    assertThat(TestCluster.getOutcome(requestStatement(10, 1, Map.of()))).isEqualTo(REFUSAL);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An expired original leaves no id to compare",
+      withExceptions = AssertionError.class)
+  void refusesACopyThatArrivesAfterItsOriginalHasExpired() throws Exception {
+    cluster.sendEvents(List.of(createConversion(11, "order", "2022-01-31T23:00:00Z")));
+    cluster.installSetting(RetentionSettings.RAW_FLOOR.key(), "2022-02-01");
+    for (String replica : List.of("central-1", "central-2", "central-3")) {
+      TestCluster.waitUntil(
+          () -> {
+            try (StoreSnapshot snapshot = cluster.getStore(replica).pinSnapshot()) {
+              return snapshot.getRetention().rawFloorMs() > 0;
+            }
+          });
+    }
+    cluster.sendEvents(List.of(createConversion(11, "order", "2022-02-01T01:00:00Z")));
+
+    HttpResponse<String> response =
+        cluster.requestStatement(
+            Map.of("advertiser", 11, "from", "2022-02-01", "to", "2022-03-01"));
+
+    assertThat(TestCluster.getOutcome(response)).isEqualTo(REFUSAL);
+  }
+
+  @Test
   void refusesAClickThatWasRetriedWithALaterTime() throws Exception {
     long timeMs = Instant.parse("2026-01-10T10:00:00.123Z").toEpochMilli();
     cluster.sendEvents(List.of(Event.builder("click", timeMs, EventType.CLICK, 4).build()));
     cluster.sendEvents(List.of(Event.builder("click", timeMs + 2_345, EventType.CLICK, 4).build()));
 
     assertThat(TestCluster.getOutcome(requestStatement(4, 1, Map.of()))).isEqualTo(REFUSAL);
+  }
+
+  private static List<Event> findCopiesAtExpiry(long advertiser, long rawFloorMs) throws Exception {
+    TimeRange range = new TimeRange(rawFloorMs, RepeatFinder.computeSearchEndMs(rawFloorMs));
+    RepeatRequest request =
+        new RepeatRequest(
+            range,
+            id -> id == advertiser ? List.of(range) : List.of(),
+            CompletenessRequirement.NONE,
+            Map.of(),
+            _ -> false,
+            rawFloorMs);
+    RepeatFinder finder = cluster.nodes.getContext("central-1").getComponent(RepeatFinder.class);
+    return BillingCluster.retryUntilReconciled(() -> finder.findCopiesAtExpiry(request));
   }
 
   private static List<String> listObstacles(String rawFloor) throws Exception {

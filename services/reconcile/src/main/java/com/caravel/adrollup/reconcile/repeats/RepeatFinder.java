@@ -136,15 +136,43 @@ public final class RepeatFinder implements AutoCloseable {
                 Map.of()));
   }
 
+  /** Returns the end of the times whose copies can have an original before rawFloorMs. */
+  public static long computeSearchEndMs(long rawFloorMs) {
+    return rawFloorMs + RepeatRule.CONVERSION_WINDOW_MS;
+  }
+
   /**
-   * Returns the end of the times whose copies can have an original before rawFloorMs. It excludes
-   * the open days after rawFloorMs, which can change faster than a search completes.
+   * Returns copies that request selects, if there are any. The open days from its retainedFromMs on
+   * change during every search, so only the events that can repeat an earlier one are read there.
    */
-  public long computeSearchEndMs(long rawFloorMs) {
-    long closedEndMs = getClosedDaysEndMs();
-    return rawFloorMs >= closedEndMs
-        ? rawFloorMs
-        : Math.min(closedEndMs, rawFloorMs + RepeatRule.CONVERSION_WINDOW_MS);
+  public List<Event> findCopiesAtExpiry(RepeatRequest request) throws InterruptedException {
+    TimeRange range = request.range();
+    long openFromMs =
+        Math.clamp(
+            Math.max(getClosedDaysEndMs(), request.retainedFromMs()), range.fromMs(), range.toMs());
+    List<Event> copies = new ArrayList<>();
+    if (range.fromMs() < openFromMs) {
+      copies.addAll(
+          findCopies(request.withRange(new TimeRange(range.fromMs(), openFromMs))).copies());
+    }
+    if (!copies.isEmpty() || openFromMs == range.toMs()) {
+      return copies;
+    }
+    TimeRange open = new TimeRange(openFromMs, range.toMs());
+    return runSession(
+        request,
+        open,
+        QueryKind.BACKGROUND,
+        (search, _) -> {
+          List<Event> found = new ArrayList<>();
+          search.visitPairsWithEarlierEvents(
+              open,
+              paired -> {
+                found.addAll(request.selectCopies(search.fetchEvents(paired.items())));
+                return found.isEmpty();
+              });
+          return found;
+        });
   }
 
   @Override

@@ -34,6 +34,16 @@ public record RepeatRequest(
     this(range, rangesByAdvertiser, requirement, minWatermarkMsByGroup, _ -> false, Long.MAX_VALUE);
   }
 
+  RepeatRequest withRange(TimeRange newRange) {
+    return new RepeatRequest(
+        newRange,
+        rangesByAdvertiser,
+        requirement,
+        minWatermarkMsByGroup,
+        isAccepted,
+        retainedFromMs);
+  }
+
   /** Returns the copies among related that this request lists. */
   List<Event> selectCopies(Collection<SavedEvent> related) {
     Set<SavedEvent> detectableCopies =

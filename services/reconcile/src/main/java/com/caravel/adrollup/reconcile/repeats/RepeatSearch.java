@@ -54,6 +54,18 @@ record RepeatSearch(
         && searchSlice(false, slice.widenRange(RepeatRule.MINUTE_MS), visitor);
   }
 
+  /** Works like {@link #visitPairs}, but may omit the pairs that have no event before range. */
+  void visitPairsWithEarlierEvents(TimeRange range, PairVisitor visitor)
+      throws InterruptedException {
+    Slice slice = new Slice(range, null, HashRange.FULL);
+    if (searchSlice(true, slice, visitor)) {
+      searchSlice(
+          false,
+          slice.withRange(range.fromMs(), range.fromMs()).widenRange(RepeatRule.MINUTE_MS),
+          visitor);
+    }
+  }
+
   private boolean searchSlice(boolean conversions, Slice slice, PairVisitor visitor)
       throws InterruptedException {
     boolean isDivisible = slice.getHashRangeSize() > 1;
