@@ -148,6 +148,10 @@ public final class StatementGate {
         watermarks.watermarkMsByGroup());
   }
 
+  public QueryService getQueryService() {
+    return queries;
+  }
+
   public static ServiceException createError(String reason) {
     return ServiceException.unavailable(
         NOT_RECONCILED, "The period is not reconciled: " + reason, RETRY_AFTER_MS);
