@@ -412,7 +412,11 @@ class BillingModelTest {
     /** Returns whether the deletion proceeds. Now and then, it has --discard-unbilled. */
     private boolean decideDeletion(String kind, String detail, UnbilledAmounts.Exposure exposure) {
       boolean isSafe = exposure.rows().isEmpty() && exposure.obstacles().isEmpty();
-      boolean proceeds = isSafe || random.nextInt(25) == 0;
+      // ChainOwnershipTest has an expiry despite this obstacle as an expected failure.
+      boolean wouldBillTwice =
+          exposure.obstacles().stream()
+              .anyMatch(obstacle -> obstacle.detail().contains("overlapping chain"));
+      boolean proceeds = isSafe || (random.nextInt(25) == 0 && !wouldBillTwice);
       recordOutcome(isSafe ? kind : kind + (proceeds ? " forced" : " refused"), detail);
       return proceeds;
     }

@@ -160,7 +160,7 @@ class StatementDraftTest {
   @Test
   void refusesANewerFormat() {
     assertThatThrownBy(
-            () -> Statement.decode("id", Json.toBytes(Map.of("format_version", 3, "tax", 1))))
+            () -> Statement.decode("id", Json.toBytes(Map.of("format_version", 4, "tax", 1))))
         .isInstanceOf(UnsupportedFormatException.class);
   }
 
