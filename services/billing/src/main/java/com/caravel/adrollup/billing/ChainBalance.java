@@ -64,6 +64,10 @@ final class ChainBalance {
       totals.queryTotals(counted).forEach(unbilled::addRow);
       balance.periods.add(new PeriodBalance(index, billedPeriods.get(index), counted, unbilled));
     }
+    for (PeriodBalance period : balance.periods.subList(0, chain.statements().size())) {
+      balance.subtractForeignChanges(period);
+      balance.addUncountedRanges(period, floors);
+    }
     for (Statement statement : chain.statements()) {
       if (statement.formatVersion() > 1) {
         statement.attributedAdjustments().forEach(balance::subtractAdjustment);
@@ -73,10 +77,6 @@ final class ChainBalance {
         balance.subtractBilled(row, balance.periods.get(balance.terms.size()));
       }
       balance.terms.add(statement.getTerms());
-    }
-    for (PeriodBalance period : balance.periods.subList(0, balance.terms.size())) {
-      balance.subtractForeignChanges(period);
-      balance.addUncountedRanges(period, floors);
     }
     if (chain.statements().stream().allMatch(statement -> statement.formatVersion() == 1)) {
       for (int index = 0; index < chain.statements().size(); index++) {
