@@ -11,7 +11,6 @@ import com.caravel.adrollup.reconcile.repeats.RepeatFinder;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
-import com.caravel.adrollup.transport.system.LowPriorityThreadFactory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -36,8 +35,11 @@ import org.slf4j.LoggerFactory;
 public final class Reconciler implements AutoCloseable {
   public static final TimeRange ALL_TIME = new TimeRange(0, Long.MAX_VALUE);
 
+  /**
+   * Statements wait for these threads, also during a scheduled run, so their priority is normal.
+   */
   public static final ThreadFactory THREAD_FACTORY =
-      new LowPriorityThreadFactory(Thread.ofPlatform().daemon().name("reconcile").factory());
+      Thread.ofPlatform().daemon().name("reconcile").factory();
 
   private static final Logger LOGGER = LoggerFactory.getLogger(Reconciler.class);
   private static final String DOCUMENT_KIND = "reconciliation";

@@ -244,9 +244,10 @@ final class ReplicaReconciler implements AutoCloseable {
     return recounted != null
         && recounted.fromMs() <= range.fromMs()
         && range.toMs() <= recounted.toMs()
-        && contents.listUnverifiedHours(snapshot, range).stream()
-                .mapToLong(HourDigest::rowCount)
-                .sum()
-            <= MAX_SNAPSHOT_RECOUNT_ROWS;
+        && canRecountInQuery(contents.listUnverifiedHours(snapshot, range));
+  }
+
+  static boolean canRecountInQuery(List<HourDigest> changedHours) {
+    return changedHours.stream().mapToLong(HourDigest::rowCount).sum() <= MAX_SNAPSHOT_RECOUNT_ROWS;
   }
 }
