@@ -2,13 +2,13 @@ package com.caravel.adrollup.billing;
 
 import com.caravel.adrollup.metadata.catalog.AdvertiserCatalog;
 import com.caravel.adrollup.metadata.catalog.AdvertiserEntry;
-import com.caravel.adrollup.model.query.CompletenessRequirement;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.TimeRange;
 import com.caravel.adrollup.reconcile.OpenVoids;
 import com.caravel.adrollup.reconcile.ReconciledView;
 import com.caravel.adrollup.reconcile.StatementGate;
 import com.caravel.adrollup.reconcile.repeats.RepeatFinder;
+import com.caravel.adrollup.reconcile.repeats.RepeatGate;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
@@ -31,6 +31,7 @@ public final class StatementService {
   private final OpenVoids openVoids;
   private final RepeatFinder repeats;
   private final RepeatChecks repeatChecks;
+  private final SavedTotalsReader savedTotals;
   private final ConflictCounter conflicts;
 
   public StatementService(
@@ -49,6 +50,7 @@ public final class StatementService {
     this.openVoids = openVoids;
     this.repeats = repeats;
     this.repeatChecks = repeatChecks;
+    savedTotals = new SavedTotalsReader(gate.getQueryService());
     this.conflicts = conflicts;
   }
 
@@ -87,18 +89,25 @@ public final class StatementService {
             store.readPosition(chain.lastId()).union(store.readPosition(replacedId)));
     List<BilledPeriod> periods = draft.listPeriods();
     openVoids.checkApplied(view, range, advertiser -> listRanges(periods, advertiser));
-    PeriodQueries queries = new PeriodQueries(view::executeQuery, CompletenessRequirement.NONE);
-    StatementDraft.Amounts amounts = draft.computeAmounts(queries, environment::settings);
+    PeriodQueries queries = new PeriodQueries(view, savedTotals);
     Set<Long> acceptingAdvertisers = RepeatChecks.listAcceptingAdvertisers(entries);
+    // All periods are searched, because a void can cancel a copy in every sum.
+    RepeatGate repeatGate =
+        new RepeatGate(
+            repeats,
+            view,
+            range,
+            advertiser ->
+                acceptingAdvertisers.contains(advertiser)
+                    ? List.of()
+                    : listRanges(periods, advertiser));
     if (!request.acceptsRepeats()) {
-      // All periods are searched, because a void can cancel a copy in every sum.
-      repeats.checkNoRepeats(
-          view,
-          range,
-          advertiser ->
-              acceptingAdvertisers.contains(advertiser)
-                  ? List.of()
-                  : listRanges(periods, advertiser),
+      repeatGate.checkNoRepeats(
+          repeatChecks.selectAcceptedCopies(index, chain.lastId(), chain.listPeriods(), List.of()));
+    }
+    StatementDraft.Amounts amounts = draft.computeAmounts(queries, environment::settings);
+    if (!request.acceptsRepeats()) {
+      repeatGate.confirmAcceptedCopies(
           repeatChecks.selectAcceptedCopies(
               index, chain.lastId(), chain.listPeriods(), amounts.adjustments()));
     }
@@ -114,17 +123,19 @@ public final class StatementService {
             view.getUnauditedRanges(),
             amounts.purgedAdvertisers(),
             draft.findExpiredBefore(),
-            index.listOverlaps(requested, available));
+            index.listOverlaps(requested, available),
+            amounts.unadjustedPeriods());
     Statement statement =
         new Statement(
-            Statement.FORMAT_VERSION,
+            Statement.selectFormatVersion(notes, amounts.overlapTotals()),
             terms.period(),
             amounts.rows(),
             amounts.adjustments(),
             queries.fetchCompleteness(terms.period().to().epochMs()).dataLoss(),
             List.copyOf(terms.boundsByAdvertiser().values()),
             amounts.attributedAdjustments(),
-            notes);
+            notes,
+            amounts.overlapTotals());
     String id = store.addStatement(statement, chain, view.getReadPosition());
     if (!request.acceptsRepeats()) {
       repeatChecks.recordCheck(id, acceptingAdvertisers);
