@@ -289,6 +289,41 @@ class CorrectionIT {
     assertStored(columns, key + ",900,10");
   }
 
+  @ParameterizedTest
+  @CsvSource({"correct reprice,21", "load --replace,22"})
+  void priceThatEqualsAnUnmergedWinnerIsSavedAgain(String command, int advertiser)
+      throws Exception {
+    String columns = HEADER + ",cost_micros,revenue_micros";
+    String key = "a,%s,click," + advertiser;
+    for (String values : List.of(",100,10,0", ",100,50,1", ",900,10,1")) {
+      runCommand(0, "load " + writeFile(columns + ",revision", key + values));
+    }
+
+    runCommand(0, command + " " + writeFile(columns, key + ",100,50"));
+
+    assertThat(runCommand(0, "load " + writeFile(columns + ",revision", key + ",900,50,2")))
+        .contains("1 rows lost");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "23 | 'include_void': true, 'event_id': null",
+        "24 | 'filters': [{'dimension': 'currency', 'op': 'in', 'values': ['']}]"
+      })
+  void voidTakesEveryRequestThatItsDryRunTakes(int advertiser, String fields) throws Exception {
+    runCommand(0, "load " + writeFile(HEADER, "a,%s,click," + advertiser));
+    String request =
+        "{'advertiser': %d, 'from': '2026-03-01', 'to': '2026-03-02', %s}"
+            .formatted(advertiser, fields);
+    String command = "correct void --request " + writeFile(request.replace('\'', '"'));
+
+    assertThat(runCommand(0, command + " --dry-run")).contains("would change: 1");
+    assertThat(runCommand(0, command)).contains("Events changed: 1");
+  }
+
   @Test
   void voidSelectsSeveralAdvertisers() throws Exception {
     String columns = HEADER + ",revision,void";

@@ -75,12 +75,17 @@ public final class CorrectCommand {
       throws IOException, InterruptedException {
     ObjectNode request = type.addTo(selection.createRequest());
     if (request.has("limit")
+        || request.hasNonNull("cursor")
         || (request.path("filters").isEmpty() && !request.hasNonNull("advertiser"))) {
       throw new ParameterException(
-          command.commandLine(), "void needs --filter or --advertiser, and takes no limit");
+          command.commandLine(),
+          "void needs --filter or --advertiser, and takes no limit or cursor");
     }
     convertAdvertisersToFilter(request);
-    if (!options.isDryRun() && RAW_ONLY_FIELDS.stream().anyMatch(request::hasNonNull)) {
+    // Void events need no correction, and an open void refuses fields that it does not know.
+    request.remove(List.of("include_void", "cursor"));
+    request.remove(RAW_ONLY_FIELDS.stream().filter(field -> !request.hasNonNull(field)).toList());
+    if (!options.isDryRun() && !canBeOpenVoid(request)) {
       request.put("require_closed", true);
     }
     try (StoredEvents stored = options.openStoredEvents();
@@ -301,6 +306,12 @@ public final class CorrectCommand {
     } else {
       stored.sendRequest(ApiRequest.of("DELETE", getPath(openVoid)));
     }
+  }
+
+  /** A currency is not a stored dimension, and selects other advertisers as the catalog changes. */
+  private static boolean canBeOpenVoid(ObjectNode request) {
+    return RAW_ONLY_FIELDS.stream().noneMatch(request::has)
+        && !request.path("filters").findValuesAsText("dimension").contains("currency");
   }
 
   /** An open void has at most one advertiser, but its filters can name several. */

@@ -24,6 +24,16 @@ public record Correction(@Nullable Event base, Event corrected, Set<String> assi
     return new Correction(base, row, listFields(getValues(row).without("void")));
   }
 
+  /** Returns whether a merge of concurrent corrections could change the amounts of stored. */
+  public static boolean mayAwaitMerge(Event stored) {
+    return stored.revision() > 0 && !stored.isVoid();
+  }
+
+  /** Returns whether base is already correct, so that corrected has its revision. */
+  boolean isUnchanged() {
+    return base != null && base.revision() == corrected.revision();
+  }
+
   /** Returns whether current has the values of all fields that this correction sets. */
   boolean isAppliedIn(Event current) {
     ObjectNode values = getValues(corrected);
@@ -36,8 +46,9 @@ public record Correction(@Nullable Event base, Event corrected, Set<String> assi
    * correction's, or those of the bodies that lost to it.
    *
    * @param bodies the stored bodies of the identity, the current one first
+   * @return null if a later revision may have either undone a displaced change or never seen it
    */
-  Event mergeBodies(List<Event> bodies) {
+  @Nullable Event mergeBodies(List<Event> bodies) {
     Event current = bodies.getFirst();
     if (base == null) {
       return current;
@@ -62,9 +73,20 @@ public record Correction(@Nullable Event base, Event corrected, Set<String> assi
             : laterBodies.stream().filter(body -> body.revision() == nextRevision).toList();
     // A successor without this correction derives from another body, whose changes it may undo.
     if (successors.stream().anyMatch(this::isAppliedIn)) {
-      return restoreDisplacedChanges(base, current, concurrentBodies, laterBodies);
+      // A command saves these values again only to overwrite a competing change.
+      if (laterBodies.stream().anyMatch(body -> haveEqualValues(body, corrected))) {
+        return current;
+      }
+      Event merged = restoreDisplacedChanges(base, current, concurrentBodies, laterBodies);
+      // Bodies do not name the fields that their commands set. No report counts those of a void.
+      return laterBodies.isEmpty() || merged.equals(current) || current.isVoid() ? merged : null;
     }
     return laterBodies.stream().anyMatch(this::isAppliedIn) ? current : applyTo(base, current);
+  }
+
+  /** Returns whether left and right differ only in their revisions, reasons and times of saving. */
+  static boolean haveEqualValues(Event left, Event right) {
+    return getValues(left).equals(getValues(right));
   }
 
   /** Returns current with this correction, or unchanged if it has another value in a set field. */
@@ -89,9 +111,7 @@ public record Correction(@Nullable Event base, Event corrected, Set<String> assi
     settledFields.addAll(listChangedFields(baseValues, current));
     laterBodies.forEach(body -> settledFields.addAll(listChangedFields(baseValues, body)));
     List<Event> otherBodies =
-        concurrentBodies.stream()
-            .filter(body -> !getValues(body).equals(getValues(corrected)))
-            .toList();
+        concurrentBodies.stream().filter(body -> !haveEqualValues(body, corrected)).toList();
     // A correction can skip revisions, of which the highest has superseded the others.
     int displacedRevision = otherBodies.stream().mapToInt(Event::revision).max().orElse(0);
     ObjectNode merged = Json.MAPPER.valueToTree(current);

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -28,7 +27,7 @@ public final class CorrectionWriter implements AutoCloseable {
   private final StoredEvents stored;
   private final CorrectionTotals totals;
   private final List<EventKey> listedFailures = new ArrayList<>();
-  private EventSpool<Correction> unconfirmed;
+  private EventSpool<UnconfirmedCorrection> unconfirmed;
   private long failureCount;
 
   /**
@@ -41,12 +40,11 @@ public final class CorrectionWriter implements AutoCloseable {
     this.sender = sender;
     this.stored = stored;
     this.totals = totals;
-    unconfirmed = new EventSpool<>(Correction.class);
+    unconfirmed = new EventSpool<>(UnconfirmedCorrection.class);
   }
 
   public void sendCorrection(Correction correction) throws IOException {
-    unconfirmed.addEvent(correction);
-    sender.sendEvent(correction.corrected());
+    sendBody(new UnconfirmedCorrection(correction, null));
   }
 
   /** Waits until each correction so far has either taken effect or counts as a failure. */
@@ -54,8 +52,8 @@ public final class CorrectionWriter implements AutoCloseable {
     for (int round = 0; unconfirmed.getCount() > 0; round++) {
       sender.flush();
       stored.resetMinWatermark();
-      try (EventSpool<Correction> sent = unconfirmed) {
-        unconfirmed = new EventSpool<>(Correction.class);
+      try (EventSpool<UnconfirmedCorrection> sent = unconfirmed) {
+        unconfirmed = new EventSpool<>(UnconfirmedCorrection.class);
         confirmRound(sent, round);
       }
     }
@@ -69,7 +67,7 @@ public final class CorrectionWriter implements AutoCloseable {
   public void checkEffective() throws IOException {
     if (failureCount > 0) {
       throw new IOException(
-          "%,d corrections did not take effect, because their events were changed or deleted concurrently. Check them with 'adrollup raw revisions', and run the command again to overwrite them.%n%s"
+          "%,d corrections did not take effect or may have displaced another, because their events were changed or deleted concurrently. Check them with 'adrollup raw revisions', and run the command again to overwrite them.%n%s"
               .formatted(
                   failureCount,
                   listedFailures.stream()
@@ -85,9 +83,16 @@ public final class CorrectionWriter implements AutoCloseable {
     }
   }
 
-  private void confirmRound(EventSpool<Correction> sent, int round)
+  private void sendBody(UnconfirmedCorrection pending) throws IOException {
+    unconfirmed.addEvent(pending);
+    if (!pending.correction().isUnchanged()) {
+      sender.sendEvent(pending.getBody());
+    }
+  }
+
+  private void confirmRound(EventSpool<UnconfirmedCorrection> sent, int round)
       throws IOException, InterruptedException {
-    List<Correction> batch = new ArrayList<>();
+    List<UnconfirmedCorrection> batch = new ArrayList<>();
     sent.visitEvents(
         correction -> {
           batch.add(correction);
@@ -99,23 +104,24 @@ public final class CorrectionWriter implements AutoCloseable {
     confirmBatch(batch, round);
   }
 
-  private void confirmBatch(List<Correction> batch, int round)
+  private void confirmBatch(List<UnconfirmedCorrection> batch, int round)
       throws IOException, InterruptedException {
     Map<EventIdentity, List<Event>> bodiesByIdentity;
     try {
       bodiesByIdentity =
           stored.lookUpBodies(
-              batch.stream().map(correction -> correction.corrected().getIdentity()).toList());
+              batch.stream().map(pending -> pending.getBody().getIdentity()).toList());
     } catch (IOException e) {
       throw new IOException(
           "The corrections are saved, but their effect is not confirmed. The command can be run again. "
               + e.getMessage(),
           e);
     }
-    for (Correction correction : batch) {
+    for (UnconfirmedCorrection pending : batch) {
+      Correction correction = pending.correction();
       List<Event> bodies = bodiesByIdentity.get(correction.corrected().getIdentity());
       // Only a new event can have a single body.
-      if (bodies == null ? correction.base() != null : !mergeBodies(correction, bodies, round)) {
+      if (bodies == null ? correction.base() != null : !mergeBodies(pending, bodies, round)) {
         if (++failureCount <= MAX_LISTED_EVENT_COUNT) {
           listedFailures.add(EventKey.of(correction.corrected().getIdentity()));
         }
@@ -123,29 +129,23 @@ public final class CorrectionWriter implements AutoCloseable {
     }
   }
 
-  /** Sends the merge of bodies unless it is current, and returns whether it has correction. */
-  private boolean mergeBodies(Correction correction, List<Event> bodies, int round)
+  /** Sends the merge of bodies unless it is current, and returns whether pending is effective. */
+  private boolean mergeBodies(UnconfirmedCorrection pending, List<Event> bodies, int round)
       throws IOException {
+    Correction correction = pending.correction();
     Event current = bodies.getFirst();
-    Event merged = correction.mergeBodies(bodies);
-    boolean isApplied = correction.isAppliedIn(merged);
+    UnconfirmedCorrection.Outcome outcome = pending.checkBodies(bodies);
+    UnconfirmedCorrection next = outcome.next();
     if (round == 0 && !correction.isAppliedIn(current)) {
       totals.removeChange(correction.base(), correction.corrected());
-      totals.addChange(current, isApplied ? merged : current);
+      totals.addChange(current, outcome.isEffective() && next != null ? next.getBody() : current);
     }
-    if (!merged.equals(current)) {
+    if (next != null) {
       if (round == MAX_ROUND_COUNT) {
         return false;
       }
-      sendCorrection(
-          new Correction(
-              current,
-              merged.getBody().toBuilder()
-                  .setRevision(current.revision() + 1)
-                  .setReason(current.isVoid() ? current.reason() : correction.corrected().reason())
-                  .build(),
-              isApplied ? correction.assignedFields() : Set.of()));
+      sendBody(next);
     }
-    return isApplied;
+    return outcome.isEffective();
   }
 }

@@ -42,7 +42,13 @@ final class Corrector implements AutoCloseable {
   void correctEvent(Event stored, Event corrected, Set<String> assignedFields, String reason)
       throws IOException {
 
+    String revisionReason = reason.isEmpty() ? defaultReason : reason;
     if (corrected.equals(stored)) {
+      if (writer != null && Correction.mayAwaitMerge(stored)) {
+        writer.sendCorrection(
+            new Correction(
+                stored, stored.toBuilder().setReason(revisionReason).build(), assignedFields));
+      }
       return;
     }
     totals.addChange(stored, corrected);
@@ -53,7 +59,7 @@ final class Corrector implements AutoCloseable {
       Event revision =
           corrected.toBuilder()
               .setRevision(stored.revision() + 1)
-              .setReason(reason.isEmpty() ? defaultReason : reason)
+              .setReason(revisionReason)
               .build();
       writer.sendCorrection(new Correction(stored, revision, assignedFields));
     }
@@ -74,7 +80,7 @@ final class Corrector implements AutoCloseable {
     output.printf(
         "%s: %,d%n",
         writer == null ? "Dry run. Events that would change" : "Events changed",
-        changedCount - getFailureCount());
+        Math.max(0, changedCount - getFailureCount()));
     if (writer != null) {
       writer.checkEffective();
     }

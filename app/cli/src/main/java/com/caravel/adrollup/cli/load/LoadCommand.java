@@ -175,7 +175,7 @@ public final class LoadCommand implements Callable<Integer> {
 
         changes.visitEvents(writer::sendCorrection);
         writer.confirmCorrections();
-        output.printf(Locale.ROOT, "%,d events saved%n", changes.getCount());
+        output.printf(Locale.ROOT, "%,d events saved%n", comparison.getChangedCount());
         writer.checkEffective();
       }
       rejections.printSummary();

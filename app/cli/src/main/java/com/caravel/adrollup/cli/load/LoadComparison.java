@@ -116,6 +116,10 @@ final class LoadComparison {
     printCount(output, "Further rows that repeat an earlier row", duplicateCount);
   }
 
+  long getChangedCount() {
+    return newCount + differingCount - voidCount;
+  }
+
   /** Throws if saving would do more than repair uncorrected events. */
   void checkOnlyRepairs() {
     if (newCount > 0 || correctedCount > 0) {
@@ -155,6 +159,10 @@ final class LoadComparison {
         changeVisitor.visitEvent(Correction.fromRow(null, row.event()));
       } else if (haveEqualValues(storedEvent, row.event())) {
         equalCount++;
+        if (Correction.mayAwaitMerge(storedEvent)) {
+          changeVisitor.visitEvent(
+              Correction.fromRow(storedEvent, storedEvent.toBuilder().setReason(reason).build()));
+        }
       } else {
         replaceEvent(storedEvent, row);
       }

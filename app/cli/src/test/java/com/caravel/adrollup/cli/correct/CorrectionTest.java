@@ -58,6 +58,54 @@ class CorrectionTest {
         .isEqualTo(voidBody(OWN));
   }
 
+  @Test
+  void winnerDoesNotRestoreAPriceThatARevisionWithItsValuesHasUndone() {
+    Event current = createBody(2, 100, 50);
+
+    assertThat(REVENUE.mergeBodies(List.of(current, OWN, OTHER, BASE))).isEqualTo(current);
+  }
+
+  @Test
+  void winnerMergesNothingIfItsSuccessorMayHaveSetTheDisplacedField() {
+    Event current = createBody(2, 100, 50).toBuilder().setCampaign(5).build();
+
+    assertThat(REVENUE.mergeBodies(List.of(current, OWN, OTHER, BASE))).isNull();
+  }
+
+  @Test
+  void restorationDoesNotOverwriteACompetingRevision() {
+    UnconfirmedCorrection restoring =
+        new UnconfirmedCorrection(REVENUE, null).checkBodies(List.of(OWN, OTHER, BASE)).next();
+    Event restoration = createBody(2, 900, 50);
+    assertThat(restoring.getBody()).isEqualTo(restoration);
+
+    for (long costMicros : List.of(100L, 300L)) {
+      Event competing = createBody(2, costMicros, 50);
+      assertThat(restoring.checkBodies(List.of(competing, restoration, OWN, OTHER, BASE)))
+          .isEqualTo(new UnconfirmedCorrection.Outcome(true, null));
+
+      UnconfirmedCorrection next =
+          restoring.checkBodies(List.of(restoration, competing, OWN, OTHER, BASE)).next();
+      assertThat(next.getBody()).isEqualTo(createBody(3, costMicros, 50));
+      assertThat(
+              next.checkBodies(List.of(next.getBody(), restoration, competing, OWN, OTHER, BASE)))
+          .isEqualTo(new UnconfirmedCorrection.Outcome(true, null));
+    }
+  }
+
+  @Test
+  void storedPriceIsSavedAgainOnlyIfAMergeMayOverwriteIt() {
+    UnconfirmedCorrection unchanged =
+        new UnconfirmedCorrection(new Correction(OWN, OWN, Set.of("cost_micros")), null);
+
+    assertThat(unchanged.checkBodies(List.of(OWN, BASE)))
+        .isEqualTo(new UnconfirmedCorrection.Outcome(true, null));
+    assertThat(unchanged.checkBodies(List.of(OWN, OTHER, BASE)).next().getBody())
+        .isEqualTo(createBody(2, 100, 50));
+    assertThat(unchanged.checkBodies(List.of(createBody(2, 900, 50), OWN, OTHER, BASE)))
+        .isEqualTo(new UnconfirmedCorrection.Outcome(false, null));
+  }
+
   private static Event voidBody(Event body) {
     return body.toBuilder().setVoid(true).build();
   }
