@@ -37,11 +37,13 @@ final class DocumentProtocol {
         .rpc()
         .register(
             LIST,
-            (_, request) ->
+            (caller, request) ->
                 loop.offload(
                     WorkerPool.DISK,
                     () -> {
-                      List<String> uncopiedPeers = documents.selectUncopied(listPeers(environment));
+                      exemptIfJoining(environment, documents, caller.nodeName());
+                      List<String> uncopiedPeers =
+                          documents.selectUncopied(listOtherNodes(environment));
                       List<DocumentId> ids = documents.listIds(request.body().keyPrefix());
                       return Message.of(
                           new ListResponse(
@@ -73,10 +75,28 @@ final class DocumentProtocol {
   /** Returns the other central nodes that count toward quorums. */
   static List<String> listPeers(NodeEnvironment environment) {
     List<String> joiningNodes = listJoiningNodes(environment);
+    return listOtherNodes(environment).stream()
+        .filter(name -> !joiningNodes.contains(name))
+        .toList();
+  }
+
+  /** Returns the peers, and the joining nodes that will become peers. */
+  static List<String> listOtherNodes(NodeEnvironment environment) {
     return environment.topology().getCentralNodes().stream()
         .map(NodeSpec::name)
-        .filter(name -> !name.equals(environment.nodeName()) && !joiningNodes.contains(name))
+        .filter(name -> !name.equals(environment.nodeName()))
         .toList();
+  }
+
+  /**
+   * Counts sender as copied if it is joining. Its message has carried its topology, so it has never
+   * counted toward a write's quorum, and holds no last copy of a completed one.
+   */
+  static void exemptIfJoining(
+      NodeEnvironment environment, LocalDocuments documents, String sender) {
+    if (listJoiningNodes(environment).contains(sender)) {
+      documents.markCopied(sender);
+    }
   }
 
   /** Returns the new nodes of pending splits, which may be unstarted, or be removed again. */

@@ -80,7 +80,7 @@ public final class DocumentStore implements AutoCloseable {
 
   /** Returns whether this node has copied the documents of every peer since it started. */
   public boolean hasCopiedAllPeers() {
-    return documents.selectUncopied(DocumentProtocol.listPeers(environment)).isEmpty();
+    return documents.selectUncopied(DocumentProtocol.listOtherNodes(environment)).isEmpty();
   }
 
   /**
@@ -317,7 +317,8 @@ public final class DocumentStore implements AutoCloseable {
         documents.readContent(ids.get(Math.floorMod(round, ids.size())));
       }
       List<String> peers = DocumentProtocol.listPeers(environment);
-      Set<String> sources = new TreeSet<>(documents.selectUncopied(peers));
+      Set<String> sources =
+          new TreeSet<>(documents.selectUncopied(DocumentProtocol.listOtherNodes(environment)));
       sources.add(peers.get(environment.random().nextInt(peers.size())));
       copyNewerRevisions(List.copyOf(sources), 1, "");
     } catch (IOException | RuntimeException e) {
@@ -354,6 +355,8 @@ public final class DocumentStore implements AutoCloseable {
             caughtUp ? STRAGGLER_TIMEOUT_MS : TIMEOUT_MS,
             DocumentProtocol.LIST,
             Message.of(request));
+    responses.forEach(
+        response -> DocumentProtocol.exemptIfJoining(environment, documents, response.nodeName()));
     for (var response : responses) {
       for (DocumentId id : response.body().ids()) {
         if (documents.needsRevision(id)) {

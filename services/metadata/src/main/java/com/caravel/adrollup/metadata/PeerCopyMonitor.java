@@ -4,7 +4,12 @@ import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Lane;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Detects when the reachable peers have copied the documents of a node that has started. A peer
@@ -39,6 +44,41 @@ public final class PeerCopyMonitor {
     return finished;
   }
 
+  /**
+   * Returns the joining nodes that must not become peers yet: those that do not answer, or that
+   * have an outstanding copy from or to a node that does.
+   */
+  public static CompletableFuture<Set<String>> fetchUncopiedJoiningNodes(
+      NodeEnvironment environment) {
+    List<String> joiningNodes = DocumentProtocol.listJoiningNodes(environment);
+    if (joiningNodes.isEmpty()) {
+      return CompletableFuture.completedFuture(Set.of());
+    }
+    Map<String, List<String>> uncopiedPeersByNode = new ConcurrentHashMap<>();
+    return CompletableFuture.allOf(
+            environment.topology().getCentralNodes().stream()
+                .map(
+                    node ->
+                        fetchUncopiedPeers(environment, node.name())
+                            .thenAccept(peers -> uncopiedPeersByNode.put(node.name(), peers)))
+                .toArray(CompletableFuture<?>[]::new))
+        .handle((_, _) -> selectUncopied(joiningNodes, uncopiedPeersByNode));
+  }
+
+  private static Set<String> selectUncopied(
+      List<String> joiningNodes, Map<String, List<String>> uncopiedPeersByNode) {
+    Set<String> uncopiedNodes = new HashSet<>();
+    for (String nodeName : joiningNodes) {
+      List<String> ownPeers = uncopiedPeersByNode.get(nodeName);
+      if (ownPeers == null
+          || ownPeers.stream().anyMatch(uncopiedPeersByNode::containsKey)
+          || uncopiedPeersByNode.values().stream().anyMatch(peers -> peers.contains(nodeName))) {
+        uncopiedNodes.add(nodeName);
+      }
+    }
+    return uncopiedNodes;
+  }
+
   private void waitForCatchUp() {
     if (documents.isCaughtUp()) {
       pollPeers(environment.clock().getMonotonicMs() + MAX_WAIT_MS);
@@ -67,12 +107,16 @@ public final class PeerCopyMonitor {
 
   /** Returns whether peer answers and has yet to copy this node's documents. */
   private CompletableFuture<Boolean> fetchIsUncopied(String peer) {
+    return fetchUncopiedPeers(environment, peer)
+        .handle((peers, failure) -> failure == null && peers.contains(environment.nodeName()));
+  }
+
+  private static CompletableFuture<List<String>> fetchUncopiedPeers(
+      NodeEnvironment environment, String nodeName) {
     return environment
         .rpc()
-        .call(peer, Lane.BACKLOG, DocumentProtocol.LIST, Message.of(REQUEST), REQUEST_TIMEOUT_MS)
-        .handle(
-            (response, failure) ->
-                failure == null
-                    && response.body().uncopiedPeers().contains(environment.nodeName()));
+        .call(
+            nodeName, Lane.BACKLOG, DocumentProtocol.LIST, Message.of(REQUEST), REQUEST_TIMEOUT_MS)
+        .thenApply(response -> response.body().uncopiedPeers());
   }
 }

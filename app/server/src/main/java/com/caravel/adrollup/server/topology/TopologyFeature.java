@@ -1,6 +1,8 @@
 package com.caravel.adrollup.server.topology;
 
+import com.caravel.adrollup.control.ClusterObservation;
 import com.caravel.adrollup.control.TopologyService;
+import com.caravel.adrollup.metadata.PeerCopyMonitor;
 import com.caravel.adrollup.mirror.Mirror;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.coverage.PositionCodec;
@@ -12,6 +14,7 @@ import com.caravel.adrollup.server.http.Exchange;
 import com.caravel.adrollup.server.node.Feature;
 import com.caravel.adrollup.server.node.NodeContext;
 import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;
@@ -54,7 +57,7 @@ public final class TopologyFeature implements Feature {
             "GET",
             OBSERVATION_PATH,
             Scope.ADMIN,
-            exchange -> exchange.sendJson(200, exchange.awaitResult(service.observeCluster())));
+            exchange -> sendObservation(exchange, node.getEnvironment(), service));
     node.getRouter()
         .addRoute(
             "PUT", TOPOLOGY_PATH, Scope.ADMIN, exchange -> publishTopology(exchange, service));
@@ -70,6 +73,20 @@ public final class TopologyFeature implements Feature {
         .forEach((group, log) -> countsByGroup.put(group, log.uncounted().getBatchCount()));
     countsByGroup.values().removeIf(count -> count == 0);
     return new RetiredStatus(countsByGroup);
+  }
+
+  /** A split that ended before its nodes had exchanged documents would tolerate no failure. */
+  private static void sendObservation(
+      Exchange exchange, NodeEnvironment environment, TopologyService service)
+      throws IOException, InterruptedException {
+    exchange.sendJson(
+        200,
+        exchange.awaitResult(
+            service
+                .observeCluster()
+                .thenCombine(
+                    PeerCopyMonitor.fetchUncopiedJoiningNodes(environment),
+                    ClusterObservation::markNotReady)));
   }
 
   private static void publishTopology(Exchange exchange, TopologyService service)

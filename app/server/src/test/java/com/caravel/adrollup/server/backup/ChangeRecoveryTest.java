@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.backup.BackupManifest;
 import com.caravel.adrollup.backup.BackupRepository;
+import com.caravel.adrollup.control.ClusterObservation;
 import com.caravel.adrollup.control.TopologyService;
 import com.caravel.adrollup.control.change.AddGroup;
 import com.caravel.adrollup.control.change.CancelSplit;
@@ -19,6 +20,7 @@ import com.caravel.adrollup.control.change.Step;
 import com.caravel.adrollup.control.change.TopologyChange;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.metadata.catalog.CatalogZones;
+import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.model.topology.NodeSpec;
 import com.caravel.adrollup.model.topology.Shard;
@@ -30,6 +32,7 @@ import com.caravel.adrollup.server.billing.BillingCluster;
 import com.caravel.adrollup.server.node.NodeContext;
 import com.caravel.adrollup.server.setup.ClusterDirectory;
 import com.caravel.adrollup.server.setup.ClusterInitializer;
+import com.caravel.adrollup.server.topology.TopologyFeature;
 import com.caravel.adrollup.transport.Futures;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -124,6 +127,39 @@ class ChangeRecoveryTest {
           .isEqualTo(statement);
       TestCluster.waitUntil(
           () -> planStep(cluster, split).description().startsWith("Removing shard 0"));
+    }
+  }
+
+  @Test
+  void catalogAndStatementsWorkIfANewNodeStopsAsSoonAsItIsActive() throws Exception {
+    try (BillingCluster cluster =
+        new BillingCluster(root, Map.of("store_flush_interval", "200ms"))) {
+      List<NodeSpec> nodes = createNodes(cluster, "central", NodeRole.CENTRAL, 4, 6);
+      TopologyChange split = new SplitShard(0, nodes);
+      runUntil(cluster, split, Step.Publish.class);
+      startNodes(cluster, nodes);
+      TestCluster.waitUntil(
+          () ->
+              split.planStep(
+                      Json.convertMessage(
+                          cluster.fetchJson("central-1", TopologyFeature.OBSERVATION_PATH, null),
+                          ClusterObservation.class))
+                  instanceof Step.Publish);
+      runUntil(cluster, split, Step.Publish.class);
+
+      cluster.nodes.stopNode("central-9");
+
+      for (String node : List.of("central-1", "central-4")) {
+        Object upload = Map.of("advertisers", List.of(Map.of("id", "7")));
+        assertThat(
+                TestCluster.getOutcome(
+                    cluster.sendRequest(node, Scope.ADMIN, "/v1/catalog", upload)))
+            .isEqualTo("200");
+        assertThat(
+                TestCluster.getOutcome(
+                    cluster.sendRequest(node, Scope.ADMIN, "/v1/statements", null)))
+            .isEqualTo("200");
+      }
     }
   }
 
