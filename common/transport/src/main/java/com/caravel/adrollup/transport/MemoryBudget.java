@@ -1,5 +1,7 @@
 package com.caravel.adrollup.transport;
 
+import java.util.stream.Stream;
+
 /**
  * The parts into which a central node divides its heap. No part borrows from another, so no user of
  * memory can starve a different one. The parts add up to 85%; the rest is for protocol state, file
@@ -43,6 +45,12 @@ public enum MemoryBudget {
 
   MemoryBudget(int percent) {
     this.percent = percent;
+  }
+
+  /** Returns the size of the heap that belongs to no part. */
+  public static long getRemainderBytes() {
+    return Runtime.getRuntime().maxMemory()
+        - Stream.of(values()).mapToLong(MemoryBudget::getBytes).sum();
   }
 
   /** Returns the size of this part in this JVM. */

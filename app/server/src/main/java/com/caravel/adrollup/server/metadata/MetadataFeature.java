@@ -19,6 +19,7 @@ import com.caravel.adrollup.server.node.Feature;
 import com.caravel.adrollup.server.node.NodeContext;
 import com.caravel.adrollup.server.query.QueryRoutes;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
@@ -64,7 +65,9 @@ public final class MetadataFeature implements Feature {
                 ? Optional.empty()
                 : Optional.of(
                     "Statements and the catalog are not yet copied from the other central nodes"));
-    AdvertiserCatalog catalog = new AdvertiserCatalog(documents, node.getEnvironment().clock());
+    AdvertiserCatalog catalog =
+        new AdvertiserCatalog(
+            documents, node.getEnvironment().clock(), node.getEnvironment().nodeName());
     node.addComponent(AdvertiserCatalog.class, catalog);
     addCatalogRoutes(node, catalog);
   }
@@ -138,8 +141,9 @@ public final class MetadataFeature implements Feature {
     RequestValue parameter = QueryRoutes.readParameter(exchange, "change_currency");
     boolean changeCurrency =
         parameter.isPresent() && parameter.asChoice(Map.of("true", true, "false", false));
-    List<UploadedEntry> entries =
-        Exchange.parseJson(Entries.class, body.readAllBytes()).advertisers();
+    byte[] json = body.readAllBytes();
+    AdvertiserCatalog.checkEntryCount(countEntries(json));
+    List<UploadedEntry> entries = Exchange.parseJson(Entries.class, json).advertisers();
     exchange.addAuditDetail("advertiser_count", entries.size());
     exchange.addAuditDetail("change_currency", changeCurrency);
     catalog.putEntries(
@@ -147,6 +151,23 @@ public final class MetadataFeature implements Feature {
     DocumentCopies.uploadDocuments(
         node.getEnvironment(), node.getComponent(DocumentStore.class), "The upload");
     exchange.sendJson(200, Map.of("stored", entries.size()));
+  }
+
+  /** Counts the objects in arrays of json, without holding them. */
+  private static long countEntries(byte[] json) {
+    long entryCount = 0;
+    try (JsonParser parser = Json.MAPPER.createParser(json)) {
+      while (parser.nextToken() != null) {
+        if (parser.isExpectedStartObjectToken()
+            && parser.getParsingContext().getParent().inArray()) {
+          entryCount++;
+          parser.skipChildren();
+        }
+      }
+    } catch (IOException _) {
+      // Parsing the entries fails at the same position, and describes the error.
+    }
+    return entryCount;
   }
 
   private static long parseAdvertiser(String text) {

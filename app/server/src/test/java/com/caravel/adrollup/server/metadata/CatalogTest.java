@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.metadata.DocumentId;
 import com.caravel.adrollup.metadata.DocumentStore;
+import com.caravel.adrollup.metadata.catalog.CatalogZones;
+import com.caravel.adrollup.metadata.catalog.FormerZones;
+import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.event.Event;
@@ -27,10 +30,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -163,6 +173,96 @@ class CatalogTest {
   }
 
   @Test
+  void entryWithAWithdrawnZoneIsReadAndReplaced(@TempDir Path root) throws Exception {
+    try (TestCluster cluster = startCatalogNodes(root)) {
+      DocumentStore documents = cluster.getContext("central-1").getComponent(DocumentStore.class);
+      documents.broadcastDocument(
+          "catalog", "7", 1, Json.toBytes(Map.of("id", "7", "time_zone", "Asia/Newcity")));
+      documents.broadcastDocument(
+          FormerZones.DOCUMENT_KIND,
+          "7",
+          1,
+          Json.toBytes(new FormerZones(1, new TreeMap<>(Map.of(0L, "Asia/Newcity")))));
+
+      assertThat(readCatalog(cluster, "").body()).contains("\"time_zone\":\"Asia/Newcity\"");
+      assertThat(uploadCatalog(cluster, UPLOAD.replace("Europe/Berlin", "Asia/Newcity")).body())
+          .contains("is not an IANA name");
+      assertThat(uploadCatalog(cluster, UPLOAD).statusCode()).isEqualTo(200);
+      assertThat(new CatalogZones(documents).getOffsetMs(7, 1)).isEqualTo(3_600_000);
+    }
+  }
+
+  @Test
+  void simultaneousUploadsDoNotBothGiveAFirstCurrency(@TempDir Path root) throws Exception {
+    try (TestCluster cluster = startCatalogNodes(root);
+        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      // Each upload stores 30 other entries between its check and its entry for advertiser 7.
+      List<Callable<String>> uploads = new ArrayList<>();
+      Map.of(1, "JPY", 2, "USD")
+          .forEach(
+              (nodeNumber, currency) -> {
+                List<?> entries =
+                    IntStream.concat(
+                            IntStream.range(100 * nodeNumber, 100 * nodeNumber + 30),
+                            IntStream.of(7))
+                        .mapToObj(id -> Map.of("id", id, "currency", currency))
+                        .toList();
+                HttpRequest.Builder request =
+                    cluster
+                        .createRequest(
+                            "central-" + nodeNumber,
+                            "/v1/catalog",
+                            cluster.createToken(Scope.ADMIN))
+                        .POST(
+                            HttpRequest.BodyPublishers.ofByteArray(
+                                Json.toBytes(Map.of("advertisers", entries))));
+                uploads.add(() -> TestCluster.getOutcome(cluster.sendRequest(request)));
+              });
+
+      assertThat(executor.invokeAll(uploads))
+          .map(Future::resultNow)
+          .contains("409 currency_changed")
+          .isSubsetOf("200", "409 currency_changed");
+      assertThat(List.of(uploads.getFirst().call(), uploads.getLast().call()))
+          .containsExactlyInAnyOrder("200", "409 currency_changed");
+    }
+  }
+
+  @Test
+  void unfinishedUploadConflictsOnlyWithAnotherCurrency(@TempDir Path root) throws Exception {
+    try (TestCluster cluster = startCatalogNodes(root)) {
+      cluster
+          .getContext("central-2")
+          .getComponent(DocumentStore.class)
+          .broadcastOwnDocument(
+              "currency-claims",
+              Json.toBytes(Map.of("format_version", 1, "currencies", Map.of("7", "JPY", "8", ""))));
+      cluster.stopNode("central-2");
+
+      assertThat(
+              uploadCatalog(cluster, "{\"advertisers\": [{\"id\": 8, \"currency\": \"USD\"}]}")
+                  .statusCode())
+          .isEqualTo(200);
+      String inEuros = "{\"advertisers\": [{\"id\": 7, \"currency\": \"EUR\"}]}";
+      assertThat(TestCluster.getOutcome(uploadCatalog(cluster, inEuros)))
+          .isEqualTo("409 currency_changed");
+      assertThat(uploadCatalog(cluster, "?change_currency=true", inEuros).statusCode())
+          .isEqualTo(200);
+      assertThat(uploadCatalog(cluster, inEuros).statusCode()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void uploadOfMoreEntriesThanTheHeapAllowsIsRefused(@TempDir Path root) throws Exception {
+    try (TestCluster cluster = startCatalogNodes(root)) {
+      String upload = "{\"advertisers\": [" + "{\"id\":1},".repeat(3_000_000) + "{\"id\":2}]}";
+
+      assertThat(TestCluster.getOutcome(uploadCatalog(cluster, upload)))
+          .isEqualTo("413 catalog_too_large");
+    }
+  }
+
+  @Test
   void uploadValidatesAndNormalizesTheNamesOfAds(@TempDir Path root) throws Exception {
     try (TestCluster cluster = new TestCluster(root, "http")) {
       cluster.startAllNodes();
@@ -244,6 +344,20 @@ class CatalogTest {
             .containsExactly(dayStartMs, Instant.parse("2026-07-02T00:00:00+02:00").toEpochMilli());
       }
     }
+  }
+
+  private static TestCluster startCatalogNodes(Path root) throws Exception {
+    TestCluster cluster = new TestCluster(root, "http");
+    List<DocumentStore> stores = new ArrayList<>();
+    for (NodeSpec node : cluster.getDirectory().readTopology().getCentralNodes()) {
+      stores.add(
+          cluster
+              .startNode(node.name(), List.of(new MetadataFeature()))
+              .getContext()
+              .getComponent(DocumentStore.class));
+    }
+    TestCluster.waitUntil(() -> stores.stream().allMatch(DocumentStore::hasCopiedAllPeers));
+    return cluster;
   }
 
   private static String querySpend(TestCluster cluster, String groupKey) throws Exception {

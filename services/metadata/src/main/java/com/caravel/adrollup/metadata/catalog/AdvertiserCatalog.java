@@ -2,12 +2,14 @@ package com.caravel.adrollup.metadata.catalog;
 
 import com.caravel.adrollup.metadata.DocumentId;
 import com.caravel.adrollup.metadata.DocumentStore;
+import com.caravel.adrollup.metadata.catalog.CurrencyClaims.Claim;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.transport.Clock;
+import com.caravel.adrollup.transport.MemoryBudget;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -20,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The entries that the operator has uploaded, one document per advertiser. Thread-safe; blocks. */
@@ -30,6 +33,12 @@ public final class AdvertiserCatalog {
 
   /** A longer name of an advertiser is read from its file each time. */
   private static final int MAX_CACHED_NAME_LENGTH = 100;
+
+  /** An entry's id and summary, and their copies in listings and in an upload. */
+  private static final int HEAP_BYTES_PER_ENTRY = 1_024;
+
+  /** The catalog shares the heap outside the budget with the other metadata. */
+  private static final int HEAP_REMAINDER_DIVISOR = 3;
 
   /** Receives the name of an advertiser or of one of its ads. */
   @FunctionalInterface
@@ -46,11 +55,26 @@ public final class AdvertiserCatalog {
 
   private final DocumentStore documents;
   private final Clock clock;
+  private final CurrencyClaims claims;
   private final Map<String, Summary> summariesById = new ConcurrentHashMap<>();
 
-  public AdvertiserCatalog(DocumentStore documents, Clock clock) {
+  public AdvertiserCatalog(DocumentStore documents, Clock clock, String nodeName) {
+    claims = new CurrencyClaims(documents, nodeName);
     this.documents = documents;
     this.clock = clock;
+  }
+
+  /** Throws {@code catalog_too_large} if entryCount entries exceed their part of the heap. */
+  public static void checkEntryCount(long entryCount) {
+    long maxCount =
+        MemoryBudget.getRemainderBytes() / HEAP_REMAINDER_DIVISOR / HEAP_BYTES_PER_ENTRY;
+    if (entryCount > maxCount) {
+      throw new ServiceException(
+          ErrorCategory.TOO_LARGE,
+          "catalog_too_large",
+          "The catalog would have more than the %d entries that this node's heap allows. Nothing was stored. Give the central nodes a larger heap."
+              .formatted(maxCount));
+    }
   }
 
   /**
@@ -75,14 +99,19 @@ public final class AdvertiserCatalog {
     List<DocumentId> revisions = documents.listCompletely(DOCUMENT_KIND);
     List<AdvertiserEntry> storedEntries =
         readSummaries(revisions, id -> ids.contains(id.toString()));
+    if (entries.size() > storedEntries.size()) {
+      checkEntryCount((long) revisions.size() + entries.size() - storedEntries.size());
+    }
     if (!changeCurrency) {
       checkCurrenciesUnchanged(entries, storedEntries);
     }
     // The time orders this upload after a failed one, whose only copy may be unreachable.
     long version =
-        revisions.stream()
+        Stream.concat(
+                revisions.stream(), documents.listCompletely(CurrencyClaims.DOCUMENT_KIND).stream())
             .mapToLong(id -> id.version() + 1)
             .reduce(clock.getWallTimeMs(), Math::max);
+    claimCurrencies(Claim.of(version, changeCurrency, entries));
     if (rawFloorMs != RetentionSettings.NO_FLOOR) {
       recordFormerZones(entries, storedEntries, rawFloorMs, version);
     }
@@ -153,6 +182,34 @@ public final class AdvertiserCatalog {
       try (InputStream content = openRevision(revision)) {
         EntryParser.visitAdNames(content, dimensions, visitor);
       }
+    }
+  }
+
+  /** Publishes claim, and withdraws it if an upload through another node conflicts with it. */
+  private void claimCurrencies(Claim claim) throws IOException, InterruptedException {
+    try {
+      claims.publishClaim(claim);
+      // A node replaces its claim only after its entries are stored, so those are read last.
+      List<Claim> otherClaims = claims.listOtherClaims();
+      Map<String, Long> storedVersions = new HashMap<>();
+      for (DocumentId revision : documents.listCompletely(DOCUMENT_KIND)) {
+        if (claim.currencies().containsKey(revision.name())) {
+          storedVersions.put(revision.name(), revision.version());
+          claim.checkCompatible(
+              Claim.of(revision.version(), false, List.of(readSummary(revision).entry())),
+              revision.name());
+        }
+      }
+      for (Claim other : otherClaims) {
+        for (String advertiser : claim.currencies().keySet()) {
+          if (other.version() >= storedVersions.getOrDefault(advertiser, 0L)) {
+            claim.checkCompatible(other, advertiser);
+          }
+        }
+      }
+    } catch (ServiceException e) {
+      claims.withdrawClaim(claim);
+      throw e;
     }
   }
 

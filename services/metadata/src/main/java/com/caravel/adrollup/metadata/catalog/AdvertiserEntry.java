@@ -6,8 +6,10 @@ import java.time.DateTimeException;
 import java.util.Collections;
 import java.util.Currency;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,22 +31,17 @@ public record AdvertiserEntry(
     Map<String, String> adGroups,
     Map<String, String> creatives) {
   private static final int MAX_NAME_LENGTH = 1_024;
+  private static final Set<String> CURRENCY_CODES =
+      Currency.availableCurrencies()
+          .map(Currency::getCurrencyCode)
+          .collect(Collectors.toUnmodifiableSet());
 
   public AdvertiserEntry {
     id = normalizeId("id", id);
     if (name != null) {
       checkName("name", name);
     }
-    if (currency != null
-        && Currency.availableCurrencies()
-            .map(Currency::getCurrencyCode)
-            .noneMatch(currency::equals)) {
-      throw new IllegalArgumentException(
-          "currency=%s is not an ISO 4217 code such as USD".formatted(currency));
-    }
-    if (timeZone != null) {
-      checkTimeZone(timeZone);
-    }
+
     campaigns = normalizeNames("campaigns", campaigns);
     adGroups = normalizeNames("ad_groups", adGroups);
     creatives = normalizeNames("creatives", creatives);
@@ -54,6 +51,20 @@ public record AdvertiserEntry(
   static AdvertiserEntry createUnnamed(long id) {
     return new AdvertiserEntry(
         Long.toString(id), null, null, null, false, Map.of(), Map.of(), Map.of());
+  }
+
+  /**
+   * Throws unless this node knows the currency and the zone. Only uploads are checked, because the
+   * rules that defined a stored entry's zone can be withdrawn.
+   */
+  void checkCodesKnown() {
+    if (currency != null && !CURRENCY_CODES.contains(currency)) {
+      throw new IllegalArgumentException(
+          "currency=%s is not an ISO 4217 code such as USD".formatted(currency));
+    }
+    if (timeZone != null) {
+      checkTimeZone(timeZone);
+    }
   }
 
   /** Returns this entry with only advertiserName, and no names of ads. */

@@ -6,6 +6,7 @@ import com.caravel.adrollup.model.time.Zone;
 import com.caravel.adrollup.model.time.ZoneDatabase;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.DateTimeException;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -46,6 +47,18 @@ public final class CatalogZones {
     return 1000L * zone.toOffsetTime(timeMs).getOffset().getTotalSeconds();
   }
 
+  private static Zone resolveZone(long advertiser, String id) {
+    try {
+      return Zone.of(id);
+    } catch (DateTimeException _) {
+      LOGGER.warn(
+          "No zone rules have time_zone={} of advertiser={}, so its rollups are aligned with UTC",
+          id,
+          advertiser);
+      return Zone.UTC;
+    }
+  }
+
   private @Nullable CachedZones readZones(long advertiser) {
     String name = Long.toString(advertiser);
     Revisions revisions =
@@ -62,12 +75,12 @@ public final class CatalogZones {
       if (revisions.formerZones().isPresent()) {
         FormerZones.decode(documents.readLocalContent(revisions.formerZones().get()))
             .zonesByRawFloorMs()
-            .forEach((floorMs, id) -> zonesByEndMs.put(floorMs, Zone.of(id)));
+            .forEach((floorMs, id) -> zonesByEndMs.put(floorMs, resolveZone(advertiser, id)));
       }
       try (InputStream content = documents.openLocalContent(revisions.entry().get())) {
         if (content != null) {
           String id = EntryParser.parseSummary(content).timeZone();
-          zonesByEndMs.put(Long.MAX_VALUE, id == null ? Zone.UTC : Zone.of(id));
+          zonesByEndMs.put(Long.MAX_VALUE, id == null ? Zone.UTC : resolveZone(advertiser, id));
           cached = new CachedZones(revisions, zonesByEndMs);
           zonesByAdvertiser.put(advertiser, cached);
         }

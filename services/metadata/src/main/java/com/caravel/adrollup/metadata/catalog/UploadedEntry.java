@@ -31,6 +31,7 @@ public final class UploadedEntry {
     summary =
         new AdvertiserEntry(
             id, name, currency, timeZone, acceptRepeats, Map.of(), Map.of(), Map.of());
+    summary.checkCodesKnown();
     namesByField.put("campaigns", Objects.requireNonNullElse(campaigns, EncodedNames.EMPTY));
     namesByField.put("ad_groups", Objects.requireNonNullElse(adGroups, EncodedNames.EMPTY));
     namesByField.put("creatives", Objects.requireNonNullElse(creatives, EncodedNames.EMPTY));
