@@ -16,6 +16,7 @@ import com.caravel.adrollup.server.node.Feature;
 import com.caravel.adrollup.server.node.NodeContext;
 import com.caravel.adrollup.server.query.ReportRequests;
 import com.caravel.adrollup.server.query.ResponseMemory;
+import com.caravel.adrollup.store.StoreStatus;
 import java.io.IOException;
 import java.util.List;
 
@@ -33,9 +34,10 @@ public final class ExportFeature implements Feature {
     }
     QueryService queries = node.getComponent(QueryService.class);
     RawEventService rawEvents = new RawEventService(node.getEnvironment().loop(), queries);
-    AsyncReportService reports = new AsyncReportService(node.getEnvironment(), queries);
-    node.addComponent(RawEventService.class, rawEvents);
     ReportRequests requests = node.getComponent(ReportRequests.class);
+    AsyncReportService reports = createReportService(node, queries, requests);
+    node.addComponent(RawEventService.class, rawEvents);
+
     ResponseMemory responseMemory = node.getComponent(ResponseMemory.class);
     RawRoutes.addRoutes(node.getRouter(), requests, responseMemory, rawEvents);
     new ReportRoutes(reports, requests, responseMemory).addRoutes(node.getRouter());
@@ -75,5 +77,26 @@ public final class ExportFeature implements Feature {
                     "adrollup_report_storage_bytes",
                     "Disk space that asynchronous reports use.",
                     reports.getStoredBytes()));
+  }
+
+  private static AsyncReportService createReportService(
+      NodeContext node, QueryService queries, ReportRequests requests) throws IOException {
+    Replica replica = node.getComponent(Replica.class);
+    return new AsyncReportService(
+        node.getEnvironment(),
+        queries,
+        new SpillDirectory(node.getEnvironment(), () -> getStoreBytes(replica)),
+        (query, rows, names) ->
+            SnapshotOperation.runTask(
+                node.getEnvironment().loop(),
+                task -> Thread.ofVirtual().name("report-names").start(task),
+                () -> RunNames.copyNames(requests.createNameSource(query), query, rows, names)));
+  }
+
+  private static long getStoreBytes(Replica replica) {
+    StoreStatus store = replica.getStatus().store();
+    return store == null
+        ? 0
+        : store.rawBytes() + store.filterBytes() + store.rollupBytes() + store.dictionaryBytes();
   }
 }

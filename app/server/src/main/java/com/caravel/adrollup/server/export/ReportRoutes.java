@@ -98,7 +98,7 @@ final class ReportRoutes {
     long endRow = Math.min(rowCount, cursor.rowIndex() + limit);
     Map<String, @Nullable String> extraFields = new HashMap<>();
     extraFields.put("next_cursor", endRow < rowCount ? status.runId() + "-" + endRow : null);
-    try (CatalogNames names = requests.openNames(status.descriptor().parseLayout())) {
+    try (CatalogNames names = openNames(exchange, status)) {
       ReportMetadata metadata = createMetadata(status, names, false);
       responseMemory.sendResponse(
           exchange,
@@ -122,7 +122,7 @@ final class ReportRoutes {
     ReportStatus status = findReport(exchange, runId);
     long rowCount = status.requireResult(runId).rowCount();
     format.checkRowCount(rowCount);
-    try (CatalogNames names = requests.openNames(status.descriptor().parseLayout())) {
+    try (CatalogNames names = openNames(exchange, status)) {
       ReportMetadata metadata =
           createMetadata(status, names, ReportRequests.allowsPartial(exchange));
       ReportHeaders.createHeaders(metadata).forEach(exchange::setHeader);
@@ -141,6 +141,19 @@ final class ReportRoutes {
               writeRows(
                   exchange, status, 0, rowCount, names, format.createWriter(metadata, output)));
     }
+  }
+
+  private CatalogNames openNames(Exchange exchange, ReportStatus status)
+      throws IOException, InterruptedException {
+    ReportQuery layout = status.descriptor().parseLayout();
+    List<Long> nameIndex = status.requireResult(null).nameIndex();
+    if (nameIndex == null) {
+      return requests.openNames(layout);
+    }
+    RunNames source =
+        new RunNames(
+            nameIndex, blockIndex -> exchange.awaitResult(service.readNames(status, blockIndex)));
+    return new CatalogNames(source, layout, responseMemory);
   }
 
   /** Writes the rows [startRow, endRow) with one block in memory at a time, and finishes writer. */

@@ -10,11 +10,12 @@ import com.caravel.adrollup.query.result.ReportRow;
 import java.io.IOException;
 import java.util.EnumMap;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,13 +32,26 @@ public final class CatalogNames implements ReportNames, AutoCloseable {
   /** The value of a key that advertisers name differently. No name is empty. */
   private static final String AMBIGUOUS = "";
 
+  /** Receives a name from the entry of advertiser. */
+  @FunctionalInterface
+  public interface Visitor {
+    void visitName(long advertiser, Dimension dimension, long id, String name);
+  }
+
+  /** The catalog's names in the dimensions of one report, or a copy of them. */
+  @FunctionalInterface
+  public interface Source {
+    /** Passes the names of advertisers, or of all if that is null, to visitor. Blocks. */
+    void visitNames(@Nullable NavigableSet<Long> advertisers, Visitor visitor)
+        throws IOException, InterruptedException;
+  }
+
   private record Key(Dimension dimension, long advertiser, long id) {}
 
-  private final AdvertiserCatalog catalog;
-  private final List<Long> advertisers;
+  private final Source source;
   private final ResponseMemory.Reservation reservation;
   private final int advertiserIndex;
-  private final Map<Dimension, Integer> keyIndexes = new EnumMap<>(Dimension.class);
+  private final Map<Dimension, Integer> keyIndexes;
   private Map<Key, @Nullable String> names = new HashMap<>();
   private long maxBytes;
   private long usedBytes;
@@ -47,17 +61,42 @@ public final class CatalogNames implements ReportNames, AutoCloseable {
   /** Takes the names for query from the entries of advertisers. */
   CatalogNames(
       AdvertiserCatalog catalog, List<Long> advertisers, ReportQuery query, ResponseMemory memory) {
-    this.catalog = catalog;
-    this.advertisers = advertisers;
+    this(createSource(catalog, advertisers, query), query, memory);
+  }
+
+  public CatalogNames(Source source, ReportQuery query, ResponseMemory memory) {
+    this.source = source;
     reservation = memory.createReservation();
     maxBytes = memory.getFairShareBytes();
     advertiserIndex = query.groupBy().indexOf(new DimensionKey(Dimension.ADVERTISER));
+    keyIndexes = findKeyIndexes(query);
+    hasAllNames = !query.options().names() || keyIndexes.isEmpty();
+  }
+
+  /** Returns the index in group_by of each dimension whose ids can have names. */
+  public static Map<Dimension, Integer> findKeyIndexes(ReportQuery query) {
+    Map<Dimension, Integer> indexes = new EnumMap<>(Dimension.class);
     for (Dimension dimension : query.getGroupDimensions()) {
       if (dimension.isNumeric()) {
-        keyIndexes.put(dimension, query.groupBy().indexOf(new DimensionKey(dimension)));
+        indexes.put(dimension, query.groupBy().indexOf(new DimensionKey(dimension)));
       }
     }
-    hasAllNames = advertisers.isEmpty() || keyIndexes.isEmpty();
+    return indexes;
+  }
+
+  static Source createSource(
+      AdvertiserCatalog catalog, List<Long> listedAdvertisers, ReportQuery query) {
+    Set<Dimension> dimensions = findKeyIndexes(query).keySet();
+    return (advertisers, visitor) -> {
+      for (long advertiser : listedAdvertisers) {
+        if (advertisers == null || advertisers.contains(advertiser)) {
+          catalog.visitNames(
+              advertiser,
+              dimensions,
+              (dimension, id, name) -> visitor.visitName(advertiser, dimension, id, name));
+        }
+      }
+    };
   }
 
   @Override
@@ -104,19 +143,14 @@ public final class CatalogNames implements ReportNames, AutoCloseable {
 
   private boolean loadAllNames() throws IOException, InterruptedException {
     clearNames();
-    for (long advertiser : advertisers) {
-      visitNames(advertiser, true);
-      if (usedBytes > maxBytes) {
-        return false;
-      }
-    }
-    return true;
+    visitNames(null, true);
+    return usedBytes <= maxBytes;
   }
 
   /** Takes the rows whose keys fit half of maxBytes, and returns their number. */
   private int loadNamesOf(List<ReportRow> rows) throws IOException, InterruptedException {
     clearNames();
-    Set<Long> rowAdvertisers = new HashSet<>();
+    NavigableSet<Long> rowAdvertisers = new TreeSet<>();
     int rowCount = 0;
     while (rowCount < rows.size() && usedBytes <= maxBytes / 2) {
       ReportRow row = rows.get(rowCount++);
@@ -128,20 +162,15 @@ public final class CatalogNames implements ReportNames, AutoCloseable {
         }
       }
     }
-    for (long advertiser : advertisers) {
-      if (advertiserIndex < 0 || rowAdvertisers.contains(advertiser)) {
-        visitNames(advertiser, false);
-      }
-    }
+    visitNames(advertiserIndex < 0 ? null : rowAdvertisers, false);
     return rowCount;
   }
 
-  private void visitNames(long advertiser, boolean addsKeys)
+  private void visitNames(@Nullable NavigableSet<Long> advertisers, boolean addsKeys)
       throws IOException, InterruptedException {
-    catalog.visitNames(
-        advertiser,
-        keyIndexes.keySet(),
-        (dimension, id, name) -> {
+    source.visitNames(
+        advertisers,
+        (advertiser, dimension, id, name) -> {
           Key key = new Key(dimension, advertiserIndex < 0 ? ANY_ADVERTISER : advertiser, id);
           String known = names.get(key);
           if (known != null) {

@@ -88,14 +88,23 @@ public final class ReportRequests {
 
   /** Returns the names for {@code query}, whose advertisers the caller has checked. */
   public CatalogNames openNames(ReportQuery query) throws IOException, InterruptedException {
+    return new CatalogNames(catalog, listAdvertisers(query), query, responseMemory);
+  }
+
+  /** Returns the source of {@link #openNames}, which visits advertisers in ascending order. */
+  public CatalogNames.Source createNameSource(ReportQuery query)
+      throws IOException, InterruptedException {
+    return CatalogNames.createSource(catalog, listAdvertisers(query), query);
+  }
+
+  private List<Long> listAdvertisers(ReportQuery query) throws IOException, InterruptedException {
     Set<Long> named = Set.copyOf(query.getNamedAdvertisers());
-    List<Long> advertisers =
-        query.options().names()
-            ? catalog.listLocalAdvertisers(query.advertiser()).stream()
-                .filter(id -> named.isEmpty() || named.contains(id))
-                .toList()
-            : List.of();
-    return new CatalogNames(catalog, advertisers, query, responseMemory);
+    return query.options().names()
+        ? catalog.listLocalAdvertisers(query.advertiser()).stream()
+            .filter(id -> named.isEmpty() || named.contains(id))
+            .sorted()
+            .toList()
+        : List.of();
   }
 
   private Map<Long, String> readCurrencies(Principal principal) {

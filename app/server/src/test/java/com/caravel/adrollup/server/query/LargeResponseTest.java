@@ -34,7 +34,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Responses with long keys or names, which must stay within the node's memory budget. */
 class LargeResponseTest {
@@ -140,9 +139,6 @@ class LargeResponseTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A page takes its names from the current catalog, not from its run",
-      withExceptions = AssertionError.class)
   void pageKeepsItsNamesAfterAnUpload() throws Exception {
     Map<String, Object> query = new HashMap<>(NAMES_QUERY);
     query.put("group_by", List.of("advertiser"));
@@ -152,6 +148,26 @@ class LargeResponseTest {
     uploadEntry("Second");
 
     assertThat(cluster.fetchJson("central-1", path, null)).isEqualTo(page);
+  }
+
+  @Test
+  void everyNodeServesAllNamesOfARun() throws Exception {
+    Map<String, Object> query = new HashMap<>(NAMES_QUERY);
+    query.put("group_by", List.of("advertiser", "creative"));
+    String path = runReport(query) + "/rows?limit=50000";
+    cluster.fetchJson(
+        "central-1",
+        "/v1/catalog",
+        Map.of("advertisers", List.of(Map.of("id", TestCluster.ADVERTISER))));
+    try {
+      for (String node : List.of("central-1", "central-2", "central-3")) {
+        assertThat(cluster.fetchJson(node, path, null).findValuesAsText("creative_name"))
+            .isEqualTo(
+                IntStream.range(0, ROW_COUNT).mapToObj(LargeResponseTest::createText).toList());
+      }
+    } finally {
+      uploadEntry("First");
+    }
   }
 
   /** Repeats a request without reading the responses, until the budget must be exhausted. */

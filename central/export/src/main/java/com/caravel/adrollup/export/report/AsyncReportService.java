@@ -17,6 +17,8 @@ import com.caravel.adrollup.query.QueryService;
 import com.caravel.adrollup.query.admission.AdmissionQueue;
 import com.caravel.adrollup.query.report.ResultRow;
 import com.caravel.adrollup.query.result.ReportRow;
+import com.caravel.adrollup.transport.Empty;
+import com.caravel.adrollup.transport.Endpoint;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Lane;
 import com.caravel.adrollup.transport.MemoryBudget;
@@ -24,6 +26,7 @@ import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
@@ -62,25 +65,39 @@ public final class AsyncReportService {
   private final NodeEnvironment environment;
   private final SpillDirectory directory;
 
-  public AsyncReportService(NodeEnvironment environment, QueryService queries) throws IOException {
+  public AsyncReportService(
+      NodeEnvironment environment,
+      QueryService queries,
+      SpillDirectory directory,
+      NameCopier nameCopier)
+      throws IOException {
     this(
         environment,
         queries,
+        directory,
+        nameCopier,
         Math.clamp(MemoryBudget.ASYNC_REPORTS.getBytes() / HEAP_BYTES_PER_ROUND_ROW, 1, 1 << 23));
   }
 
   /**
    * Creates a service whose runs hold at most {@code maxRoundRows} rows from the shards in memory.
    */
-  AsyncReportService(NodeEnvironment environment, QueryService queries, int maxRoundRows)
+  AsyncReportService(
+      NodeEnvironment environment,
+      QueryService queries,
+      SpillDirectory directory,
+      NameCopier nameCopier,
+      int maxRoundRows)
       throws IOException {
     this.environment = environment;
-    directory = new SpillDirectory(environment);
+    this.directory = directory;
     AdmissionQueue queue =
         new AdmissionQueue(
             environment.clock(), CONCURRENT_RUNS, 1, 1, () -> Long.MAX_VALUE, () -> Long.MAX_VALUE);
     var _ =
-        new ReportHost(new ReportRun.Context(environment, queries, directory, queue, maxRoundRows));
+        new ReportHost(
+            new ReportRun.Context(
+                environment, queries, directory, nameCopier, queue, maxRoundRows));
   }
 
   /**
@@ -196,29 +213,8 @@ public final class AsyncReportService {
     ReportQuery layout = status.descriptor().parseLayout();
     // A run's file also has the rows that the offset skips.
     long fileRow = startRow + layout.options().offset();
-    BlockRequest request =
-        new BlockRequest(
-            status.descriptor().id(),
-            Objects.requireNonNull(status.runId()),
-            (int) (fileRow / ExternalSorter.OUTPUT_BLOCK_ROWS));
-    return environment
-        .rpc()
-        .call(
-            status.nodeName(),
-            Lane.BACKLOG,
-            ReportProtocol.READ_BLOCK,
-            Message.of(request),
-            READ_TIMEOUT_MS)
-        .exceptionally(
-            failure -> {
-              throw Futures.unwrap(failure) instanceof ServiceException error
-                  ? error
-                  : ServiceException.unavailable(
-                      "report_unavailable",
-                      "node=%s, which has the report's rows, did not answer"
-                          .formatted(status.nodeName()),
-                      ReportProtocol.RETRY_AFTER_MS);
-            })
+    return readBlock(
+            ReportProtocol.READ_BLOCK, status, (int) (fileRow / ExternalSorter.OUTPUT_BLOCK_ROWS))
         .thenCompose(
             block ->
                 environment
@@ -230,6 +226,31 @@ public final class AsyncReportService {
                                 layout, PartialResultCodec.decodeResult(block.payload()))))
         .thenApply(
             rows -> rows.subList((int) (fileRow % ExternalSorter.OUTPUT_BLOCK_ROWS), rows.size()));
+  }
+
+  /** Returns a block that the {@link NameCopier} of a succeeded run has written. */
+  public CompletableFuture<ByteBuffer> readNames(ReportStatus status, int blockIndex) {
+    return readBlock(ReportProtocol.READ_NAMES, status, blockIndex).thenApply(Message::payload);
+  }
+
+  private CompletableFuture<Message<Empty>> readBlock(
+      Endpoint<BlockRequest, Empty> endpoint, ReportStatus status, int blockIndex) {
+    BlockRequest request =
+        new BlockRequest(
+            status.descriptor().id(), Objects.requireNonNull(status.runId()), blockIndex);
+    return environment
+        .rpc()
+        .call(status.nodeName(), Lane.BACKLOG, endpoint, Message.of(request), READ_TIMEOUT_MS)
+        .exceptionally(
+            failure -> {
+              throw Futures.unwrap(failure) instanceof ServiceException error
+                  ? error
+                  : ServiceException.unavailable(
+                      "report_unavailable",
+                      "node=%s, which has the report's rows, did not answer"
+                          .formatted(status.nodeName()),
+                      ReportProtocol.RETRY_AFTER_MS);
+            });
   }
 
   /** Returns the heap that one call of {@link #readRows} needs: a block, encoded and decoded. */

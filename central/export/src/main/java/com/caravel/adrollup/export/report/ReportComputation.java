@@ -129,7 +129,8 @@ final class ReportComputation {
                     summary,
                     attempt.checkCompleteness(),
                     attempt.createStats(stats),
-                    sorter.getOutput().getMaxBlockBytes()));
+                    sorter.getOutput().getMaxBlockBytes(),
+                    null));
   }
 
   /** Returns the completed share of the work, from 0 to 1. Thread-safe. */

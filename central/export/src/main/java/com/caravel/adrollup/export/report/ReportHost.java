@@ -82,7 +82,8 @@ final class ReportHost {
             storeDefinition(request.body().definition(), request.body().submitter())
                 .thenCompose(_ -> lookUpReport(request.body().definition().descriptor().id())));
     rpc.register(ReportProtocol.GET_STATUS, (_, request) -> lookUpReport(request.body().id()));
-    rpc.register(ReportProtocol.READ_BLOCK, (_, request) -> readBlock(request.body()));
+    rpc.register(ReportProtocol.READ_BLOCK, (_, request) -> readBlock(request.body(), false));
+    rpc.register(ReportProtocol.READ_NAMES, (_, request) -> readBlock(request.body(), true));
     rpc.register(
         ReportProtocol.START,
         (_, request) -> {
@@ -260,20 +261,24 @@ final class ReportHost {
             null);
   }
 
-  private CompletableFuture<Message<Empty>> readBlock(BlockRequest request) {
+  private CompletableFuture<Message<Empty>> readBlock(BlockRequest request, boolean readsNames) {
     HostedReport report = reportsById.get(request.id());
-    BlockFile rows =
-        report == null || report.run == null ? null : report.run.findRows(request.runId());
-    if (report == null || rows == null) {
+    ReportRun.Result result =
+        report == null || report.run == null ? null : report.run.findResult(request.runId());
+    BlockFile file = result == null ? null : readsNames ? result.names() : result.rows();
+    if (report == null || file == null) {
       throw ReportProtocol.createRestartedError(request.id());
     }
-    Objects.checkIndex(request.blockIndex(), rows.getBlockCount());
+    Objects.checkIndex(request.blockIndex(), file.getBlockCount());
     return environment
         .loop()
         .offload(
             WorkerPool.DISK,
             () -> {
-              ByteBuffer block = rows.readBlock(request.blockIndex());
+              if (readsNames) {
+                return new Message<>(new Empty(), file.readBytes(request.blockIndex()));
+              }
+              ByteBuffer block = file.readBlock(request.blockIndex());
               var _ = PartialResultCodec.decodeResult(block);
               return new Message<>(new Empty(), block);
             })
@@ -281,7 +286,7 @@ final class ReportHost {
             _ -> {
               // The file is missing or corrupt. Without its run, the next lookup starts the report
               // again.
-              if (report.run != null && report.run.findRows(request.runId()) != null) {
+              if (report.run != null && report.run.findResult(request.runId()) != null) {
                 report.discardRun();
               }
               throw ReportProtocol.createRestartedError(request.id());

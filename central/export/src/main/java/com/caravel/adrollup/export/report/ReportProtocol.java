@@ -28,6 +28,10 @@ final class ReportProtocol {
   static final Endpoint<BlockRequest, Empty> READ_BLOCK =
       new Endpoint<>("report.read_block", BlockRequest.class, Empty.class, Access.CENTRAL);
 
+  /** Returns one block of a result's names as the payload. */
+  static final Endpoint<BlockRequest, Empty> READ_NAMES =
+      new Endpoint<>("report.read_names", BlockRequest.class, Empty.class, Access.CENTRAL);
+
   /** Lists a node's reports, for the children of its shard. */
   static final Endpoint<Empty, ReportList> LIST =
       new Endpoint<>("report.list", Empty.class, ReportList.class, Access.CENTRAL);

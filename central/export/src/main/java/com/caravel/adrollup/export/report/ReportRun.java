@@ -37,10 +37,11 @@ final class ReportRun {
       NodeEnvironment environment,
       QueryService queries,
       SpillDirectory directory,
+      NameCopier nameCopier,
       AdmissionQueue queue,
       int maxRoundRows) {}
 
-  private record Result(ResultSummary summary, BlockFile rows) {}
+  record Result(ResultSummary summary, BlockFile rows, @Nullable BlockFile names) {}
 
   private final Context context;
   private final EventLoop loop;
@@ -73,7 +74,13 @@ final class ReportRun {
     var _ =
         ticket
             .runTask(
-                () -> queryReader.get().thenCompose(query -> runWithRetries(query, MAX_RETRIES)))
+                () ->
+                    queryReader
+                        .get()
+                        .thenCompose(
+                            query ->
+                                runWithRetries(query, MAX_RETRIES)
+                                    .thenComposeAsync(_ -> storeNames(query), loop)))
             .whenCompleteAsync((_, failure) -> finishRun(failure), loop);
   }
 
@@ -92,9 +99,9 @@ final class ReportRun {
         descriptor, state, context.environment().nodeName(), runId, progress, summary, error);
   }
 
-  /** Returns the rows if this is the run {@code expectedRunId} and it has any. */
-  @Nullable BlockFile findRows(String expectedRunId) {
-    return result != null && runId.equals(expectedRunId) ? result.rows() : null;
+  /** Returns the result if this is the run {@code expectedRunId} and it has one. */
+  @Nullable Result findResult(String expectedRunId) {
+    return runId.equals(expectedRunId) ? result : null;
   }
 
   private CompletableFuture<ResultSummary> runWithRetries(ReportQuery query, int remainingRetries) {
@@ -150,6 +157,31 @@ final class ReportRun {
             });
   }
 
+  private CompletableFuture<?> storeNames(ReportQuery query) {
+    Result computed = result;
+    if (computed == null || !query.options().names()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return loop.offload(WorkerPool.DISK, context.directory()::createFile)
+        .thenCompose(names -> copyNames(query, computed, names));
+  }
+
+  private CompletableFuture<?> copyNames(ReportQuery query, Result computed, BlockFile names) {
+    return context
+        .nameCopier()
+        .copyNames(query, computed.rows(), names)
+        .whenCompleteAsync(
+            (index, failure) -> {
+              if (failure == null && state == ReportState.RUNNING) {
+                result =
+                    new Result(computed.summary().withNameIndex(index), computed.rows(), names);
+              } else {
+                deleteFiles(names::deleteFile);
+              }
+            },
+            loop);
+  }
+
   private void finishRun(@Nullable Throwable failure) {
     if (state == ReportState.CANCELLED) {
       return;
@@ -174,6 +206,10 @@ final class ReportRun {
   private void deleteResult() {
     if (result != null) {
       deleteFiles(result.rows()::deleteFile);
+      BlockFile names = result.names();
+      if (names != null) {
+        deleteFiles(names::deleteFile);
+      }
       result = null;
     }
   }

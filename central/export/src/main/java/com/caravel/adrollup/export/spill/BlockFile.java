@@ -2,6 +2,7 @@ package com.caravel.adrollup.export.spill;
 
 import com.caravel.adrollup.engine.result.PartialResult;
 import com.caravel.adrollup.engine.result.PartialResultCodec;
+import com.caravel.adrollup.model.Checksums;
 import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.DiskFile;
 import java.io.IOException;
@@ -10,8 +11,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A sequence of blocks of rows, each in the checksummed format of {@link PartialResultCodec}. The
- * block offsets are in memory. Methods block. Any thread may read once appending has ended.
+ * A sequence of blocks of rows, each in the checksummed format of {@link PartialResultCodec}, or of
+ * blocks from {@link #appendBytes}. The block offsets are in memory. Methods block. Any thread may
+ * read once appending has ended.
  */
 public final class BlockFile {
   private final SpillDirectory directory;
@@ -57,11 +59,33 @@ public final class BlockFile {
   }
 
   void appendBlock(PartialResult rows) throws IOException {
-    ByteBuffer block = PartialResultCodec.encodeResult(rows);
-    directory.reserveBytes(block.remaining());
-    offsets.add(offsets.getLast() + block.remaining());
+    writeBlock(PartialResultCodec.encodeResult(rows));
     rowCount += rows.getRowCount();
     maxBlockBytes = Math.max(maxBlockBytes, rows.estimateByteSize());
+  }
+
+  /** Appends a block of content and its checksum. */
+  public void appendBytes(byte[] content) throws IOException {
+    writeBlock(
+        ByteBuffer.allocate(Integer.BYTES + content.length)
+            .putInt(Checksums.computeChecksum(content, 0, content.length))
+            .put(content)
+            .flip());
+  }
+
+  /** Returns the verified content of a block from {@link #appendBytes}. */
+  public ByteBuffer readBytes(int blockIndex) throws IOException {
+    ByteBuffer block = readBlock(blockIndex);
+    int checksum = block.getInt();
+    if (checksum != Checksums.computeChecksum(block.slice())) {
+      throw new IOException("blockIndex=%d of file %s is corrupt".formatted(blockIndex, path));
+    }
+    return block.slice();
+  }
+
+  private void writeBlock(ByteBuffer block) throws IOException {
+    directory.reserveBytes(block.remaining());
+    offsets.add(offsets.getLast() + block.remaining());
     try (DiskFile file = disk.open(path)) {
       file.append(block);
     }

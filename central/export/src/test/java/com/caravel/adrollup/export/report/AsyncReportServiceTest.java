@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.caravel.adrollup.export.StoreCluster;
+import com.caravel.adrollup.export.spill.SpillDirectory;
 import com.caravel.adrollup.model.batch.BatchSplitter;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
@@ -30,6 +31,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -364,7 +366,12 @@ class AsyncReportServiceTest {
   private void startService(StoreCluster.Node node) throws IOException {
     services.put(
         node.environment().nodeName(),
-        new AsyncReportService(node.environment(), node.queries(), 600));
+        new AsyncReportService(
+            node.environment(),
+            node.queries(),
+            new SpillDirectory(node.environment(), () -> 0),
+            (_, _, _) -> CompletableFuture.completedFuture(List.of()),
+            600));
   }
 
   private AsyncReportService getService(String nodeName) {

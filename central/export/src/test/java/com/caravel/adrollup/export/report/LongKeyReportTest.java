@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.engine.gather.ReportGatherer;
 import com.caravel.adrollup.export.StoreCluster;
+import com.caravel.adrollup.export.spill.SpillDirectory;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.settings.Settings;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -32,7 +34,13 @@ class LongKeyReportTest {
         new StoreCluster(1, Settings.DEFAULTS, events, ReportGatherer::new, HEAP_BYTES / 4);
     List<AsyncReportService> services = new ArrayList<>();
     for (StoreCluster.Node node : cluster.getNodes()) {
-      services.add(new AsyncReportService(node.environment(), node.queries(), HEAP_BYTES / 1_024));
+      services.add(
+          new AsyncReportService(
+              node.environment(),
+              node.queries(),
+              new SpillDirectory(node.environment(), () -> 0),
+              (_, _, _) -> CompletableFuture.completedFuture(List.of()),
+              HEAP_BYTES / 1_024));
     }
     AsyncReportService service = services.getFirst();
     ReportStatus status =
