@@ -47,6 +47,8 @@ export interface CatalogEntry {
   id: string;
   name?: string;
   currency?: string;
+  /** Oldest first. */
+  former_currencies?: { currency: string; until: string }[];
   time_zone?: string;
   campaigns: Record<string, string>;
   ad_groups: Record<string, string>;

@@ -1,7 +1,7 @@
 import { DateTime, type Zone } from "luxon";
 import type { ReactNode } from "react";
 import type { Report, Row } from "../api/types";
-import { hasMixedCurrencies } from "./catalog";
+import { hasCurrencyChange, hasMixedCurrencies } from "./catalog";
 import { listCyclicFilters, type ReportView, useReportView } from "./context";
 import { isMonetary } from "./fields";
 import { type ReportQuery, useReportQuery } from "./queries";
@@ -64,8 +64,9 @@ export function Overview({ series, cyclicTotals, metrics }: OverviewQueries): Re
       />
       {view.state.metrics.some((metric) => !metrics.includes(metric)) && (
         <p className="muted">
-          These advertisers have different or unknown currencies, so amounts appear only in the
-          table.
+          {hasCurrencyChange(view.entries)
+            ? "A currency changes within these dates, so amounts appear only in the table."
+            : "These advertisers have different or unknown currencies, so amounts appear only in the table."}
         </p>
       )}
       {report?.comparison && (

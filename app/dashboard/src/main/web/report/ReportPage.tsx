@@ -5,8 +5,9 @@ import { RequestStatus } from "../components/RequestStatus";
 import { navigateTo, useQueryString } from "../navigation";
 import { AdvertiserSelect } from "./AdvertiserSelect";
 import { useCalendar } from "./calendar";
-import { useAdvertisers, useCatalogEntries } from "./catalog";
-import { ReportContext } from "./context";
+import { restrictCurrencies, useAdvertisers, useCatalogEntries } from "./catalog";
+import { findPreviousStart } from "./comparison";
+import { ReportContext, type ReportView } from "./context";
 import { RangeControls, ZoneSelect } from "./RangeControls";
 import { ReportBody } from "./ReportBody";
 import { PRESETS, resolveRange, serializeRange } from "./ranges";
@@ -14,6 +15,13 @@ import { parseState, type ReportState, serializeState } from "./state";
 
 function isUnavailable(request: UseQueryResult<unknown>): boolean {
   return !request.data && (request.failureCount > 0 || request.errorUpdateCount > 0);
+}
+
+/** Gives the entries of view the currencies of its range, and of the one that it is compared with. */
+function selectCurrencies(view: ReportView): ReportView {
+  const from = view.state.compare ? findPreviousStart(view.range) : view.range.from;
+  const entries = view.entries.map((entry) => restrictCurrencies(entry, { ...view.range, from }));
+  return { ...view, entries };
 }
 
 export function ReportPage({ session }: { session: Session }): ReactNode {
@@ -35,7 +43,7 @@ export function ReportPage({ session }: { session: Session }): ReactNode {
     );
   const view =
     advertisers.length > 0 && isCatalogSettled && calendar
-      ? {
+      ? selectCurrencies({
           state,
           advertisers,
           entries,
@@ -43,7 +51,7 @@ export function ReportPage({ session }: { session: Session }): ReactNode {
           calendar,
           range: resolveRange(state.range, calendar.zone, calendar.today),
           updateState,
-        }
+        })
       : null;
   // A link may state whole days as instants. As dates, they stay the same days in another zone.
   const range =

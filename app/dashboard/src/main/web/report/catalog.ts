@@ -3,6 +3,7 @@ import { createQueryOptions, useApi } from "../api/requests";
 import type { Session } from "../api/session";
 import type { CatalogEntry, Fields } from "../api/types";
 import { ID_DIMENSIONS } from "./fields";
+import type { TimeRange } from "./ranges";
 
 const CATALOG_OPTIONS = { refetchInterval: 60_000 };
 
@@ -70,14 +71,38 @@ export function findName(
   return findCommonValue(entries, row, (entry) => getNamesById(entry, dimension)[id]);
 }
 
+/** Returns the currency of an event of entry, or the last one if time is undefined. */
+function getCurrency(entry: CatalogEntry, time: unknown): string {
+  const timeMs = Date.parse(String(time));
+  const former = entry.former_currencies?.find(({ until }) => timeMs < Date.parse(until));
+  return former?.currency ?? entry.currency ?? "";
+}
+
+/** Returns entry with only the currencies that it has in the range. */
+export function restrictCurrencies(entry: CatalogEntry, { from, to }: TimeRange): CatalogEntry {
+  if (!entry.former_currencies) return entry;
+  return {
+    ...entry,
+    currency: getCurrency(entry, to.minus(1).toUTC().toISO()),
+    former_currencies: entry.former_currencies.filter(
+      ({ until }) => Date.parse(until) > from.toMillis() && Date.parse(until) < to.toMillis(),
+    ),
+  };
+}
+
+export function hasCurrencyChange(entries: CatalogEntry[]): boolean {
+  return entries.some((entry) => entry.former_currencies?.length);
+}
+
 export function findCurrency(entries: CatalogEntry[], row: Fields = {}): string | undefined {
+  const findEntryCurrency = (entry: CatalogEntry): string => getCurrency(entry, row.event_time);
   return (
-    String(row.currency ?? findCommonValue(entries, row, (entry) => entry.currency ?? "") ?? "") ||
-    undefined
+    String(row.currency ?? findCommonValue(entries, row, findEntryCurrency) ?? "") || undefined
   );
 }
 
 /** An unknown currency differs from every known one. */
 export function hasMixedCurrencies(entries: CatalogEntry[]): boolean {
-  return new Set(entries.map((entry) => entry.currency ?? "")).size > 1;
+  const currencies = new Set(entries.map((entry) => entry.currency ?? ""));
+  return currencies.size > 1 || hasCurrencyChange(entries);
 }

@@ -12,6 +12,14 @@ import {
 
 const GRAINS_WITHIN_MONTH = ["hour", "day", "week"] as const;
 
+/** Returns the start of the range that `previous_period` compares range with. */
+export function findPreviousStart(range: TimeRange): DateTime {
+  const { from, to } = range;
+  if (!isWholeDays(range)) return from.minus(to.diff(from));
+  const unit = isAligned(range, "month") ? "months" : "days";
+  return from.minus({ [unit]: Math.round(to.diff(from, unit).get(unit)) }).startOf("day");
+}
+
 /** Returns the request fields that compare the elapsed part of range with that of the previous period. */
 export function createComparison(range: TimeRange, now: DateTime): object {
   const { from, to } = range;

@@ -1,6 +1,6 @@
 import type { Report, Row } from "../api/types";
 import type { SortKey } from "../components/DataTable";
-import { getNamesById, hasMixedCurrencies } from "./catalog";
+import { getNamesById, hasCurrencyChange, hasMixedCurrencies } from "./catalog";
 import type { ReportView } from "./context";
 import { DIMENSIONS, ID_DIMENSIONS, isMonetary } from "./fields";
 import { formatValue } from "./format";
@@ -23,8 +23,12 @@ export interface GroupLayout {
   pageFields: object;
 }
 
-/** Adds `advertiser` where a row would otherwise merge advertisers' ids or currencies. */
-function listKeys({ state: { groupBy, metrics }, advertisers, entries }: ReportView): string[] {
+/** Adds `advertiser` or `currency` where a row would merge advertisers' ids or currencies. */
+function listKeys({ state, advertisers, entries }: ReportView): string[] {
+  const { metrics } = state;
+  const needsCurrency =
+    hasCurrencyChange(entries) && metrics.some(isMonetary) && !state.groupBy.includes("currency");
+  const groupBy = needsCurrency ? [...state.groupBy, "currency"] : state.groupBy;
   const needsAdvertiser =
     (advertisers.length > 1 && groupBy.some((key) => ID_DIMENSIONS.includes(key))) ||
     (hasMixedCurrencies(entries) && metrics.some(isMonetary) && !groupBy.includes("currency"));

@@ -9,6 +9,7 @@ import com.caravel.adrollup.engine.scan.TimeIndex;
 import com.caravel.adrollup.engine.schedule.Job;
 import com.caravel.adrollup.engine.schedule.MemoryQuota;
 import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.query.CurrencyPeriod;
 import com.caravel.adrollup.model.query.Filter;
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.QueryLimits;
@@ -24,7 +25,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
@@ -65,6 +68,10 @@ final class ShardPlanner {
                 memory.close();
               }
             });
+  }
+
+  private interface RangePlanner {
+    List<Scan> planScans(@Nullable Long advertiser, TimeRange range);
   }
 
   /** The arguments of {@link RowPlanner#planRows}. */
@@ -148,10 +155,41 @@ final class ShardPlanner {
     List<Scan> scans = new ArrayList<>();
     for (Long advertiser : listAdvertisers(query)) {
       for (TimeRange range : ranges) {
-        scans.addAll(snapshot.planScans(request.toScanRequest(advertiser, range, buckets)));
+        addScans(
+            query,
+            advertiser,
+            range,
+            (id, part) -> snapshot.planScans(request.toScanRequest(id, part, buckets)),
+            scans);
       }
     }
     return scans;
+  }
+
+  /** Adds the scans of range, divided at each change of an advertiser's currency. */
+  private static void addScans(
+      ReportQuery query,
+      @Nullable Long advertiser,
+      TimeRange range,
+      RangePlanner planner,
+      List<Scan> scans) {
+    Map<Long, List<CurrencyPeriod>> periodsByAdvertiser = query.currencyPeriods();
+    if (advertiser == null || !periodsByAdvertiser.containsKey(advertiser)) {
+      for (Scan scan : planner.planScans(advertiser, range)) {
+        if (periodsByAdvertiser.isEmpty()
+            || !periodsByAdvertiser.containsKey(scan.getAdvertiser())) {
+          scans.add(scan);
+        }
+      }
+    }
+    for (long id :
+        advertiser == null ? new TreeSet<>(periodsByAdvertiser.keySet()) : Set.of(advertiser)) {
+      for (CurrencyPeriod period : periodsByAdvertiser.getOrDefault(id, List.of())) {
+        if (!period.excluded() && period.overlapsRange(range)) {
+          scans.addAll(planner.planScans(id, period.clipRange(range)));
+        }
+      }
+    }
   }
 
   /** Returns the only advertisers that can match {@code query}, or a single null for all. */

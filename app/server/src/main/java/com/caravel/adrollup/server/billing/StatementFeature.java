@@ -1,5 +1,6 @@
 package com.caravel.adrollup.server.billing;
 
+import com.caravel.adrollup.billing.BilledCurrencies;
 import com.caravel.adrollup.billing.PendingCorrections;
 import com.caravel.adrollup.billing.RepeatChecks;
 import com.caravel.adrollup.billing.StatementService;
@@ -11,6 +12,7 @@ import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.metadata.Ledger;
 import com.caravel.adrollup.metadata.PeerCopyMonitor;
 import com.caravel.adrollup.metadata.catalog.AdvertiserCatalog;
+import com.caravel.adrollup.metadata.catalog.CurrencyHistory;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.query.QueryService;
 import com.caravel.adrollup.reconcile.OpenVoids;
@@ -48,6 +50,7 @@ public final class StatementFeature implements Feature {
             peerCopies.isFinished()
                 ? Optional.empty()
                 : Optional.of("The other central nodes have not yet copied this node's documents"));
+    node.getComponent(CurrencyHistory.class).setReader(new BilledCurrencies(documents, ledger));
     StatementStore store = new StatementStore(documents, ledger, environment.clock());
     RepeatChecks repeatChecks = new RepeatChecks(documents);
     StatementService statements =

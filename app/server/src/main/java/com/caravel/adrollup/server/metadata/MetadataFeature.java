@@ -5,12 +5,14 @@ import com.caravel.adrollup.backup.DocumentRecovery;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.metadata.catalog.AdvertiserCatalog;
 import com.caravel.adrollup.metadata.catalog.AdvertiserEntry;
+import com.caravel.adrollup.metadata.catalog.CurrencyHistory;
 import com.caravel.adrollup.metadata.catalog.UploadedEntry;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.RequestValue;
 import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.query.result.Timestamp;
 import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.config.JsonErrors;
 import com.caravel.adrollup.server.http.Exchange;
@@ -24,6 +26,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -44,6 +47,8 @@ public final class MetadataFeature implements Feature {
       advertisers.forEach(entry -> JsonErrors.requireKey("advertisers[]", entry));
     }
   }
+
+  private record FormerCurrency(String currency, Timestamp until) {}
 
   @Override
   public void install(NodeContext node) throws IOException {
@@ -69,6 +74,7 @@ public final class MetadataFeature implements Feature {
         new AdvertiserCatalog(
             documents, node.getEnvironment().clock(), node.getEnvironment().nodeName());
     node.addComponent(AdvertiserCatalog.class, catalog);
+    node.addComponent(CurrencyHistory.class, new CurrencyHistory(documents, catalog));
     addCatalogRoutes(node, catalog);
   }
 
@@ -100,10 +106,33 @@ public final class MetadataFeature implements Feature {
         exchange -> {
           long advertiser = parseAdvertiser(exchange.getPathParameter("advertiser"));
           exchange.getPrincipal().checkAdvertiser(advertiser);
-          try (InputStream entry = catalog.openEntry(advertiser)) {
-            exchange.sendStream(200, JSON_TYPE, entry::transferTo);
-          }
+          sendEntry(exchange, advertiser, catalog, node.getComponent(CurrencyHistory.class));
         });
+  }
+
+  private static void sendEntry(
+      Exchange exchange, long advertiser, AdvertiserCatalog catalog, CurrencyHistory history)
+      throws IOException, InterruptedException {
+    List<FormerCurrency> formerCurrencies =
+        history.readPeriods().getOrDefault(advertiser, List.of()).stream()
+            .filter(period -> period.toMs() != Long.MAX_VALUE)
+            .map(period -> new FormerCurrency(period.currency(), new Timestamp(period.toMs())))
+            .toList();
+    String prefix =
+        formerCurrencies.isEmpty()
+            ? "{"
+            : "{\"former_currencies\":" + Json.MAPPER.writeValueAsString(formerCurrencies) + ",";
+    try (InputStream entry = catalog.openEntry(advertiser)) {
+      // prefix replaces the entry's opening brace.
+      entry.skipNBytes(1);
+      exchange.sendStream(
+          200,
+          JSON_TYPE,
+          output -> {
+            output.write(prefix.getBytes(StandardCharsets.UTF_8));
+            entry.transferTo(output);
+          });
+    }
   }
 
   private static void sendEntries(Exchange exchange, AdvertiserCatalog catalog)

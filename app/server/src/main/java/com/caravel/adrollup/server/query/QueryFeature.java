@@ -1,6 +1,7 @@
 package com.caravel.adrollup.server.query;
 
 import com.caravel.adrollup.metadata.catalog.AdvertiserCatalog;
+import com.caravel.adrollup.metadata.catalog.CurrencyHistory;
 import com.caravel.adrollup.model.settings.Setting;
 import com.caravel.adrollup.model.topology.NodeRole;
 import com.caravel.adrollup.query.QueryService;
@@ -46,6 +47,7 @@ public final class QueryFeature implements Feature {
     ReportRequests requests =
         new ReportRequests(
             node.getComponent(AdvertiserCatalog.class),
+            node.getComponent(CurrencyHistory.class),
             node.getEnvironment().clock(),
             responseMemory);
     node.addComponent(ReportRequests.class, requests);

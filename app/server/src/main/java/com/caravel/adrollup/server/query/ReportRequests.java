@@ -2,8 +2,10 @@ package com.caravel.adrollup.server.query;
 
 import com.caravel.adrollup.metadata.catalog.AdvertiserCatalog;
 import com.caravel.adrollup.metadata.catalog.AdvertiserEntry;
+import com.caravel.adrollup.metadata.catalog.CurrencyHistory;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.CurrencyCheck;
+import com.caravel.adrollup.model.query.CurrencyPeriod;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.ReportQueryParser;
 import com.caravel.adrollup.model.query.RequestContext;
@@ -37,10 +39,20 @@ public final class ReportRequests {
       new TreeMap<>(Map.of("true", true, "false", false));
 
   private final AdvertiserCatalog catalog;
+  private final CurrencyHistory history;
   private final Clock clock;
   private final ResponseMemory responseMemory;
 
-  ReportRequests(AdvertiserCatalog catalog, Clock clock, ResponseMemory responseMemory) {
+  private interface CatalogReader<T> {
+    T readValue() throws IOException, InterruptedException;
+  }
+
+  ReportRequests(
+      AdvertiserCatalog catalog,
+      CurrencyHistory history,
+      Clock clock,
+      ResponseMemory responseMemory) {
+    this.history = history;
     this.responseMemory = responseMemory;
     this.catalog = catalog;
     this.clock = clock;
@@ -68,13 +80,11 @@ public final class ReportRequests {
 
   /** Returns the context of one request, which reads the catalog at most once. */
   public RequestContext createContext(Exchange exchange) {
-    AtomicReference<@Nullable Map<Long, String>> currencies = new AtomicReference<>();
+    Principal principal = exchange.getPrincipal();
     return new RequestContext(
         clock.getWallTimeMs(),
-        () ->
-            Objects.requireNonNull(
-                currencies.updateAndGet(
-                    known -> known == null ? readCurrencies(exchange.getPrincipal()) : known)),
+        readOnce(() -> readCurrencies(principal)),
+        readOnce(() -> readPeriods(principal)),
         null);
   }
 
@@ -107,12 +117,30 @@ public final class ReportRequests {
         : List.of();
   }
 
-  private Map<Long, String> readCurrencies(Principal principal) {
+  private Map<Long, String> readCurrencies(Principal principal)
+      throws IOException, InterruptedException {
+    return catalog.listLocalEntries(principal::canReadAdvertiser).stream()
+        .filter(entry -> entry.currency() != null)
+        .collect(Collectors.toMap(entry -> Long.parseLong(entry.id()), AdvertiserEntry::currency));
+  }
+
+  private Map<Long, List<CurrencyPeriod>> readPeriods(Principal principal)
+      throws IOException, InterruptedException {
+    return history.readPeriods().entrySet().stream()
+        .filter(entry -> principal.canReadAdvertiser(entry.getKey()))
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+  }
+
+  private static <T> Supplier<T> readOnce(CatalogReader<T> reader) {
+    AtomicReference<@Nullable T> value = new AtomicReference<>();
+    return () ->
+        Objects.requireNonNull(
+            value.updateAndGet(known -> known == null ? readUnchecked(reader) : known));
+  }
+
+  private static <T> T readUnchecked(CatalogReader<T> reader) {
     try {
-      return catalog.listLocalEntries(principal::canReadAdvertiser).stream()
-          .filter(entry -> entry.currency() != null)
-          .collect(
-              Collectors.toMap(entry -> Long.parseLong(entry.id()), AdvertiserEntry::currency));
+      return reader.readValue();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } catch (InterruptedException e) {

@@ -54,6 +54,13 @@ components:
         id: {type: [string, integer], description: Always a string in responses.}
         name: {type: string}
         currency: {type: string, description: An ISO 4217 code.}
+        former_currencies:
+          type: array
+          description: Earlier currencies by the statements, oldest first. Only in a single entry; an upload ignores it.
+          items:
+            type: object
+            required: [currency, until]
+            properties: {currency: {type: string}, until: {type: string, format: date-time}}
         time_zone: {type: string, description: An IANA name.}
         accept_repeats: {type: boolean, description: Statements bill events that look like copies with another time.}
         campaigns: {$ref: "#/components/schemas/NamesById"}

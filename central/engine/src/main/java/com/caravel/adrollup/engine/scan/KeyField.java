@@ -7,6 +7,7 @@ import com.caravel.adrollup.engine.result.LongColumn;
 import com.caravel.adrollup.engine.result.TextColumn;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.event.EventType;
+import com.caravel.adrollup.model.query.CurrencyPeriod;
 import com.caravel.adrollup.model.query.DerivedKey;
 import com.caravel.adrollup.model.query.DimensionKey;
 import com.caravel.adrollup.model.query.GroupKey;
@@ -18,7 +19,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
@@ -61,7 +61,7 @@ public sealed interface KeyField {
                   .mapToObj(code -> EventType.fromCode(code).getApiName())
                   .toList(),
               RowBatch::readTypeCodes);
-      case DerivedKey.CURRENCY -> createCurrencyField(query.currencies());
+      case DerivedKey.CURRENCY -> createCurrencyField(query);
       case TimeGrain grain ->
           new Numeric(
               timeIndex.getCodeCount(),
@@ -76,19 +76,27 @@ public sealed interface KeyField {
     };
   }
 
-  private static KeyField createCurrencyField(Map<Long, String> currenciesByAdvertiser) {
+  private static KeyField createCurrencyField(ReportQuery query) {
     List<String> values =
-        Stream.concat(Stream.of(""), currenciesByAdvertiser.values().stream())
+        Stream.of(
+                Stream.of(""),
+                query.currencies().values().stream(),
+                query.currencyPeriods().values().stream()
+                    .flatMap(List::stream)
+                    .map(CurrencyPeriod::currency))
+            .flatMap(Function.identity())
             .distinct()
             .sorted()
             .toList();
+    // No scan crosses a change of its advertiser's currency.
     return new Derived(
         values,
         batch ->
             batch.repeatCode(
                 Collections.binarySearch(
                     values,
-                    currenciesByAdvertiser.getOrDefault(batch.getScan().getAdvertiser(), ""))));
+                    query.getCurrency(
+                        batch.getScan().getAdvertiser(), batch.getScan().getMinTimeMs()))));
   }
 
   /** A {@link DerivedKey}, whose codes are indexes into the ASCII strings {@code values}. */

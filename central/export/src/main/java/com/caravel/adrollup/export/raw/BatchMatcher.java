@@ -63,6 +63,7 @@ final class BatchMatcher {
         && (selector.includeVoid() || !batch.getVoidFlags()[row])
         && (selector.type() == null || batch.getTypeCodes()[row] == selector.type().getCode())
         && matchesTime(batch.getEventTimesMs()[row])
+        && !query.excludesEvent(batch.getAdvertisers()[row], batch.getEventTimesMs()[row])
         && (identities == null || identities.contains(batch.getEvent(row).getIdentity()));
   }
 

@@ -150,7 +150,7 @@ final class ReportRun {
               computation = null;
               deleteFiles(sorter::deleteRuns);
               if (failure == null && state == ReportState.RUNNING) {
-                result = new Result(summary, sorter.getOutput());
+                result = new Result(summary, sorter.getOutput(), null);
               } else {
                 deleteFiles(sorter.getOutput()::deleteFile);
               }

@@ -23,7 +23,10 @@ import com.caravel.adrollup.query.result.ReportRow;
 import com.caravel.adrollup.simulation.SimulatedDisk;
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.store.Retention;
+import com.caravel.adrollup.transport.Disk;
+import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -198,6 +201,37 @@ class AsyncReportServiceTest {
           .isEqualTo(early.requireResult(null).rowCount());
     }
     assertThat(waitUntilFinished(cancelled).state()).isEqualTo(ReportState.CANCELLED);
+  }
+
+  @Test
+  void smallStoreLeavesReportsTheLastGigabytesOfALargeDisk() throws IOException {
+    NodeEnvironment node = cluster.getNodes().iterator().next().environment();
+    Disk disk =
+        (Disk)
+            Proxy.newProxyInstance(
+                Disk.class.getClassLoader(),
+                new Class<?>[] {Disk.class},
+                (_, method, arguments) ->
+                    method.getName().equals("getUsableBytes")
+                        ? (Object) (12L << 30)
+                        : method.invoke(node.disk(), arguments));
+    NodeEnvironment environment =
+        new NodeEnvironment(
+            node.nodeName(),
+            node.loop(),
+            node.clock(),
+            disk,
+            node.rpc(),
+            node.topologyStore(),
+            node.random());
+
+    new SpillDirectory(environment, () -> 1L << 30).createFile().appendBytes(new byte[1]);
+    assertThatThrownBy(
+            () ->
+                new SpillDirectory(environment, () -> 100L << 30)
+                    .createFile()
+                    .appendBytes(new byte[1]))
+        .hasFieldOrPropertyWithValue("code", "report_storage_full");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.query.report;
 
 import com.caravel.adrollup.model.event.Dimension;
+import com.caravel.adrollup.model.query.CurrencyResolver;
 import com.caravel.adrollup.model.query.DerivedKey;
 import com.caravel.adrollup.model.query.DimensionKey;
 import com.caravel.adrollup.model.query.FieldNames;
@@ -13,8 +14,8 @@ import com.caravel.adrollup.model.query.ReportQueryParser;
 import com.caravel.adrollup.model.query.RequestContext;
 import com.caravel.adrollup.model.query.RequestValue;
 import com.caravel.adrollup.model.query.SortKey;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
-import java.util.Map;
 
 /** Translates a request for value suggestions into a top-N report over one dimension. */
 public final class SuggestionParser {
@@ -31,16 +32,33 @@ public final class SuggestionParser {
     RequestValue search = request.getField("search");
     Filter filter = selection.filter();
     if (search.isPresent() && !search.asText().isEmpty()) {
+      if (key == DerivedKey.CURRENCY) {
+        return parseRequest(moveCurrencySearchToFilters(request), context);
+      }
       filter = filter.and(parseSearch(search, key, context));
     }
-    return selection.toBuilder()
-        .groupBy(List.of(key))
-        .currencies(key == DerivedKey.CURRENCY ? context.currencies().get() : Map.of())
-        .filter(filter)
-        .metrics(List.of(Metric.IMPRESSIONS))
-        .orderBy(List.of(new SortKey(Metric.IMPRESSIONS, true)))
-        .limit(request.getField("limit").asCount(DEFAULT_LIMIT, MAX_LIMIT))
-        .build();
+    ReportQuery query =
+        selection.toBuilder()
+            .groupBy(List.of(key))
+            .filter(filter)
+            .metrics(List.of(Metric.IMPRESSIONS))
+            .orderBy(List.of(new SortKey(Metric.IMPRESSIONS, true)))
+            .limit(request.getField("limit").asCount(DEFAULT_LIMIT, MAX_LIMIT))
+            .build();
+    return key == DerivedKey.CURRENCY ? CurrencyResolver.addCurrencies(query, context) : query;
+  }
+
+  /** Only the request's filters can select some of an advertiser's currencies. */
+  private static RequestValue moveCurrencySearchToFilters(RequestValue request) {
+    ObjectNode fields = request.node().deepCopy();
+    fields
+        .withArrayProperty("filters")
+        .addObject()
+        .put("dimension", "currency")
+        .put("op", "contains")
+        .put("ignore_case", true)
+        .set("value", fields.remove("search"));
+    return new RequestValue(request.path(), fields);
   }
 
   private static Filter parseSearch(RequestValue search, GroupKey key, RequestContext context) {

@@ -2,9 +2,11 @@ package com.caravel.adrollup.model.query;
 
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.event.Dimension;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 
@@ -26,16 +28,62 @@ public final class CurrencyCheck {
    *     one. Only the events can show that, so its coordinator checks them.
    */
   public static ReportQuery checkQuery(ReportQuery query, RequestContext context) {
-    if (!addsAdvertisersAmounts(query)) {
+    if (!usesAmounts(query)
+        || (!addsAdvertisersAmounts(query)
+            && CurrencyResolver.selectPeriods(query, context).isEmpty())) {
       return query;
     }
-    Map<Long, String> catalog = context.currencies().get();
-    List<String> currencies = listCurrencies(query.filter(), catalog);
-    if (currencies.size() > 1) {
+    ReportQuery withCurrencies = CurrencyResolver.addCurrencies(query, context);
+    Set<String> currencies =
+        new TreeSet<>(listCurrencies(query.filter(), withCurrencies.currencies()));
+    withCurrencies
+        .currencyPeriods()
+        .forEach(
+            (advertiser, periods) -> currencies.addAll(checkPeriods(query, advertiser, periods)));
+    if (addsAdvertisersAmounts(query) && currencies.size() > 1) {
       throw createError(query, String.join(", ", currencies));
     }
-    ReportQuery withCurrencies = query.toBuilder().currencies(catalog).build();
     return needsEventCheck(withCurrencies) ? withCurrencies : query;
+  }
+
+  /**
+   * Throws if a sum of {@code query} covers several currencies of advertiser.
+   *
+   * @return the currencies of advertiser that {@code query} selects, if there are several
+   */
+  private static List<String> checkPeriods(
+      ReportQuery query, long advertiser, List<CurrencyPeriod> periods) {
+    List<String> currencies =
+        periods.stream()
+            .filter(period -> !period.excluded())
+            .map(period -> period.currency().isEmpty() ? "an unknown currency" : period.currency())
+            .distinct()
+            .toList();
+    if (currencies.size() <= 1 || !mayEvaluateFor(advertiser, true, query.filter())) {
+      return List.of();
+    }
+    if (query.options().totals() || !separatesPeriods(query, periods)) {
+      throw ServiceException.invalidRequest(
+          "mixed_currencies",
+          "The report would combine amounts in %s, because the currency of advertiser=%d changes at %s. Group by 'currency' without 'totals', filter by one 'currency', or divide the range at that time."
+              .formatted(
+                  String.join(", ", currencies),
+                  advertiser,
+                  Instant.ofEpochMilli(periods.get(1).fromMs())));
+    }
+    return currencies;
+  }
+
+  private static boolean separatesPeriods(ReportQuery query, List<CurrencyPeriod> periods) {
+    return query.groupBy().contains(DerivedKey.CURRENCY)
+        || (query.options().comparisonRange() == null
+            && query.getTimeGrains().stream().anyMatch(grain -> !grain.isCyclic())
+            && periods.stream()
+                .skip(1)
+                .allMatch(
+                    period ->
+                        TimeBuckets.of(query).findBucket(period.fromMs()).startMs()
+                            == period.fromMs()));
   }
 
   /**
@@ -52,10 +100,7 @@ public final class CurrencyCheck {
 
   private static List<String> listCurrencies(Filter filter, Map<Long, String> catalog) {
     return catalog.entrySet().stream()
-        .filter(
-            entry ->
-                mayEvaluateTo(
-                    true, filter, (ids, outcome) -> ids.matchesId(entry.getKey()) == outcome))
+        .filter(entry -> mayEvaluateFor(entry.getKey(), true, filter))
         .map(Map.Entry::getValue)
         .distinct()
         .sorted()
@@ -65,7 +110,7 @@ public final class CurrencyCheck {
   /** Returns whether one sum of {@code query} can have the amounts of several advertisers. */
   private static boolean addsAdvertisersAmounts(ReportQuery query) {
     return query.advertiser() == null
-        && query.getRequiredSums().stream().anyMatch(Metric::isAmount)
+        && usesAmounts(query)
         && (!separatesRows(query) || query.options().totals());
   }
 
@@ -80,6 +125,16 @@ public final class CurrencyCheck {
         "mixed_currencies",
         "The report would add amounts in %s. %s, filter by one 'currency', name advertisers that share one, or use only metrics without cost and revenue."
             .formatted(currencies, remedy));
+  }
+
+  /** Returns whether {@code filter} may give {@code outcome} for some event of advertiser. */
+  static boolean mayEvaluateFor(long advertiser, boolean outcome, Filter filter) {
+    return mayEvaluateTo(
+        outcome, filter, (ids, idsOutcome) -> ids.matchesId(advertiser) == idsOutcome);
+  }
+
+  private static boolean usesAmounts(ReportQuery query) {
+    return query.getRequiredSums().stream().anyMatch(Metric::isAmount);
   }
 
   private static boolean separatesRows(ReportQuery query) {

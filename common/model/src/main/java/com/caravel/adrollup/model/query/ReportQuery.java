@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param toMs exclusive end of the event time range
  * @param shift if set, moves events in time before they are grouped by a {@link TimeGrain}
  * @param currencies the catalog's currencies by advertiser, if {@code groupBy} has {@code currency}
+ * @param currencyPeriods overrides {@code currencies} for advertisers whose currency changes within
+ *     the ranges, and can exclude some of their events
  * @param groupBy distinct keys, with at most one {@link TimeGrain} that is not cyclic. Without keys
  *     the result has one row, of zeros if nothing matches.
  * @param metrics the output metrics; {@code having} and {@code orderBy} may name others
@@ -34,6 +36,7 @@ public record ReportQuery(
     DayOfWeek weekStart,
     @Nullable TimeShift shift,
     Map<Long, String> currencies,
+    Map<Long, List<CurrencyPeriod>> currencyPeriods,
     List<GroupKey> groupBy,
     Filter filter,
     List<Metric> metrics,
@@ -46,6 +49,7 @@ public record ReportQuery(
 
   public ReportQuery {
     currencies = Map.copyOf(currencies);
+    currencyPeriods = Map.copyOf(currencyPeriods);
     groupBy = List.copyOf(groupBy);
     metrics = List.copyOf(metrics);
     having = List.copyOf(having);
@@ -64,6 +68,7 @@ public record ReportQuery(
         .weekStart(weekStart)
         .shift(shift)
         .currencies(currencies)
+        .currencyPeriods(currencyPeriods)
         .groupBy(groupBy)
         .filter(filter)
         .metrics(metrics)
@@ -83,6 +88,21 @@ public record ReportQuery(
    */
   public List<Long> getNamedAdvertisers() {
     return advertiser == null ? options.advertisers() : List.of(advertiser);
+  }
+
+  /** Returns the currency of an event, or the empty string if it is unknown. */
+  public String getCurrency(long eventAdvertiser, long timeMs) {
+    List<CurrencyPeriod> periods = currencyPeriods.get(eventAdvertiser);
+    return periods == null
+        ? currencies.getOrDefault(eventAdvertiser, "")
+        : CurrencyPeriod.findPeriod(periods, timeMs).currency();
+  }
+
+  /** Returns whether an event is in an excluded one of {@code currencyPeriods}. */
+  public boolean excludesEvent(long eventAdvertiser, long timeMs) {
+    List<CurrencyPeriod> periods =
+        currencyPeriods.isEmpty() ? null : currencyPeriods.get(eventAdvertiser);
+    return periods != null && CurrencyPeriod.findPeriod(periods, timeMs).excluded();
   }
 
   /** Returns this query with a limit that also covers the rows that its offset skips. */

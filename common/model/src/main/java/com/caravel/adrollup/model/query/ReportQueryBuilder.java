@@ -15,6 +15,7 @@ public final class ReportQueryBuilder {
   private DayOfWeek weekStart = DayOfWeek.MONDAY;
   private @Nullable TimeShift shift;
   private Map<Long, String> currencies = Map.of();
+  private Map<Long, List<CurrencyPeriod>> currencyPeriods = Map.of();
   private List<GroupKey> groupBy = List.of();
   private Filter filter = Filter.matchAll();
   private List<Metric> metrics = Metric.SUMS;
@@ -54,6 +55,11 @@ public final class ReportQueryBuilder {
 
   public ReportQueryBuilder currencies(Map<Long, String> currencies) {
     this.currencies = currencies;
+    return this;
+  }
+
+  public ReportQueryBuilder currencyPeriods(Map<Long, List<CurrencyPeriod>> currencyPeriods) {
+    this.currencyPeriods = currencyPeriods;
     return this;
   }
 
@@ -106,6 +112,7 @@ public final class ReportQueryBuilder {
         weekStart,
         shift,
         currencies,
+        currencyPeriods,
         groupBy,
         filter,
         metrics,

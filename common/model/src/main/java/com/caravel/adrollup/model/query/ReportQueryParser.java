@@ -80,29 +80,32 @@ public final class ReportQueryParser {
     RequestValue limit = request.getField("limit");
     RequestValue offset = request.getField("offset");
     RequestValue source = request.getField("source");
-    return selection.toBuilder()
-        .groupBy(groupBy)
-        .weekStart(parseWeekStart(request.getField("week_start")))
-        .currencies(groupBy.contains(DerivedKey.CURRENCY) ? context.currencies().get() : Map.of())
-        .metrics(parseMetrics(request.getField("metrics")))
-        .having(parseHaving(request.getField("having")))
-        .orderBy(parseOrderBy(request.getField("order_by"), groupBy))
-        .limit(
-            limit.isPresent()
-                ? Math.clamp(limit.asInteger(1), 1, ReportQuery.NO_LIMIT)
-                : ReportQuery.NO_LIMIT)
-        .rawOnly(source.isPresent() && source.asChoice(RAW_ONLY_BY_SOURCE))
-        .options(
-            new ReportOptions(
-                selection.options().requirement(),
-                request.getField("totals").asFlag(),
-                parseComparison(request.getField("compare"), selection, groupBy, context),
-                selection.options().integersAsStrings(),
-                selection.options().advertisers(),
-                offset.isPresent() ? offset.asInteger(0, Integer.MAX_VALUE) : 0,
-                request.getField("row_count").asFlag(),
-                request.getField("names").asFlag()))
-        .build();
+    ReportQuery query =
+        selection.toBuilder()
+            .groupBy(groupBy)
+            .weekStart(parseWeekStart(request.getField("week_start")))
+            .metrics(parseMetrics(request.getField("metrics")))
+            .having(parseHaving(request.getField("having")))
+            .orderBy(parseOrderBy(request.getField("order_by"), groupBy))
+            .limit(
+                limit.isPresent()
+                    ? Math.clamp(limit.asInteger(1), 1, ReportQuery.NO_LIMIT)
+                    : ReportQuery.NO_LIMIT)
+            .rawOnly(source.isPresent() && source.asChoice(RAW_ONLY_BY_SOURCE))
+            .options(
+                new ReportOptions(
+                    selection.options().requirement(),
+                    request.getField("totals").asFlag(),
+                    parseComparison(request.getField("compare"), selection, groupBy, context),
+                    selection.options().integersAsStrings(),
+                    selection.options().advertisers(),
+                    offset.isPresent() ? offset.asInteger(0, Integer.MAX_VALUE) : 0,
+                    request.getField("row_count").asFlag(),
+                    request.getField("names").asFlag()))
+            .build();
+    return groupBy.contains(DerivedKey.CURRENCY)
+        ? CurrencyResolver.addCurrencies(query, context)
+        : query;
   }
 
   /**
@@ -147,7 +150,8 @@ public final class ReportQueryParser {
             context.resolvedZone(), () -> parseTimeZone(request.getField("time_zone")));
     TimeRange range = parseRange(request, zone, context);
     List<Long> advertisers = parseAdvertisers(request.getField("advertiser"));
-    Filter filter = FilterParser.parseFilters(request.getField("filters"), context);
+    ReportQuery filtered = parseFilters(request, range, zone, advertisers, context);
+    Filter filter = filtered.filter();
     Filter advertiserFilter = new Filter.IdIn(Dimension.ADVERTISER, advertisers);
     if (advertisers.size() > 1 && !filter.getConjuncts().contains(advertiserFilter)) {
       filter = filter.and(advertiserFilter);
@@ -163,6 +167,7 @@ public final class ReportQueryParser {
         .advertiser(advertisers.size() == 1 ? advertisers.getFirst() : null)
         .timeZone(zone)
         .filter(filter)
+        .currencyPeriods(filtered.currencyPeriods())
         .options(
             new ReportOptions(
                 requirement,
@@ -269,6 +274,30 @@ public final class ReportQueryParser {
     Map<String, SortKey> firstKeyByField = new LinkedHashMap<>();
     sortKeys.forEach(key -> firstKeyByField.putIfAbsent(key.field().getFieldName(), key));
     return List.copyOf(firstKeyByField.values());
+  }
+
+  /** Returns a query with the filter and the currency periods of {@code request}. */
+  private static ReportQuery parseFilters(
+      RequestValue request,
+      TimeRange range,
+      Zone zone,
+      List<Long> advertisers,
+      RequestContext context) {
+    ReportQueryBuilder builder = ReportQuery.builder(range.fromMs(), range.toMs()).timeZone(zone);
+    RequestValue compare = request.getField("compare");
+    TimeRange comparisonRange =
+        compare.isPresent() ? parseComparisonRange(compare, builder.build(), context) : null;
+    builder.options(
+        new ReportOptions(
+            CompletenessRequirement.NONE,
+            false,
+            comparisonRange,
+            false,
+            advertisers,
+            0,
+            false,
+            false));
+    return CurrencyResolver.addFilters(builder.build(), request.getField("filters"), context);
   }
 
   private static @Nullable TimeRange parseComparison(

@@ -2,9 +2,12 @@ package com.caravel.adrollup.model.query;
 
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.time.ZoneOffsets;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -22,7 +25,11 @@ public final class ResolvedQueryCodec {
   private static final long ZONE_MARGIN_MS = Duration.ofDays(100).toMillis();
 
   private record Resolution(
-      ZoneOffsets zone, @Nullable TimeShift shift, SortedMap<Long, String> currencies) {}
+      ZoneOffsets zone,
+      @Nullable TimeShift shift,
+      SortedMap<Long, String> currencies,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY)
+          @Nullable Map<Long, List<CurrencyPeriod>> currencyPeriods) {}
 
   private ResolvedQueryCodec() {}
 
@@ -41,7 +48,11 @@ public final class ResolvedQueryCodec {
         .set(
             FIELD,
             Json.MAPPER.valueToTree(
-                new Resolution(zone, query.shift(), new TreeMap<>(query.currencies()))));
+                new Resolution(
+                    zone,
+                    query.shift(),
+                    new TreeMap<>(query.currencies()),
+                    query.currencyPeriods())));
   }
 
   /** Decodes a result of {@link #encodeQuery}, or a plain request, as release 0.1.0 stored it. */
@@ -56,6 +67,7 @@ public final class ResolvedQueryCodec {
     return ReportQueryParser.parseQuery(new RequestValue("", request), context).toBuilder()
         .shift(resolution.shift())
         .currencies(resolution.currencies())
+        .currencyPeriods(Objects.requireNonNullElse(resolution.currencyPeriods(), Map.of()))
         .build();
   }
 }

@@ -165,6 +165,14 @@ public final class AdvertiserCatalog {
         .toList();
   }
 
+  /** Returns this node's entry of advertiser without any name, even before it has caught up. */
+  @Nullable AdvertiserEntry findLocalEntry(long advertiser)
+      throws IOException, InterruptedException {
+    DocumentId revision =
+        documents.findStoredRevision(DOCUMENT_KIND, Long.toString(advertiser)).orElse(null);
+    return revision == null ? null : readSummary(revision).entry();
+  }
+
   /** Returns a listed entry with the advertiser's name. */
   public AdvertiserEntry addName(AdvertiserEntry entry) throws IOException, InterruptedException {
     return entry.replaceNames(readName(findRevision(entry.id())));

@@ -2,6 +2,7 @@ package com.caravel.adrollup.metadata.catalog;
 
 import com.caravel.adrollup.model.Json;
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.ByteBuffer;
@@ -14,6 +15,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The JSON form of an {@link AdvertiserEntry}, validated and held in about its encoded size. */
+@JsonIgnoreProperties("former_currencies")
 public final class UploadedEntry {
   private final AdvertiserEntry summary;
   private final Map<String, EncodedNames> namesByField = new LinkedHashMap<>();
