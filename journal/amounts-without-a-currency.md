@@ -13,8 +13,4 @@ If both have some, the report gets `mixed_currencies`.
 
 **Test.** `UnknownCurrencyTest`.
 
-## Open
-
-- A confirmed change of currency relabels past amounts in reports. Events carry no currency, and an upload does not say whether it corrects a mistake or starts a new currency at some date.
-  A fix needs dated currencies in the catalog and in the engine's key; it was not tried. `UnknownCurrencyTest.pastAmountsKeepTheirCurrencyAfterAChange` is expected to fail.
-- An advertiser without an entry is billed in UTC. That default stays: refusing would stop the statements of every installation without a catalog. The statement names the zone, and a later entry bills no event twice.
+See also [a change of currency](currency-change-relabels-amounts.md) and [an advertiser without an entry](advertiser-without-an-entry.md).

@@ -14,7 +14,4 @@
 
 **Tests.** `AsyncReportServiceTest`.
 
-## Open: names change within a run
-
-Pages and downloads take `names` from the answering node's current catalog, so an upload changes them. A fix must store the names with the rows, which needs a new block format. It was not tried.
-`LargeResponseTest.pageKeepsItsNamesAfterAnUpload` is expected to fail.
+Names have [their own entry](report-names-change.md).

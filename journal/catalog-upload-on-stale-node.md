@@ -13,6 +13,6 @@ Open voids had a related gap: a repeated request wrote nothing if the node's own
 
 **Cost.** Like a statement, an upload is refused while two central nodes are down.
 
-**Not fixed.** Two simultaneous uploads through different nodes can both give a first currency, and the later version wins. That needs a vote for each upload. It was found by reading, and has no test, because nothing can pause an upload between its check and its write.
+Simultaneous uploads have [their own entry](simultaneous-first-currencies.md).
 
 **Tests.** `CatalogTest.uploadIsRefusedByNodesThatMayHaveMissedAnEarlierOne`, `OpenVoidTest.repeatedRemovalReplicatesOneThatFailedOnOneDisk`.

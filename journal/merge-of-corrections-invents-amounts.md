@@ -13,7 +13,7 @@ the fields in which a body differed from the base, not those that the command se
 **Fix.** A `Correction` has the fields that its command sets. A command whose body lost applies all of them or none, and nothing of other bodies. Only a command whose
 body won, or was continued by the next revision, restores the changes that it displaced, in fields that neither it nor a later revision has set.
 
-Stored bodies do not name the body from which they were derived. So a next revision that has all of a command's values counts as derived from that command's body.
+Stored bodies do not name the body from which they were derived. That left [a case of three commands](three-racing-corrections.md).
 
 **Cost.** `load --replace` exits with 1 for a row whose event another command changed meanwhile, unless it only voided it. The temporary file also has the names of the fields.
 

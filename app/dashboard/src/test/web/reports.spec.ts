@@ -110,6 +110,21 @@ test("reports several advertisers without adding their currencies", async ({ pag
   await expect(getTotal(page, "Cost")).toHaveCount(0);
 });
 
+test("shows amounts in the currency of their dates", async ({ page }) => {
+  await page.route(`**/v1/catalog/${FLAT}`, async (route) => {
+    const entry = await (await route.fetch()).json();
+    const former_currencies = [{ currency: "JPY", until: "2026-02-28T15:00:00Z" }];
+    await route.fulfill({ json: { ...entry, currency: "USD", former_currencies } });
+  });
+  await openDashboard(page, { advertiser: FLAT, range: "2026-02-01/2026-03-01" });
+  await expect(getTotal(page, "Cost")).toContainText("¥");
+  await openDashboard(page, { advertiser: FLAT, group: "month" });
+  await expect(getTotal(page, "Cost")).toContainText("$");
+  await openDashboard(page, { advertiser: FLAT, group: "month", compare: "previous_period" });
+  await expect(page.getByText("A currency changes within these dates")).toBeVisible();
+  await expect(getRows(page).first()).toContainText("JPY");
+});
+
 test("exports exact values with names and the comparison", async ({ page }) => {
   await openDashboard(page, { compare: "previous_period" });
   await searchOption(page, "Group by", "Publisher");

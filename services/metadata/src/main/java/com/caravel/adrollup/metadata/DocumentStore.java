@@ -229,7 +229,7 @@ public final class DocumentStore implements AutoCloseable {
   }
 
   /** Returns this node's revisions of kind, in name order, without blocking. */
-  List<DocumentId> listLocalDocuments(String kind) {
+  public List<DocumentId> listLocalDocuments(String kind) {
     return documents.listIds(kind + '.');
   }
 

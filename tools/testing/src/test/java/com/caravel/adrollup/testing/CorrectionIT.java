@@ -324,6 +324,20 @@ class CorrectionIT {
     assertThat(runCommand(0, command)).contains("Events changed: 1");
   }
 
+  @ParameterizedTest
+  @CsvSource({"csv,25", "table,26"})
+  void statementNamesAdvertisersThatItBillsWithoutACatalogEntry(String format, int advertiser)
+      throws Exception {
+    runCommand(0, "load " + writeFile(HEADER, "a,%s,click," + advertiser));
+
+    assertThat(
+            runCommand(
+                0,
+                "statement create --from 2026-03-01 --to 2026-04-01 --format %s --advertiser %d"
+                    .formatted(format, advertiser)))
+        .contains("billed in UTC without a currency: " + advertiser);
+  }
+
   @Test
   void voidSelectsSeveralAdvertisers() throws Exception {
     String columns = HEADER + ",revision,void";

@@ -17,7 +17,9 @@ import java.io.PrintWriter;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -104,8 +106,13 @@ public final class StatementCommand {
             .put("accept_expired", acceptExpired);
     while (true) {
       try {
-        printResponse(
-            connection, ApiRequest.of("POST", "/v1/statements").withJsonBody(body).asIdempotent());
+        ApiResponse response =
+            printResponse(
+                connection,
+                ApiRequest.of("POST", "/v1/statements").withJsonBody(body).asIdempotent());
+        if (timeZone == null) {
+          printUnlistedAdvertisers(connection, response);
+        }
         return;
       } catch (ApiException e) {
         if (!e.getCode().equals(StatementGate.NOT_RECONCILED)) {
@@ -184,7 +191,29 @@ public final class StatementCommand {
     printResponse(connection, ApiRequest.of("GET", getPath(id) + "/adjustments"));
   }
 
-  private void printResponse(ConnectionOptions connection, ApiRequest request)
+  private void printUnlistedAdvertisers(ConnectionOptions connection, ApiResponse response)
+      throws IOException, InterruptedException {
+    JsonNode statement;
+    try (ApiClient client = connection.createCentralClient()) {
+      statement =
+          format == Format.CSV
+              ? client.getJson(response.getHeaders().firstValue("Content-Location").orElseThrow())
+              : response.parseJson();
+    }
+    Set<String> advertisers =
+        new LinkedHashSet<>(statement.path("rows").findValuesAsText("advertiser"));
+    statement.path("bounds").findValuesAsText("advertiser").forEach(advertisers::remove);
+    if (!advertisers.isEmpty()) {
+      command
+          .commandLine()
+          .getErr()
+          .println(
+              "Warning: these advertisers have no catalog entry, and are billed in UTC without a currency: "
+                  + String.join(", ", advertisers));
+    }
+  }
+
+  private ApiResponse printResponse(ConnectionOptions connection, ApiRequest request)
       throws IOException, InterruptedException {
     PrintWriter output = command.commandLine().getOut();
     try (ApiClient client = connection.createCentralClient()) {
@@ -213,8 +242,9 @@ public final class StatementCommand {
           ReportPrinter.printCompletenessHeaders(response.getHeaders());
         }
       }
+      output.flush();
+      return response;
     }
-    output.flush();
   }
 
   private static void printField(String name, JsonNode value, PrintWriter output) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.time.ZoneDatabase;
 import com.caravel.adrollup.server.TestCluster;
+import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.billing.BillingCluster;
 import com.caravel.adrollup.server.node.NodeContext;
 import java.io.IOException;
@@ -13,11 +14,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SharedZoneRulesTest {
   @TempDir Path root;
@@ -36,6 +39,53 @@ class SharedZoneRulesTest {
       replaceHost(cluster, "central-1", new ZoneDatabase(root.resolve("absent"))).exchangeRules();
       waitForVersion(oldNode, oldHost, bundledVersion);
       assertThat(getJapanOffset(oldHost)).isEqualTo(ZoneOffset.ofHours(9));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A host applies its new rules before the other nodes have received them",
+      withExceptions = AssertionError.class)
+  void centralNodesSwitchTheirRulesAtOnce() throws Exception {
+    try (BillingCluster cluster = new BillingCluster(root, Map.of())) {
+      ZoneDatabase oldHost = new ZoneDatabase(root.resolve("absent"));
+      ZoneDatabase updatedHost = createUpdatedHost();
+      replaceHost(cluster, "central-2", oldHost).exchangeRules();
+
+      replaceHost(cluster, "central-1", updatedHost).exchangeRules();
+
+      assertThat(getJapanOffset(oldHost)).isEqualTo(getJapanOffset(updatedHost));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Site nodes read local times by their own host's rules",
+      withExceptions = AssertionError.class)
+  void siteNodesKnowTheRulesOfTheCentralNodes() throws Exception {
+    try (BillingCluster cluster = new BillingCluster(root, Map.of())) {
+      replaceHost(cluster, "central-1", createUpdatedHost()).exchangeRules();
+      cluster.waitUntilFolded("central-1");
+      Object event =
+          Map.of(
+              "event_id",
+              "a",
+              "event_time",
+              "2026-03-01T10:00:00",
+              "type",
+              "click",
+              "advertiser",
+              7);
+
+      assertThat(
+              cluster
+                  .sendRequest(
+                      "east-1",
+                      Scope.BACKFILL,
+                      "/v1/events?time_zone=Japan&zone_rules=2099a",
+                      List.of(event))
+                  .body())
+          .doesNotContain("are unknown");
     }
   }
 

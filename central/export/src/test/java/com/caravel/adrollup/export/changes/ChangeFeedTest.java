@@ -28,8 +28,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ChangeFeedTest {
   private static final List<Event> EVENTS =
@@ -51,7 +53,7 @@ class ChangeFeedTest {
   private final List<ChangeFeed> feeds =
       cluster.getNodes().stream()
           .map(node -> new ChangeFeed(node.environment(), node.queries()))
-          .toList();
+          .collect(Collectors.toCollection(ArrayList::new));
   private final Map<Long, Long> repairTokens = new HashMap<>();
   private final Set<Long> earlierAdvertisers = new HashSet<>();
   private ExpiredData expiredData = ExpiredData.NONE;
@@ -192,6 +194,27 @@ class ChangeFeedTest {
           assertThat(whole.get(startMs).advertisers()).isNotEmpty().containsAll(hour.advertisers());
           assertThat(whole.get(startMs).nextDigest()).isEqualTo(hour.nextDigest());
         });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A wrong row that existed only in memory leaves no evidence after a restart",
+      withExceptions = AssertionError.class)
+  void listsAWrongFigureThatVanishesBeforeAnyCheck() {
+    callStores(ShardStore::flush);
+    Event phantom = Event.builder("phantom", START_MS, EventType.CLICK, 1).build();
+    saveEvents(List.of(phantom), cluster.simulation.getTimeMs());
+
+    List<String> nodeNames =
+        cluster.getNodes().stream().map(node -> node.environment().nodeName()).toList();
+    nodeNames.forEach(name -> cluster.simulation.getMachine(name).kill());
+    feeds.clear();
+    for (String nodeName : nodeNames) {
+      StoreCluster.Node node = cluster.startNode(nodeName);
+      feeds.add(new ChangeFeed(node.environment(), node.queries()));
+    }
+
+    assertThat(listChanges()).contains(Pair.of(phantom));
   }
 
   @Test

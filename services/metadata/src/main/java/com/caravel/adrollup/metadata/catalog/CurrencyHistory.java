@@ -1,5 +1,6 @@
 package com.caravel.adrollup.metadata.catalog;
 
+import com.caravel.adrollup.metadata.DocumentId;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.metadata.Ledger;
 import com.caravel.adrollup.model.query.CurrencyPeriod;
