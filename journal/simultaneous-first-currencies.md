@@ -11,6 +11,6 @@ It withdraws its claim and answers `currency_changed` if the one with the higher
 
 **Alternative.** A vote for each upload would always let one succeed, but needs a second ledger, with its own rules for splits and restores.
 
-**Cost.** One more write and three more listings for each upload. Both uploads can be refused. After a node fails during an upload, another currency for its advertisers needs a confirmation.
+**Cost.** One more write and three more listings for each upload. Both uploads are refused if the one that should withdraw takes over a second. After a node fails during an upload, another currency for its advertisers needs a confirmation.
 
 **Tests.** `CatalogTest.simultaneousUploadsDoNotBothGiveAFirstCurrency` and `unfinishedUploadConflictsOnlyWithAnotherCurrency`.

@@ -11,4 +11,4 @@ A statement that needs the zone is refused until the entry is corrected, and the
 
 **Cost.** None.
 
-**Test.** `CatalogTest.entryWithAWithdrawnZoneIsReadAndReplaced`.
+**Tests.** `CatalogTest.entryWithAWithdrawnZoneIsReadAndReplaced` and `WithdrawnZoneTest`.

@@ -180,7 +180,8 @@ public final class StatementRequest {
     }
     long endMs = earlier.to().epochMs();
     if (range.fromMs() != endMs
-        && resolveRange(earlier.timeZone()).fromMs() != endMs
+        && (Zone.listVersions(earlier.timeZone()).isEmpty()
+            || resolveRange(earlier.timeZone()).fromMs() != endMs)
         && !startsOnEndDate(earlier)) {
       throw ServiceException.invalidRequest(
           "invalid_previous",

@@ -4,6 +4,7 @@ import com.caravel.adrollup.export.ExportSettings;
 import com.caravel.adrollup.export.changes.ChangeFeed;
 import com.caravel.adrollup.export.raw.RawEventService;
 import com.caravel.adrollup.export.report.AsyncReportService;
+import com.caravel.adrollup.export.spill.SpillDirectory;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.settings.Setting;
 import com.caravel.adrollup.model.topology.NodeRole;

@@ -14,6 +14,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -105,13 +106,14 @@ public final class AdvertiserCatalog {
     if (!changeCurrency) {
       checkCurrenciesUnchanged(entries, storedEntries);
     }
-    // The time orders this upload after a failed one, whose only copy may be unreachable.
-    long version =
+    long minVersion =
         Stream.concat(
                 revisions.stream(), documents.listCompletely(CurrencyClaims.DOCUMENT_KIND).stream())
             .mapToLong(id -> id.version() + 1)
-            .reduce(clock.getWallTimeMs(), Math::max);
-    claimCurrencies(Claim.of(version, changeCurrency, entries));
+            .reduce(0, Math::max);
+    // The time orders this upload after a failed one, whose only copy may be unreachable.
+    long version = Math.max(minVersion, clock.getWallTimeMs());
+    claimCurrencies(Claim.of(version, changeCurrency, entries), minVersion);
     if (rawFloorMs != RetentionSettings.NO_FLOOR) {
       recordFormerZones(entries, storedEntries, rawFloorMs, version);
     }
@@ -194,11 +196,12 @@ public final class AdvertiserCatalog {
   }
 
   /** Publishes claim, and withdraws it if an upload through another node conflicts with it. */
-  private void claimCurrencies(Claim claim) throws IOException, InterruptedException {
+  private void claimCurrencies(Claim claim, long minVersion)
+      throws IOException, InterruptedException {
     try {
       claims.publishClaim(claim);
       // A node replaces its claim only after its entries are stored, so those are read last.
-      List<Claim> otherClaims = claims.listOtherClaims();
+      Collection<Claim> otherClaims = claims.listOtherClaims(claim, minVersion);
       Map<String, Long> storedVersions = new HashMap<>();
       for (DocumentId revision : documents.listCompletely(DOCUMENT_KIND)) {
         if (claim.currencies().containsKey(revision.name())) {

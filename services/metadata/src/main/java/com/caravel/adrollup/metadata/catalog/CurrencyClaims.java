@@ -8,10 +8,12 @@ import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.error.UnsupportedFormatException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
@@ -23,6 +25,8 @@ record CurrencyClaims(DocumentStore documents, String nodeName) {
   static final String DOCUMENT_KIND = "currency-claims";
 
   private static final int FORMAT_VERSION = 1;
+  private static final int MAX_POLL_COUNT = 20;
+  private static final long POLL_INTERVAL_MS = 50;
 
   private record Document(
       int formatVersion, boolean changeCurrency, Map<String, String> currencies) {}
@@ -46,7 +50,7 @@ record CurrencyClaims(DocumentStore documents, String nodeName) {
 
     /** Throws {@code currency_changed} if the later of two uploads needs a confirmation. */
     void checkCompatible(Claim other, String advertiser) {
-      if (overwritesCurrency(other, advertiser) || other.overwritesCurrency(this, advertiser)) {
+      if (conflictsWith(other, advertiser)) {
         throw new ServiceException(
             ErrorCategory.CONFLICT,
             "currency_changed",
@@ -54,6 +58,14 @@ record CurrencyClaims(DocumentStore documents, String nodeName) {
                 .formatted(
                     advertiser, currencies.get(advertiser), other.currencies.get(advertiser)));
       }
+    }
+
+    private boolean conflictsWith(Claim other) {
+      return currencies.keySet().stream().anyMatch(advertiser -> conflictsWith(other, advertiser));
+    }
+
+    private boolean conflictsWith(Claim other, String advertiser) {
+      return overwritesCurrency(other, advertiser) || other.overwritesCurrency(this, advertiser);
     }
 
     private boolean overwritesCurrency(Claim other, String advertiser) {
@@ -79,20 +91,40 @@ record CurrencyClaims(DocumentStore documents, String nodeName) {
     publishClaim(new Claim(claim.version() + 1, false, Map.of()));
   }
 
-  /** Returns the other nodes' claims, of which stored entries may have superseded any part. */
-  List<Claim> listOtherClaims() throws IOException, InterruptedException {
-    List<Claim> claims = new ArrayList<>();
+  /**
+   * Returns the other nodes' claims, of which stored entries may have superseded any part. Of two
+   * nodes with conflicting claims, the one with the lower name first waits for the other to
+   * withdraw.
+   *
+   * @param minVersion the lowest version of a claim that was not listed before own was published
+   */
+  Collection<Claim> listOtherClaims(Claim own, long minVersion)
+      throws IOException, InterruptedException {
+    for (int pollCount = 0; ; pollCount++) {
+      NavigableMap<String, Claim> claimsByNode = readOtherClaims();
+      if (pollCount == MAX_POLL_COUNT
+          || claimsByNode.tailMap(nodeName).values().stream()
+              .noneMatch(other -> other.version() >= minVersion && own.conflictsWith(other))) {
+        return claimsByNode.values();
+      }
+      Thread.sleep(POLL_INTERVAL_MS);
+    }
+  }
+
+  private NavigableMap<String, Claim> readOtherClaims() throws IOException, InterruptedException {
+    NavigableMap<String, Claim> claims = new TreeMap<>();
     for (DocumentId id : documents.listCompletely(DOCUMENT_KIND)) {
       if (!id.name().equals(nodeName)) {
         byte[] content = documents.readLocalContent(id);
         if (content == null) {
           // The revision has just been replaced, or was corrupt and is copied again.
-          return listOtherClaims();
+          return readOtherClaims();
         }
         Document document = Json.readMessage(ByteBuffer.wrap(content), Document.class);
         UnsupportedFormatException.checkVersion(
             "The document " + DOCUMENT_KIND, document.formatVersion(), FORMAT_VERSION);
-        claims.add(new Claim(id.version(), document.changeCurrency(), document.currencies()));
+        claims.put(
+            id.name(), new Claim(id.version(), document.changeCurrency(), document.currencies()));
       }
     }
     return claims;
