@@ -10,7 +10,7 @@ A command whose restoration lost could also exit with 1 although its own change 
 **Fix.**
 
 - A command whose values are stored saves them again if another body of that revision has other values.
-- A later revision with exactly the winner's values ends the restoration. After any other later revision that lacks the displaced change, the winner restores nothing and exits with 1, unless the event is void.
+- A later revision with exactly the winner's values ends the restoration of a single field. After any other later revision that lacks the displaced change, the winner restores nothing and exits with 1, unless the event is void.
 - `UnconfirmedCorrection` merges again without its restoration if another body has that revision.
 
 `correct void --request` also passed its dry run and then got 400, for `include_void`, a null field or a filter by `currency`. The first two are now dropped, and the last needs a closed range.

@@ -339,6 +339,16 @@ class CorrectionIT {
   }
 
   @Test
+  void repriceSkipsACorrectEventWhoseOnlyBodyIsARevision() throws Exception {
+    runCommand(0, "load " + writeFile(HEADER + ",cost_micros,revision", "a,%s,click,27,100,1"));
+
+    assertThat(
+            runCommand(
+                0, "correct reprice " + writeFile(HEADER + ",cost_micros", "a,%s,click,27,100")))
+        .contains("Events changed: 0");
+  }
+
+  @Test
   void voidSelectsSeveralAdvertisers() throws Exception {
     String columns = HEADER + ",revision,void";
     runCommand(0, "load " + writeFile(HEADER, "a,%s,click,18", "a,%s,click,19", "a,%s,click,20"));

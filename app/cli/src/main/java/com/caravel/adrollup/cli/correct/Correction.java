@@ -73,11 +73,12 @@ public record Correction(@Nullable Event base, Event corrected, Set<String> assi
             : laterBodies.stream().filter(body -> body.revision() == nextRevision).toList();
     // A successor without this correction derives from another body, whose changes it may undo.
     if (successors.stream().anyMatch(this::isAppliedIn)) {
-      // A command saves these values again only to overwrite a competing change.
-      if (laterBodies.stream().anyMatch(body -> haveEqualValues(body, corrected))) {
+      Event merged = restoreDisplacedChanges(base, current, concurrentBodies, laterBodies);
+      // A command saves these values again only to overwrite at least one displaced field.
+      if (laterBodies.stream().anyMatch(body -> haveEqualValues(body, corrected))
+          && listChangedFields(getValues(current), merged).size() == 1) {
         return current;
       }
-      Event merged = restoreDisplacedChanges(base, current, concurrentBodies, laterBodies);
       // Bodies do not name the fields that their commands set. No report counts those of a void.
       return laterBodies.isEmpty() || merged.equals(current) || current.isVoid() ? merged : null;
     }

@@ -120,8 +120,10 @@ public final class CorrectionWriter implements AutoCloseable {
     for (UnconfirmedCorrection pending : batch) {
       Correction correction = pending.correction();
       List<Event> bodies = bodiesByIdentity.get(correction.corrected().getIdentity());
-      // Only a new event can have a single body.
-      if (bodies == null ? correction.base() != null : !mergeBodies(pending, bodies, round)) {
+      // Only a new or unchanged event can have a single body.
+      if (bodies == null
+          ? correction.base() != null && !correction.isUnchanged()
+          : !mergeBodies(pending, bodies, round)) {
         if (++failureCount <= MAX_LISTED_EVENT_COUNT) {
           listedFailures.add(EventKey.of(correction.corrected().getIdentity()));
         }

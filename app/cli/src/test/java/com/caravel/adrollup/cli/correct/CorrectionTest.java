@@ -70,6 +70,9 @@ class CorrectionTest {
     Event current = createBody(2, 100, 50).toBuilder().setCampaign(5).build();
 
     assertThat(REVENUE.mergeBodies(List.of(current, OWN, OTHER, BASE))).isNull();
+    Event twoChanges = OTHER.toBuilder().setCampaign(5).build();
+    assertThat(REVENUE.mergeBodies(List.of(createBody(2, 100, 50), OWN, twoChanges, BASE)))
+        .isNull();
   }
 
   @Test

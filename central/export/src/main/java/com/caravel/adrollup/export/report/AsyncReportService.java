@@ -123,7 +123,11 @@ public final class AsyncReportService {
             nowMs,
             nowMs + environment.settings().getMillis(ExportSettings.REPORT_RETENTION),
             ResolvedQueryCodec.encodeQuery(
-                query.toBuilder().filter(Filter.matchAll()).currencies(Map.of()).build()));
+                query.toBuilder()
+                    .filter(Filter.matchAll())
+                    .currencies(Map.of())
+                    .currencyPeriods(Map.of())
+                    .build()));
     return storeDefinition(
             new ReportDefinition(descriptor, ResolvedQueryCodec.encodeQuery(query).toString()),
             submitter)
