@@ -5,12 +5,14 @@ import com.caravel.adrollup.backup.DocumentRecovery;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.metadata.catalog.AdvertiserCatalog;
 import com.caravel.adrollup.metadata.catalog.AdvertiserEntry;
+import com.caravel.adrollup.metadata.catalog.CurrencyHistory;
 import com.caravel.adrollup.metadata.catalog.UploadedEntry;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.RequestValue;
 import com.caravel.adrollup.model.settings.RetentionSettings;
 import com.caravel.adrollup.model.topology.NodeRole;
+import com.caravel.adrollup.query.result.Timestamp;
 import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.config.JsonErrors;
 import com.caravel.adrollup.server.http.Exchange;
@@ -19,10 +21,12 @@ import com.caravel.adrollup.server.node.Feature;
 import com.caravel.adrollup.server.node.NodeContext;
 import com.caravel.adrollup.server.query.QueryRoutes;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -44,6 +48,8 @@ public final class MetadataFeature implements Feature {
     }
   }
 
+  private record FormerCurrency(String currency, Timestamp until) {}
+
   @Override
   public void install(NodeContext node) throws IOException {
     if (node.getRole() != NodeRole.CENTRAL) {
@@ -64,8 +70,11 @@ public final class MetadataFeature implements Feature {
                 ? Optional.empty()
                 : Optional.of(
                     "Statements and the catalog are not yet copied from the other central nodes"));
-    AdvertiserCatalog catalog = new AdvertiserCatalog(documents, node.getEnvironment().clock());
+    AdvertiserCatalog catalog =
+        new AdvertiserCatalog(
+            documents, node.getEnvironment().clock(), node.getEnvironment().nodeName());
     node.addComponent(AdvertiserCatalog.class, catalog);
+    node.addComponent(CurrencyHistory.class, new CurrencyHistory(documents, catalog));
     addCatalogRoutes(node, catalog);
   }
 
@@ -97,10 +106,33 @@ public final class MetadataFeature implements Feature {
         exchange -> {
           long advertiser = parseAdvertiser(exchange.getPathParameter("advertiser"));
           exchange.getPrincipal().checkAdvertiser(advertiser);
-          try (InputStream entry = catalog.openEntry(advertiser)) {
-            exchange.sendStream(200, JSON_TYPE, entry::transferTo);
-          }
+          sendEntry(exchange, advertiser, catalog, node.getComponent(CurrencyHistory.class));
         });
+  }
+
+  private static void sendEntry(
+      Exchange exchange, long advertiser, AdvertiserCatalog catalog, CurrencyHistory history)
+      throws IOException, InterruptedException {
+    List<FormerCurrency> formerCurrencies =
+        history.readPeriods().getOrDefault(advertiser, List.of()).stream()
+            .filter(period -> period.toMs() != Long.MAX_VALUE)
+            .map(period -> new FormerCurrency(period.currency(), new Timestamp(period.toMs())))
+            .toList();
+    String prefix =
+        formerCurrencies.isEmpty()
+            ? "{"
+            : "{\"former_currencies\":" + Json.MAPPER.writeValueAsString(formerCurrencies) + ",";
+    try (InputStream entry = catalog.openEntry(advertiser)) {
+      // prefix replaces the entry's opening brace.
+      entry.skipNBytes(1);
+      exchange.sendStream(
+          200,
+          JSON_TYPE,
+          output -> {
+            output.write(prefix.getBytes(StandardCharsets.UTF_8));
+            entry.transferTo(output);
+          });
+    }
   }
 
   private static void sendEntries(Exchange exchange, AdvertiserCatalog catalog)
@@ -138,8 +170,9 @@ public final class MetadataFeature implements Feature {
     RequestValue parameter = QueryRoutes.readParameter(exchange, "change_currency");
     boolean changeCurrency =
         parameter.isPresent() && parameter.asChoice(Map.of("true", true, "false", false));
-    List<UploadedEntry> entries =
-        Exchange.parseJson(Entries.class, body.readAllBytes()).advertisers();
+    byte[] json = body.readAllBytes();
+    AdvertiserCatalog.checkEntryCount(countEntries(json));
+    List<UploadedEntry> entries = Exchange.parseJson(Entries.class, json).advertisers();
     exchange.addAuditDetail("advertiser_count", entries.size());
     exchange.addAuditDetail("change_currency", changeCurrency);
     catalog.putEntries(
@@ -147,6 +180,23 @@ public final class MetadataFeature implements Feature {
     DocumentCopies.uploadDocuments(
         node.getEnvironment(), node.getComponent(DocumentStore.class), "The upload");
     exchange.sendJson(200, Map.of("stored", entries.size()));
+  }
+
+  /** Counts the objects in arrays of json, without holding them. */
+  private static long countEntries(byte[] json) {
+    long entryCount = 0;
+    try (JsonParser parser = Json.MAPPER.createParser(json)) {
+      while (parser.nextToken() != null) {
+        if (parser.isExpectedStartObjectToken()
+            && parser.getParsingContext().getParent().inArray()) {
+          entryCount++;
+          parser.skipChildren();
+        }
+      }
+    } catch (IOException _) {
+      // Parsing the entries fails at the same position, and describes the error.
+    }
+    return entryCount;
   }
 
   private static long parseAdvertiser(String text) {

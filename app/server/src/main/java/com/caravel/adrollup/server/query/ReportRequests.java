@@ -2,8 +2,10 @@ package com.caravel.adrollup.server.query;
 
 import com.caravel.adrollup.metadata.catalog.AdvertiserCatalog;
 import com.caravel.adrollup.metadata.catalog.AdvertiserEntry;
+import com.caravel.adrollup.metadata.catalog.CurrencyHistory;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.CurrencyCheck;
+import com.caravel.adrollup.model.query.CurrencyPeriod;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.ReportQueryParser;
 import com.caravel.adrollup.model.query.RequestContext;
@@ -19,6 +21,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -37,10 +40,20 @@ public final class ReportRequests {
       new TreeMap<>(Map.of("true", true, "false", false));
 
   private final AdvertiserCatalog catalog;
+  private final CurrencyHistory history;
   private final Clock clock;
   private final ResponseMemory responseMemory;
 
-  ReportRequests(AdvertiserCatalog catalog, Clock clock, ResponseMemory responseMemory) {
+  private interface CatalogReader<T> {
+    T readValue() throws IOException, InterruptedException;
+  }
+
+  ReportRequests(
+      AdvertiserCatalog catalog,
+      CurrencyHistory history,
+      Clock clock,
+      ResponseMemory responseMemory) {
+    this.history = history;
     this.responseMemory = responseMemory;
     this.catalog = catalog;
     this.clock = clock;
@@ -68,13 +81,11 @@ public final class ReportRequests {
 
   /** Returns the context of one request, which reads the catalog at most once. */
   public RequestContext createContext(Exchange exchange) {
-    AtomicReference<@Nullable Map<Long, String>> currencies = new AtomicReference<>();
+    Principal principal = exchange.getPrincipal();
     return new RequestContext(
         clock.getWallTimeMs(),
-        () ->
-            Objects.requireNonNull(
-                currencies.updateAndGet(
-                    known -> known == null ? readCurrencies(exchange.getPrincipal()) : known)),
+        readOnce(() -> readCurrencies(principal)),
+        readOnce(() -> readPeriods(principal)),
         null);
   }
 
@@ -88,22 +99,49 @@ public final class ReportRequests {
 
   /** Returns the names for {@code query}, whose advertisers the caller has checked. */
   public CatalogNames openNames(ReportQuery query) throws IOException, InterruptedException {
-    Set<Long> named = Set.copyOf(query.getNamedAdvertisers());
-    List<Long> advertisers =
-        query.options().names()
-            ? catalog.listLocalAdvertisers(query.advertiser()).stream()
-                .filter(id -> named.isEmpty() || named.contains(id))
-                .toList()
-            : List.of();
-    return new CatalogNames(catalog, advertisers, query, responseMemory);
+    return new CatalogNames(catalog, listAdvertisers(query), query, responseMemory);
   }
 
-  private Map<Long, String> readCurrencies(Principal principal) {
+  /** Returns the source of {@link #openNames}, which visits advertisers in ascending order. */
+  public CatalogNames.Source createNameSource(ReportQuery query)
+      throws IOException, InterruptedException {
+    return CatalogNames.createSource(catalog, listAdvertisers(query), query);
+  }
+
+  private List<Long> listAdvertisers(ReportQuery query) throws IOException, InterruptedException {
+    Set<Long> named = Set.copyOf(query.getNamedAdvertisers());
+    return query.options().names()
+        ? catalog.listLocalAdvertisers(query.advertiser()).stream()
+            .filter(id -> named.isEmpty() || named.contains(id))
+            .sorted()
+            .toList()
+        : List.of();
+  }
+
+  private Map<Long, String> readCurrencies(Principal principal)
+      throws IOException, InterruptedException {
+    return catalog.listLocalEntries(principal::canReadAdvertiser).stream()
+        .filter(entry -> entry.currency() != null)
+        .collect(Collectors.toMap(entry -> Long.parseLong(entry.id()), AdvertiserEntry::currency));
+  }
+
+  private Map<Long, List<CurrencyPeriod>> readPeriods(Principal principal)
+      throws IOException, InterruptedException {
+    return history.readPeriods().entrySet().stream()
+        .filter(entry -> principal.canReadAdvertiser(entry.getKey()))
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+  }
+
+  private static <T> Supplier<T> readOnce(CatalogReader<T> reader) {
+    AtomicReference<@Nullable T> value = new AtomicReference<>();
+    return () ->
+        Objects.requireNonNull(
+            value.updateAndGet(known -> known == null ? readUnchecked(reader) : known));
+  }
+
+  private static <T> T readUnchecked(CatalogReader<T> reader) {
     try {
-      return catalog.listLocalEntries(principal::canReadAdvertiser).stream()
-          .filter(entry -> entry.currency() != null)
-          .collect(
-              Collectors.toMap(entry -> Long.parseLong(entry.id()), AdvertiserEntry::currency));
+      return reader.readValue();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } catch (InterruptedException e) {

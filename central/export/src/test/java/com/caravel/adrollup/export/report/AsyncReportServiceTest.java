@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.caravel.adrollup.export.StoreCluster;
+import com.caravel.adrollup.export.spill.SpillDirectory;
 import com.caravel.adrollup.model.batch.BatchSplitter;
 import com.caravel.adrollup.model.batch.EventBatch;
 import com.caravel.adrollup.model.coverage.Coverage;
@@ -22,7 +23,10 @@ import com.caravel.adrollup.query.result.ReportRow;
 import com.caravel.adrollup.simulation.SimulatedDisk;
 import com.caravel.adrollup.simulation.Simulation;
 import com.caravel.adrollup.store.Retention;
+import com.caravel.adrollup.transport.Disk;
+import com.caravel.adrollup.transport.NodeEnvironment;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -30,6 +34,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -199,6 +204,37 @@ class AsyncReportServiceTest {
   }
 
   @Test
+  void smallStoreLeavesReportsTheLastGigabytesOfALargeDisk() throws IOException {
+    NodeEnvironment node = cluster.getNodes().iterator().next().environment();
+    Disk disk =
+        (Disk)
+            Proxy.newProxyInstance(
+                Disk.class.getClassLoader(),
+                new Class<?>[] {Disk.class},
+                (_, method, arguments) ->
+                    method.getName().equals("getUsableBytes")
+                        ? (Object) (12L << 30)
+                        : method.invoke(node.disk(), arguments));
+    NodeEnvironment environment =
+        new NodeEnvironment(
+            node.nodeName(),
+            node.loop(),
+            node.clock(),
+            disk,
+            node.rpc(),
+            node.topologyStore(),
+            node.random());
+
+    new SpillDirectory(environment, () -> 1L << 30).createFile().appendBytes(new byte[1]);
+    assertThatThrownBy(
+            () ->
+                new SpillDirectory(environment, () -> 100L << 30)
+                    .createFile()
+                    .appendBytes(new byte[1]))
+        .hasFieldOrPropertyWithValue("code", "report_storage_full");
+  }
+
+  @Test
   void unmetRequirementFailsTheReport() {
     ReportStatus status =
         waitUntilFinished(submitReport(StoreCluster.createQuery("'require_closed': true")));
@@ -364,7 +400,12 @@ class AsyncReportServiceTest {
   private void startService(StoreCluster.Node node) throws IOException {
     services.put(
         node.environment().nodeName(),
-        new AsyncReportService(node.environment(), node.queries(), 600));
+        new AsyncReportService(
+            node.environment(),
+            node.queries(),
+            new SpillDirectory(node.environment(), () -> 0),
+            (_, _, _) -> CompletableFuture.completedFuture(List.of()),
+            600));
   }
 
   private AsyncReportService getService(String nodeName) {
