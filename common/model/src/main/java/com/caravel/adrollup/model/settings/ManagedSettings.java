@@ -17,6 +17,7 @@ public final class ManagedSettings {
     checkAbsent(keys, List.of(LineageSettings.DRILL_SOURCE), "init --drill-of");
     checkAbsent(keys, List.of(SplitSettings.CANCELLED_SHARDS), "topology cancel-split");
     checkAbsent(keys, List.of(FeatureLevel.SETTING), "topology raise-feature-level");
+    checkAbsent(keys, LatenessSettings.ALL, "topology set max_lateness=DURATION");
     // A value without the operator's key refuses every token, including the one that could undo it.
     checkKeyAbsent(keys, "token_keys", "token rotate-key");
   }
