@@ -75,7 +75,8 @@ public record RawRequest(
         ReportQueryParser.parseSelection(
             request,
             fields,
-            new RequestContext(nowMs, context.currencies(), context.resolvedZone()));
+            new RequestContext(
+                nowMs, context.currencies(), context.currencyPeriods(), context.resolvedZone()));
     RequestValue type = request.getField("type");
     EventSelector selector =
         new EventSelector(
