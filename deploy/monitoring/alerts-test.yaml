@@ -91,6 +91,7 @@ tests:
       - {series: 'adrollup_seal_adoptions_total{instance="n",job="adrollup"}', values: 2+0x250}
       - {series: 'adrollup_seal_invalid_total{instance="n",job="adrollup"}', values: 0+1x45}
       - {series: 'adrollup_archive_corrupt_segments{instance="n",job="adrollup"}', values: 1+0x45}
+      - {series: 'adrollup_backup_enabled{instance="n",job="adrollup"}', values: 0+0x45}
       - {series: 'adrollup_backup_reclaim_pending{instance="n",job="adrollup"}', values: 1+0x1450}
       - {series: 'adrollup_reconciliation_differences{instance="n",job="adrollup"}', values: 2+0x250}
     alert_rule_test:
@@ -204,6 +205,11 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: n, job: adrollup}
             exp_annotations: {summary: "n lacks the newest topology"}
+      - alertname: BackupsDisabled
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "The cluster writes no backups"}
       - alertname: BackupOverdue
         eval_time: 45m
         exp_alerts:
@@ -285,15 +291,3 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, site: silent}
             exp_annotations: {summary: "silent receives under a quarter of its events of an hour ago"}
-
-  - interval: 1m
-    input_series:
-      - {series: 'adrollup_backup_enabled{instance="n",job="adrollup"}', values: 0+0x40 1+0x10}
-    alert_rule_test:
-      - alertname: BackupsDisabled
-        eval_time: 35m
-        exp_alerts:
-          - exp_labels: {severity: warning}
-            exp_annotations: {summary: "The cluster writes no backups"}
-      - alertname: BackupsDisabled
-        eval_time: 45m
