@@ -41,9 +41,9 @@ final class BillingClient {
     this.billedUntilMs = days.fromMs();
   }
 
-  /** Tries to bill one more day. The last four are left for the end of the run. */
+  /** Tries to bill one more day. The last five are left for the end of the run. */
   synchronized void billNextDay() throws IOException, InterruptedException {
-    if (billedUntilMs < days.getStartMs(ClosedDays.DAY_COUNT - 4)) {
+    if (billedUntilMs < days.getStartMs(ClosedDays.DAY_COUNT - 5)) {
       tryStatement(billedUntilMs + ClosedDays.DAY_MS);
     }
   }

@@ -106,15 +106,44 @@ final class GroupFaults {
 
   /** Runs task while one central node and one node of each site group are down. */
   void runWithNodesDown(TaskGroup.Task task) throws IOException, InterruptedException {
+    List<ClusterFile.Node> targets = drawOneNodeOfEachGroup();
+    recordFault("KILL_ONE_OF_EACH", targets, () -> restartNodes(targets, task));
+  }
+
+  /** Runs task while such nodes are paused, and the link of one site is cut. */
+  void runWithNodesPausedAndLinkCut(TaskGroup.Task task) throws IOException, InterruptedException {
+    List<ClusterFile.Node> targets = drawOneNodeOfEachGroup();
+    String site =
+        targets.stream().flatMap(node -> Stream.ofNullable(node.site())).findFirst().orElseThrow();
+    recordFault(
+        "PAUSE_ONE_OF_EACH_AND_CUT_LINK",
+        targets,
+        () -> {
+          cluster.setLinkCut(site, true);
+          cluster.sendSignal("STOP", targets);
+          try {
+            task.run();
+          } finally {
+            cluster.sendSignal("CONT", targets);
+            cluster.setLinkCut(site, false);
+          }
+        });
+  }
+
+  private List<ClusterFile.Node> drawOneNodeOfEachGroup() throws IOException, InterruptedException {
     List<ClusterFile.Node> nodes = new ArrayList<>(cluster.readClusterFile().nodes());
     cluster.waitUntilReady(nodes, client);
     Collections.shuffle(nodes, random);
     // Central nodes have no site.
     Set<@Nullable String> sites = new HashSet<>();
-    List<ClusterFile.Node> targets = nodes.stream().filter(node -> sites.add(node.site())).toList();
+    return nodes.stream().filter(node -> sites.add(node.site())).toList();
+  }
+
+  private void recordFault(String action, List<ClusterFile.Node> targets, TaskGroup.Task fault)
+      throws IOException, InterruptedException {
     String names = TargetCluster.getNames(targets).toString();
-    history.appendAction("KILL_ONE_OF_EACH", names);
-    restartNodes(targets, task);
+    history.appendAction(action, names);
+    fault.run();
     cluster.waitUntilReady(targets, client);
     history.appendAction("recovered", names);
   }

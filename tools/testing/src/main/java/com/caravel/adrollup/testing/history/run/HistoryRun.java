@@ -137,8 +137,9 @@ public final class HistoryRun {
           runFaultsAndCommands(client);
           if (options.hasClosedDays() && cluster instanceof ClusterDriver driver) {
             // The random faults mostly have more nodes down than a statement tolerates.
-            new GroupFaults(driver, client, history, options, options.seed)
-                .runWithNodesDown(billing::waitForNextStatement);
+            var faults = new GroupFaults(driver, client, history, options, options.seed);
+            faults.runWithNodesDown(billing::waitForNextStatement);
+            faults.runWithNodesPausedAndLinkCut(billing::waitForNextStatement);
           }
         } finally {
           active.set(false);
