@@ -26,6 +26,7 @@ final class BillingClient {
   private final List<String> statementIds = new ArrayList<>();
   private long billedUntilMs;
   private boolean mayHaveUnknownStatement;
+  private List<ClusterFile.Node> pausedNodes = List.of();
 
   BillingClient(
       TargetCluster cluster,
@@ -51,6 +52,14 @@ final class BillingClient {
   /** Repeats the request for the next day until it succeeds. */
   synchronized void waitForNextStatement() throws IOException, InterruptedException {
     createStatement(billedUntilMs + ClosedDays.DAY_MS);
+  }
+
+  /** Works like {@link #waitForNextStatement}, on the nodes that are not paused until it ends. */
+  synchronized void waitForStatementWithout(List<ClusterFile.Node> nodes)
+      throws IOException, InterruptedException {
+    pausedNodes = nodes;
+    waitForNextStatement();
+    pausedNodes = List.of();
   }
 
   /** Bills all days but the last. */
@@ -80,8 +89,7 @@ final class BillingClient {
             .put("to", formatDate(toMs))
             .put("previous", statementIds.isEmpty() ? null : statementIds.getLast())
             .put("accept_repeats", true);
-    Response response =
-        client.postJson(cluster.drawCentralNode(random), "/v1/statements", request.toString());
+    Response response = client.postJson(drawNode(), "/v1/statements", request.toString());
     Matcher existingId = STATEMENT_ID.matcher(response.body());
     if (mayHaveUnknownStatement
         && response.parseBody().path("code").asText().equals("statement_conflict")
@@ -97,7 +105,12 @@ final class BillingClient {
   }
 
   private Response fetchStatement(String id) throws IOException, InterruptedException {
-    return client.fetchPath(cluster.drawCentralNode(random), "/v1/statements/" + id);
+    return client.fetchPath(drawNode(), "/v1/statements/" + id);
+  }
+
+  private ClusterFile.Node drawNode() throws IOException {
+    ClusterFile.Node node = cluster.drawCentralNode(random);
+    return TargetCluster.getNames(pausedNodes).contains(node.name()) ? drawNode() : node;
   }
 
   private boolean recordStatement(Response response) throws IOException {

@@ -110,8 +110,9 @@ final class GroupFaults {
     recordFault("KILL_ONE_OF_EACH", targets, () -> restartNodes(targets, task));
   }
 
-  /** Runs task while such nodes are paused, and the link of one site is cut. */
-  void runWithNodesPausedAndLinkCut(TaskGroup.Task task) throws IOException, InterruptedException {
+  /** Requires a statement while such nodes are paused, and the link of one site is cut. */
+  void billWithNodesPausedAndLinkCut(BillingClient billing)
+      throws IOException, InterruptedException {
     List<ClusterFile.Node> targets = drawOneNodeOfEachGroup();
     String site =
         targets.stream().flatMap(node -> Stream.ofNullable(node.site())).findFirst().orElseThrow();
@@ -122,7 +123,7 @@ final class GroupFaults {
           cluster.setLinkCut(site, true);
           cluster.sendSignal("STOP", targets);
           try {
-            task.run();
+            billing.waitForStatementWithout(targets);
           } finally {
             cluster.sendSignal("CONT", targets);
             cluster.setLinkCut(site, false);

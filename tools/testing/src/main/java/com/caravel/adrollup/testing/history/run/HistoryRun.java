@@ -139,7 +139,7 @@ public final class HistoryRun {
             // The random faults mostly have more nodes down than a statement tolerates.
             var faults = new GroupFaults(driver, client, history, options, options.seed);
             faults.runWithNodesDown(billing::waitForNextStatement);
-            faults.runWithNodesPausedAndLinkCut(billing::waitForNextStatement);
+            faults.billWithNodesPausedAndLinkCut(billing);
           }
         } finally {
           active.set(false);
