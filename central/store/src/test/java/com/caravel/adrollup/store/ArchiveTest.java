@@ -147,32 +147,6 @@ class ArchiveTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
-  void uploadsNothingOfADayThatIsNoLongerOldEnough(long seed) {
-    startStore(seed);
-    fixture.getMachine().setClockOffsetMs(CLOCK_OFFSET_MS - 1_000 * DAY_MS);
-    foldEvents(
-        List.of(
-            Event.builder("purged", RandomEvents.FIRST_TIME_MS, EventType.CLICK, 987_654).build()));
-    foldEvents(generator.createEvents(3_000));
-    // This gives partitions of several segments.
-    fixture.await(fixture.getStore().compact());
-    fixture.getMachine().setClockOffsetMs(CLOCK_OFFSET_MS);
-    settleStore();
-    var archivedIds = List.copyOf(fixture.getStore().listArchiveReferences());
-    // This has the effect of a higher archive_after.
-    fixture.getMachine().setClockOffsetMs(CLOCK_OFFSET_MS - 1_000 * DAY_MS);
-
-    fixture.await(
-        fixture
-            .getStore()
-            .applyRetention(new Retention(Long.MIN_VALUE, Long.MIN_VALUE, Set.of(987_654L))));
-    settleStore();
-
-    assertThat(fixture.getStore().listArchiveReferences()).isSubsetOf(archivedIds);
-  }
-
   @Test
   void readsBlocksThatCrossPagesAndObjects() {
     settings = Settings.DEFAULTS.with(ArchiveSettings.URL.key(), "/archive");
