@@ -1,4 +1,4 @@
-# A start on a full disk held old dictionaries outside every limit
+# A start on a full disk held old dictionaries outside every limit (partly fixed)
 
 **Found by** reading; the manual admitted it.
 
@@ -9,9 +9,9 @@
 **Fix.** Each such log is converted into direct memory instead, where it has the size of its future file, and counts toward the JVM's limit. Release 0.1.0 held
 all of them uncompressed within that same limit.
 
-**Not built.** No constant bound can serve these days, since a log has no index and there is no room for one. Loading logs on demand would reload them throughout a report
+**Open.** That memory still grows with the number of logs. A log has no index, and there is no room for one. Loading logs on demand, which was not built, would bound it but reload them throughout a report
 that spans several, and leaving the days closed would refuse it.
 
 **Cost.** Two further conversions of each such log, in that start only. A store that is also given a much smaller heap than under 0.1.0 can exhaust direct memory until its disk has space.
 
-**Test.** `ImmutableDictionaryTest.startOnAFullDiskCompressesAllButTheNewestLogs`. It replaces an expected failure that allowed those logs no memory at all.
+**Test.** `ImmutableDictionaryTest.startOnAFullDiskCompressesAllButTheNewestLogs`. `startOnAFullDiskLoadsOnlyTheNewestLogs` is expected to fail.

@@ -16,7 +16,7 @@
 
 **`RepairTest` without latency** started three replicas in turn, and required that only the last, with the largest disk, answers. Half of that was wrong: the first two can reach
 each other before the third runs. They cannot tell it from a node that never returns, and the same promise required them to answer "with two running replicas". So no
-system could keep the middle one silent for all timings. The other half, that the largest disk answers at once, [was not wrong, and still fails](review-of-test-changes.md#the-restart-of-a-shard).
+system could keep the middle one silent for all timings. The other half, that the largest disk answers at once, [was not wrong](review-of-test-changes.md#the-restart-of-a-shard), and [holds again](staggered-restart.md).
 The replacement has the former assertions in each case where they hold:
 
 | Start | Assertions |

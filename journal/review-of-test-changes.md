@@ -34,7 +34,7 @@ Release 0.1.0 promised that the replica with the most batches answers as soon as
 
 Requiring the middle one to stay silent was wrong, as it cannot know that a third will start. But the largest need not wait for it: in four seeds both answer, each under its own watermarks.
 So the promise was narrowed, not shown to be impossible. The shard answers within 1 s in every seed, and all batches end on all disks; its first answers can have older watermarks than
-the largest disk would give. No fix was tried. `RepairTest.largestDiskAnswersAtOnceAfterAStaggeredRestart` has the former promise, and is expected to fail.
+the largest disk would give. `RepairTest.largestDiskAnswersAtOnceAfterAStaggeredRestart` has the former promise, and passes since a [later fix](staggered-restart.md).
 
 ## Tests that are expected to fail
 

@@ -10,7 +10,7 @@ so the copy keeps the id. After the next upgrade the original takes precedence, 
 Refusing statements until the feature level is raised was rejected: it refuses valid work for as long as one site is unreachable.
 
 **Open.** Release 0.1.0 recounts a chain over one range for all advertisers, and bills each difference. It would continue a statement with other bounds for some advertiser wrongly, so the command names that
-statement and writes no copy. No change to a later release alters this. The statement returns with the next upgrade.
+statement and writes no copy. A later release cannot change how 0.1.0 counts, but converting such a statement into one for each advertiser was not tried. The statement returns with the next upgrade.
 
 **Cost.** One more step in a rollback.
 

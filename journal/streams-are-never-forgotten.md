@@ -11,6 +11,6 @@ Dropping needs ordered ids and a floor that all of these agree on, which is a ne
 
 **Why no store can do it alone.** Log positions never expire. A replica must answer at one that names a folded stream, and must wait at one that names a stream of which it has not heard,
 as from a cut-off site. So it must decide exactly whether an id is among those folded, and n random 64-bit ids need at least n × (64 − log2 n) bits. Any bound therefore needs
-new ids, or positions that expire. Weekly restarts of 18 site nodes add about 56 KB a year.
+new ids, or positions that expire. Either would be a fix. Weekly restarts of 18 site nodes add about 56 KB a year.
 
 **Test.** `ManifestLimitsTest.manifestDoesNotGrowWithExpiredStreams`, which is expected to fail.

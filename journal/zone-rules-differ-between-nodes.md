@@ -19,9 +19,9 @@ rules of all documents, and is not ready before it has read them. A restart with
 Site nodes and commands have no documents, and convert local times in input by their own host's rules. Rules of a Java runtime that is newer than the bundled
 ones are not shared; a release's runtime is the same on all hosts.
 
-Neither can be removed within the guarantees. A cut-off node sees the same messages whether or not another host was updated, yet a site must accept events for 24 hours, and a central node
-answers while its peers are down. Switching only once every node has confirmed would not help, because the decision itself can be lost. Sending the rules to reachable sites and to commands would
-shorten the difference; it was not built. `SharedZoneRulesTest.centralNodesSwitchTheirRulesAtOnce` and `siteNodesKnowTheRulesOfTheCentralNodes` are expected to fail.
+A cut-off node cannot both follow at once and stay available. A cut-off node sees the same messages whether or not another host was updated, yet a site must accept events for 24 hours, and a central node
+answers while its peers are down. That does not excuse connected nodes. Central nodes could switch in two phases, and refuse local times between them, for longer if the decision is lost. Reachable sites and commands
+could receive the rules. Neither was built. `SharedZoneRulesTest.centralNodesSwitchTheirRulesAtOnce` and `siteNodesKnowTheRulesOfTheCentralNodes` are expected to fail.
 
 **Cost.** One document of a few hundred KB for each updated central host, on every central node. Nothing is written while no host has newer rules than the release.
 

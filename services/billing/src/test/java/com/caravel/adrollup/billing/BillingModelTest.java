@@ -414,8 +414,9 @@ class BillingModelTest {
       boolean isSafe = exposure.rows().isEmpty() && exposure.obstacles().isEmpty();
       // ChainOwnershipTest has an expiry despite this obstacle as an expected failure.
       boolean wouldBillTwice =
-          exposure.obstacles().stream()
-              .anyMatch(obstacle -> obstacle.detail().contains("overlapping chain"));
+          hasDifferentStoredBounds
+              && exposure.obstacles().stream()
+                  .anyMatch(obstacle -> obstacle.detail().contains("overlapping chain"));
       boolean proceeds = isSafe || (random.nextInt(25) == 0 && !wouldBillTwice);
       recordOutcome(isSafe ? kind : kind + (proceeds ? " forced" : " refused"), detail);
       return proceeds;

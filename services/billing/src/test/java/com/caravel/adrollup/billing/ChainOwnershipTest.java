@@ -37,6 +37,22 @@ class ChainOwnershipTest {
   }
 
   @Test
+  void ownChainThatEndsInsideAPeriodKeepsOnlyTheRestOfThatPeriod() throws Exception {
+    billing.addCharge(1, "2026-01-05T00:00:00Z", 1);
+    billing.addCharge(1, "2026-01-15T00:00:00Z", 2);
+    billing.addCharge(1, "2026-02-15T00:00:00Z", 4);
+    billing.addCharge(1, "2026-01-25T00:00:00Z", 8);
+    String own = billing.createStatement("2026-01-10", "2026-01-20", "advertiser", 1);
+    String january = billing.createStatement("2026-01-01", "2026-02-01");
+    billing.createStatement("2026-02-01", "2026-03-01", "previous", january);
+
+    assertThat(billing.listBilledCosts()).containsExactly(1L, 2L, 4L, 0L);
+    assertThat(billing.assessPurge(1).rows()).singleElement().matches(row -> row.campaign() == 3);
+    billing.createStatement("2026-01-20", "2026-03-01", "advertiser", 1, "previous", own);
+    assertThat(billing.listBilledCosts()).containsExactly(1L, 2L, 4L, 8L);
+  }
+
+  @Test
   void billsNoAdjustmentAgainThatTheLongerOfTwoStoredChainsHasBilled() throws Exception {
     String january = billing.createIndependentStatement("2026-01-01", "2026-02-01");
     String own = billing.createIndependentStatement("2026-01-01", "2026-02-01", "advertiser", 1);

@@ -108,12 +108,15 @@ class DumpQuotingTest {
 
   @Test
   void keepsACarriageReturnAtTheEndOfTheFirstRow() throws IOException {
-    FileResult result =
-        FileResult.readFile(
-            ROW_START + "\\N\ttop\r\n" + ROW_START + "x\t\\N\n", createParameters("\n"));
+    String text = ROW_START + "\\N\ttop\r\n" + ROW_START + "x\t\\N\n";
+    FileResult result = FileResult.readFile(text, createParameters("\n"));
     assertThat(result.getEvents())
         .map(Event::publisher, Event::placement)
         .containsExactly(tuple("", "top\r"), tuple("x", ""));
+
+    FileResult resultWithoutEnding = FileResult.readFile(text, PARAMETERS);
+    assertThat(resultWithoutEnding.getErrorCodes()).containsExactly("ambiguous_line_ending");
+    assertThat(resultWithoutEnding.getEvents()).map(Event::publisher).containsExactly("x");
   }
 
   @ParameterizedTest

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Advertiser 7 has amounts in yen on 1 and 2 March. Advertiser 8 has no entry, and only 2 March.
@@ -93,6 +94,20 @@ class UnknownCurrencyTest {
                 || cluster.fetchJson("central-2", path, null).has("error"));
     assertThat(expectedOutcome)
         .endsWith(cluster.fetchJson("central-2", path, null).at("/error/code").asText("200"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only statements record former currencies, so a change relabels unbilled amounts",
+      withExceptions = AssertionError.class)
+  void pastAmountsKeepTheirCurrencyAfterAChange() throws Exception {
+    uploadCurrency("USD");
+
+    JsonNode report =
+        cluster.fetchJson(
+            "central-1", "/v1/query", parseQuery("'to': '2026-03-02', 'group_by': ['currency']"));
+
+    assertThat(report.findValuesAsText("currency")).containsExactly("JPY");
   }
 
   private static JsonNode parseQuery(String fields) throws IOException {

@@ -42,6 +42,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ImmutableDictionaryTest {
   private static final int INVENTORY_INDEX = DimensionGroup.INVENTORY.getIndex();
@@ -316,6 +317,25 @@ class ImmutableDictionaryTest {
       assertThat(memoryBytes)
           .isLessThanOrEqualTo(DictionaryFile.ofImmutable(dictionary).entry().sizeBytes());
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A log can be read only in memory; see journal/dictionaries-on-a-full-disk.md",
+      withExceptions = AssertionError.class)
+  void startOnAFullDiskLoadsOnlyTheNewestLogs() throws IOException {
+    List<FileEntry> logs = new ArrayList<>();
+    for (int generation = 1; generation <= 4; generation++) {
+      logs.add(
+          DictionaryFile.createEmpty(directory, createDictionary(generation, 40))
+              .saveNewTuples(directory)
+              .entry());
+    }
+    ((SimulatedDisk) environment.disk()).setTotalBytes(0);
+
+    assertThat(DictionaryFile.openAll(directory, logs))
+        .filteredOn(file -> file.dictionary().getMemoryBytes() > 0)
+        .hasSizeLessThanOrEqualTo(2);
   }
 
   @BeforeEach
