@@ -1,20 +1,25 @@
-# Open: the change feed and batches that only some nodes have
+# The change feed missed a batch that disappeared
 
 **Found by** an independent test of the core, run by a model.
 
-**A batch disappears unlisted.** An unacknowledged batch on one site disk is mirrored, listed and fetched. The shard is killed before its flush, and that disk is lost. Reports lose the events, and a copy keeps them,
-because a cursor describes only the rows that were saved before its cutoff.
+**Symptom.** An unacknowledged batch on one site disk was mirrored, listed and fetched. The shard was killed before its flush, and that disk was lost. Reports lost the events, and the copy kept them.
+A raw cursor from before the crash got a retryable 503 forever.
 
-**A position cannot be met.** The feed's `min_watermark` is the union of the shards' coverages, and each shard must contain all of it. If one shard lacks a batch, every refetch gets 503: while its site is cut off,
-or forever if the batch was unacknowledged and its only disk is lost.
+**Cause.** A cursor described only the rows that were saved before its cutoff. Even for those, an altered hour listed only the advertisers that still had rows.
 
-No fix was built.
+**Fix.** A folded batch can disappear only when a central process ends. Each call asks all active replicas for a random id of their process. A cursor of version 2 holds the sum of the ids, and the sketch cells of the
+hours that it listed. If the sum has changed, those hours are listed for all advertisers that the feed knows. Cursors keep version 1 while a node of 0.2.0 answers.
+A raw cursor gets 410 once every replica of a shard lacks one of its batches, although each has a watermark from after its own start.
 
-| Option | Result, by reasoning |
+**Cost.** One small request per replica and call, and 1 s while one is silent. After a restart, the previous listing's hours are listed once more, for all advertisers; after a first cursor, all hours are.
+
+| Rejected by reasoning | Why |
 |---|---|
-| List each listed hour again | A refetch can also read a batch that arrived after the listing, in any hour. |
-| Mirror only batches that two site nodes store | Ends the first case and the permanent form of the second. But the last node of a group must still be mirrored before the group is declared lost. |
-| Return the intersection of the coverages | A refetch can then read a replica that lacks a listed, unacknowledged batch, which is not listed again. |
-| A position for each hash range | Ends the second case. It needs a new form of `min_watermark`. |
+| A digest of the rows after the cutoff | Other sites add such rows all the time, and a refetch can read a batch that arrived after the listing. |
+| Always list each listed hour again | The listings would never become empty. |
+| Mirror only batches that two site nodes store | It would also end the open cases, but the last node of a group must be mirrored before the group is declared lost. |
 
-**Tests.** `ChangeFeedTest.listsAnUnacknowledgedEventThatHasDisappeared` and `returnsAPositionThatEveryShardHas` are expected to fail.
+**Open.** The disappearance can still be missed if only a query read the batch, and no call did: when a first load read it in a day without other data, when its advertiser is unknown to the feed, or when the replica that
+the next call read lacked it, and those that had it crashed only afterwards. `ChangeFeedTest.listsADayThatOnlyTheFirstLoadSaw` is expected to fail.
+
+**Tests.** `ChangeFeedTest.listsAnUnacknowledgedEventThatHasDisappeared` and `listsAnAdvertiserWhoseOnlyRowHasDisappeared`; `RawEventServiceTest.cursorExpiresOnceNoReplicaCanRegainABatchOfTheFirstPage`.

@@ -52,6 +52,17 @@ record AuditProgress(
     return batches.difference(computeCoverage()).difference(topology.getLostCoverage());
   }
 
+  /** Returns the deleted ranges without the batches in excluded. */
+  List<UnauditedRange> listDeleted(Coverage excluded) {
+    return deleted.stream()
+        .flatMap(
+            range ->
+                UnauditedRange.splitByGroup(
+                    range.ranges().difference(excluded), range.reason(), range.detectedAt())
+                    .stream())
+        .toList();
+  }
+
   /** Returns the batches that are audited or recorded as deleted. */
   Coverage computeCoverage() {
     return deleted.stream().map(UnauditedRange::ranges).reduce(audited, Coverage::union);
@@ -70,12 +81,8 @@ record AuditProgress(
       return new AuditProgress(
           FORMAT_VERSION, version + 1, allAudited.union(newlyDeleted), deleted, !complete);
     }
-    List<UnauditedRange> allDeleted = new ArrayList<>();
-    for (UnauditedRange range : deleted) {
-      // A returning site node can still have batches that its peers have deleted.
-      Coverage remaining = range.ranges().difference(newlyAudited);
-      allDeleted.addAll(UnauditedRange.splitByGroup(remaining, range.reason(), range.detectedAt()));
-    }
+    // A returning site node can still have batches that its peers have deleted.
+    List<UnauditedRange> allDeleted = new ArrayList<>(listDeleted(newlyAudited));
     allDeleted.addAll(
         UnauditedRange.splitByGroup(newlyDeleted, UnauditedRange.Reason.DELETED, now));
     return new AuditProgress(FORMAT_VERSION, version + 1, allAudited, allDeleted, false);

@@ -2,6 +2,7 @@ package com.caravel.adrollup.reconcile;
 
 import com.caravel.adrollup.mirror.DiskRegistry;
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.coverage.LogPosition;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.query.CompletenessRequirement;
@@ -110,7 +111,7 @@ public final class StatementGate {
     Completeness.compute(topology, topology, List.of(watermarks), requestTimeMs, span.toMs())
         .checkRequirement(new CompletenessRequirement(false, true, null), span.toMs());
     CompletenessRequirement requirement =
-        new CompletenessRequirement(false, false, null, position.batches());
+        new CompletenessRequirement(false, false, null, LogPosition.of(position.batches()));
 
     Map<String, ReconcileProtocol.CheckResponse> responsesByNode =
         pollReplicas(topology, List.of(span));
@@ -330,7 +331,7 @@ public final class StatementGate {
     // A backfill can have any earlier time, so only a later period is certain to be unaffected.
     List<UnauditedRange> unauditedRanges =
         Stream.concat(
-                progress.deleted().stream()
+                progress.listDeleted(environment.topology().getLostCoverage()).stream()
                     .filter(
                         deleted ->
                             scope.range().fromMs()

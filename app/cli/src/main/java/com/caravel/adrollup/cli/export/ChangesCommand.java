@@ -3,7 +3,7 @@ package com.caravel.adrollup.cli.export;
 import com.caravel.adrollup.cli.connection.ConnectionOptions;
 import com.caravel.adrollup.client.ApiClient;
 import com.caravel.adrollup.model.Json;
-import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.coverage.LogPosition;
 import com.caravel.adrollup.model.coverage.PositionCodec;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -55,7 +55,7 @@ public final class ChangesCommand implements Callable<Integer> {
     ObjectWriter writer =
         Json.MAPPER.writer().without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE);
     Set<Long> purgedAdvertisers = new TreeSet<>();
-    Coverage position = Coverage.EMPTY;
+    LogPosition position = LogPosition.EMPTY;
     ObjectNode page;
     String query =
         cursor == null

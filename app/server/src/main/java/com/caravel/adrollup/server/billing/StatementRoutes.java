@@ -11,6 +11,7 @@ import com.caravel.adrollup.billing.StatementStore;
 import com.caravel.adrollup.billing.UnbilledAmounts;
 import com.caravel.adrollup.control.TopologyService;
 import com.caravel.adrollup.metadata.DocumentStore;
+import com.caravel.adrollup.model.coverage.LogPosition;
 import com.caravel.adrollup.model.query.CompletenessRequirement;
 import com.caravel.adrollup.model.query.RequestValue;
 import com.caravel.adrollup.model.settings.RetentionSettings;
@@ -120,7 +121,7 @@ record StatementRoutes(
             false,
             false,
             null,
-            exchange.awaitResult(topology.observeCluster()).collectAcknowledged());
+            LogPosition.of(exchange.awaitResult(topology.observeCluster()).collectAcknowledged()));
     UnbilledAmounts.Exposure exposure = unbilled.assessDeletion(advertiser, floors, requirement);
     List<UnbilledAmounts.Obstacle> obstacles = new ArrayList<>(exposure.obstacles());
     if (rawFloorMs.isPresent()) {

@@ -31,6 +31,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A running cluster, with the requests that the billing and backup tests share. */
@@ -153,11 +154,12 @@ public final class BillingCluster implements AutoCloseable {
 
   /** Gives every node a topology in which key has value, so that none installs it mid-request. */
   void installSetting(String key, String value) throws InterruptedException {
+    installTopology(current -> current.withSettings(current.settings().with(key, value)));
+  }
+
+  void installTopology(UnaryOperator<Topology> change) throws InterruptedException {
     Topology current = nodes.getContext("central-1").getEnvironment().topology();
-    Topology next =
-        nodes
-            .getDirectory()
-            .signTopology(current.withSettings(current.settings().with(key, value)));
+    Topology next = nodes.getDirectory().signTopology(change.apply(current));
     for (NodeSpec node : current.nodes()) {
       NodeEnvironment environment = nodes.getContext(node.name()).getEnvironment();
       Futures.await(

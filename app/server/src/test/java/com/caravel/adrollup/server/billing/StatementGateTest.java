@@ -9,6 +9,8 @@ import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.model.query.Metric;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.query.TimeRange;
+import com.caravel.adrollup.model.topology.DataLoss;
+import com.caravel.adrollup.model.topology.TopologyBuilder;
 import com.caravel.adrollup.reconcile.ReadPosition;
 import com.caravel.adrollup.reconcile.ReconciledView;
 import com.caravel.adrollup.reconcile.StatementGate;
@@ -149,6 +151,10 @@ class StatementGateTest {
     assertThatThrownBy(() -> view.checkAudited(List.of()))
         .hasFieldOrPropertyWithValue("code", "unaudited_ranges");
     view.checkAudited(view.getUnauditedRanges());
+
+    DataLoss loss = new DataLoss("east", "east", deleted, false, null, 1, "lost disk", null);
+    cluster.installTopology(current -> new TopologyBuilder(current).addDataLoss(loss).build());
+    assertThat(openView().getUnauditedRanges()).as("after the declaration of the loss").isEmpty();
   }
 
   @Test

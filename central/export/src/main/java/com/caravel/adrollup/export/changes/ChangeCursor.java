@@ -13,6 +13,8 @@ import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Objects;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +22,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Format version 1, big-endian and then base64url: int8 version; int32 history id; int64
  * issuedAtMs; two int64 of {@link UnconfirmedGroups}; the previous {@link Summary}; within a
- * listing, int64 nextHourMs and the next summary; int32 CRC-32C of all preceding bytes.
+ * listing, int64 nextHourMs and the next summary; int32 CRC-32C of all preceding bytes. In version
+ * 2, each summary ends with its {@link FetchedHours}. Version 1 is written while a node of release
+ * 0.2.0 runs.
  *
  * @param previous what the client has fetched
  * @param next what it will have fetched at the end of a listing of several pages; otherwise null
@@ -32,18 +36,30 @@ record ChangeCursor(
     Summary previous,
     @Nullable Summary next,
     long nextHourMs) {
-  private static final byte FORMAT_VERSION = 1;
+  private static final byte FORMAT_VERSION = 2;
+  private static final byte RELEASE_0_2_FORMAT_VERSION = 1;
   private static final int MAX_BYTES = 4_096;
 
   /** A description of the stored data at one moment. Its sketch must not be modified. */
-  record Summary(HourSketch sketch, RetainedData retained) {
-    private static Summary readFrom(ByteBuffer source) {
-      return new Summary(HourSketch.readFrom(source), RetainedData.readFrom(source));
+  record Summary(HourSketch sketch, RetainedData retained, @Nullable FetchedHours fetchedHours) {
+    private static Summary readFrom(ByteBuffer source, int formatVersion) {
+      return new Summary(
+          HourSketch.readFrom(source),
+          RetainedData.readFrom(source),
+          formatVersion == FORMAT_VERSION ? FetchedHours.readFrom(source) : null);
     }
 
-    private void writeTo(ByteBuffer target) {
+    private void writeTo(ByteBuffer target, int formatVersion) {
       sketch.writeTo(target);
       retained.writeTo(target);
+      if (formatVersion == FORMAT_VERSION) {
+        Objects.requireNonNullElse(fetchedHours, FetchedHours.of(0, false)).writeTo(target);
+      }
+    }
+
+    boolean mayHaveLostRows(long hourStartMs, OptionalInt processChecksum) {
+      return fetchedHours != null
+          && fetchedHours.mayHaveLostRows(hourStartMs, sketch, processChecksum);
     }
   }
 
@@ -73,16 +89,25 @@ record ChangeCursor(
     HourSketch sketch = previous.sketch().copy();
     sketch.invalidateAllHours();
     return new ChangeCursor(
-        issuedAtMs, UnconfirmedGroups.NONE, new Summary(sketch, previous.retained()), null, 0);
+        issuedAtMs,
+        UnconfirmedGroups.NONE,
+        new Summary(sketch, previous.retained(), previous.fetchedHours()),
+        null,
+        0);
   }
 
   String encode(Topology topology) {
     ByteBuffer bytes = ByteBuffer.allocate(MAX_BYTES);
-    bytes.put(FORMAT_VERSION).putInt(computeHistoryId(topology)).putLong(issuedAtMs);
+    byte formatVersion =
+        Objects.requireNonNullElse(next, previous).fetchedHours() == null
+            ? RELEASE_0_2_FORMAT_VERSION
+            : FORMAT_VERSION;
+    bytes.put(formatVersion).putInt(computeHistoryId(topology)).putLong(issuedAtMs);
     previous.writeTo(
-        bytes.putLong(unconfirmedGroups.groupMask()).putLong(unconfirmedGroups.checksum()));
+        bytes.putLong(unconfirmedGroups.groupMask()).putLong(unconfirmedGroups.checksum()),
+        formatVersion);
     if (next != null) {
-      next.writeTo(bytes.putLong(nextHourMs));
+      next.writeTo(bytes.putLong(nextHourMs), formatVersion);
     }
     bytes.putInt(Checksums.computeChecksum(bytes.array(), 0, bytes.position()));
     return Base64.getUrlEncoder()
@@ -105,13 +130,13 @@ record ChangeCursor(
     }
     long issuedAtMs = bytes.getLong();
     var unconfirmedGroups = new UnconfirmedGroups(bytes.getLong(), bytes.getLong());
-    Summary previous = Summary.readFrom(bytes);
+    Summary previous = Summary.readFrom(bytes, formatVersion);
     long nextHourMs = bytes.hasRemaining() ? bytes.getLong() : 0;
     return new ChangeCursor(
         issuedAtMs,
         unconfirmedGroups,
         previous,
-        bytes.hasRemaining() ? Summary.readFrom(bytes) : null,
+        bytes.hasRemaining() ? Summary.readFrom(bytes, formatVersion) : null,
         nextHourMs);
   }
 

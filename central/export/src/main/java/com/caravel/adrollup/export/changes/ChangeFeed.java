@@ -5,9 +5,11 @@ import com.caravel.adrollup.export.changes.ChangeOperations.Advertisers;
 import com.caravel.adrollup.export.changes.ChangeOperations.Cutoffs;
 import com.caravel.adrollup.export.changes.ChangeOperations.StoreProgress;
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.coverage.LogPosition;
 import com.caravel.adrollup.model.query.CompletenessRequirement;
 import com.caravel.adrollup.model.query.ReportOptions;
 import com.caravel.adrollup.model.query.ReportQuery;
+import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.query.QueryService;
@@ -21,7 +23,9 @@ import com.caravel.adrollup.query.session.ShardRequest;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.WorkerPool;
+import java.util.List;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -40,21 +44,27 @@ public final class ChangeFeed {
   /** The usual upper bound of the age of a reachable site's watermark. */
   private static final long WATERMARK_DELAY_MS = 3_000;
 
+  /** The result of the {@link ProcessProbe}, and the batches of each shard's snapshot. */
+  private record Sources(OptionalInt processChecksum, LogPosition position) {}
+
   private record Comparison(
       ChangeListing listing,
       ChangeListing.Pairs pairs,
       StoreProgress progress,
+      Sources sources,
       Completeness completeness,
       long pinnedAtMs) {}
 
   private final NodeEnvironment environment;
   private final QueryService queries;
   private final ChangeOperations operations;
+  private final ProcessProbe processProbe;
 
   public ChangeFeed(NodeEnvironment environment, QueryService queries) {
     this.environment = environment;
     this.queries = queries;
     operations = new ChangeOperations(environment, queries);
+    processProbe = new ProcessProbe(environment);
   }
 
   /** Returns one page. Throws {@code invalid_query} or {@code cursor_expired} for a bad cursor. */
@@ -121,22 +131,54 @@ public final class ChangeFeed {
             cursor == null || cursor.next() == null
                 ? nextCutoffMs
                 : cursor.next().sketch().getCutoffMs());
-    return operations
-        .savedTimes
-        .gatherResult(new ShardRequest<>(query, cutoffs), session)
+    CompletableFuture<Sources> sources = readSources(query, attempt);
+    return sources
+        .thenCompose(
+            _ -> operations.savedTimes.gatherResult(new ShardRequest<>(query, cutoffs), session))
         .thenCompose(
             scan ->
                 runOnWorker(
                     () ->
                         new ChangeListing(
-                            request, cursor, progress, cutoffs, scan.hoursByStart(), pinnedAtMs)))
+                            request,
+                            cursor,
+                            progress,
+                            cutoffs,
+                            scan.hoursByStart(),
+                            sources.resultNow().processChecksum(),
+                            pinnedAtMs)))
         .thenCompose(
             listing ->
                 readAdvertisers(listing, query, session)
                     .thenCompose(advertisers -> runOnWorker(() -> listing.listPairs(advertisers)))
                     .thenApply(
                         pairs ->
-                            new Comparison(listing, pairs, progress, completeness, pinnedAtMs)));
+                            new Comparison(
+                                listing,
+                                pairs,
+                                progress,
+                                sources.resultNow(),
+                                completeness,
+                                pinnedAtMs)));
+  }
+
+  /** A call follows the probe, so the attempt fails if a snapshot's process ended before it. */
+  private CompletableFuture<Sources> readSources(ReportQuery query, QueryAttempt attempt) {
+    return processProbe
+        .fetchChecksum()
+        .thenCompose(
+            checksum ->
+                readPosition(query, attempt, checksum)
+                    .thenApply(position -> new Sources(checksum, position)));
+  }
+
+  /** Nodes of release 0.2.0, which leave processChecksum empty, report only the union of shards. */
+  private CompletableFuture<LogPosition> readPosition(
+      ReportQuery query, QueryAttempt attempt, OptionalInt processChecksum) {
+    return processChecksum.isPresent()
+        ? operations.position.gatherResult(new ShardRequest<>(query, true), attempt.getSession())
+        : readProgress(query, attempt, /* listsAdvertisers= */ false)
+            .thenApply(progress -> LogPosition.of(progress.coverage()));
   }
 
   private CompletableFuture<Advertisers> readAdvertisers(
@@ -164,7 +206,7 @@ public final class ChangeFeed {
             confirmation ->
                 confirmation.isConfirmed() || request.cursor() != null
                     ? CompletableFuture.completedFuture(confirmation)
-                    : confirmReachableGroups(request, comparison.pinnedAtMs()));
+                    : confirmReachableGroups(request, comparison));
   }
 
   private CompletableFuture<Confirmation> confirmAllGroups(
@@ -181,15 +223,16 @@ public final class ChangeFeed {
         .runQuery(
             query,
             QueryKind.SINGLE_CALL,
-            attempt -> readProgress(query, attempt, /* listsAdvertisers= */ false))
+            attempt -> readPosition(query, attempt, comparison.sources().processChecksum()))
         .handle(
-            (progress, failure) ->
-                failure == null ? Confirmation.of(progress.coverage()) : Confirmation.FAILED);
+            (position, failure) ->
+                failure == null ? Confirmation.of(position.common()) : Confirmation.FAILED);
   }
 
   /** Without this, a first cursor would list everything on each call while a site is cut off. */
   private CompletableFuture<Confirmation> confirmReachableGroups(
-      ChangeRequest request, long pinnedAtMs) {
+      ChangeRequest request, Comparison comparison) {
+    long pinnedAtMs = comparison.pinnedAtMs();
     ReportQuery query = createQuery(request, pinnedAtMs, CompletenessRequirement.NONE);
     CompletableFuture<Boolean> delay = new CompletableFuture<>();
     EventLoop loop = environment.loop();
@@ -200,21 +243,36 @@ public final class ChangeFeed {
                 query,
                 QueryKind.SINGLE_CALL,
                 attempt ->
-                    readProgress(query, attempt, /* listsAdvertisers= */ false)
+                    readPosition(query, attempt, comparison.sources().processChecksum())
                         .thenApply(
-                            progress ->
-                                createConfirmation(
-                                    progress.coverage(), attempt.getSession(), pinnedAtMs))));
+                            position ->
+                                createConfirmation(position, attempt.getSession(), pinnedAtMs))));
   }
 
   private Confirmation createConfirmation(
-      Coverage coverage, ClusterSession session, long pinnedAtMs) {
+      LogPosition position, ClusterSession session, long pinnedAtMs) {
     Predicate<SiteGroup> isUnconfirmed =
         group ->
             session.getWatermarks().stream()
                 .anyMatch(watermarks -> watermarks.getWatermarkMs(group) < pinnedAtMs);
+    Coverage coverage = position.getRequiredCoverage(HashRange.FULL);
+    // The checksum of the unconfirmed groups includes the batches of single shards.
+    Coverage unconfirmedBatches =
+        environment.topology().groups().stream()
+            .filter(isUnconfirmed)
+            .map(group -> coverage.filterByGroup(group.name()))
+            .reduce(Coverage.EMPTY, Coverage::union);
+    List<LogPosition.Addition> additions =
+        position.additions().stream()
+            .map(
+                addition ->
+                    new LogPosition.Addition(
+                        addition.range(), addition.coverage().intersection(unconfirmedBatches)))
+            .toList();
     return new Confirmation(
-        true, coverage, UnconfirmedGroups.of(environment.topology(), isUnconfirmed, coverage));
+        true,
+        new LogPosition(position.common(), additions),
+        UnconfirmedGroups.of(environment.topology(), isUnconfirmed, coverage));
   }
 
   private static ChangePage createPage(
@@ -227,9 +285,20 @@ public final class ChangeFeed {
         comparison.progress().retention().rollupFloorMs(),
         comparison.listing().createNextCursor(pairs, confirmation, nowMs).encode(topology),
         pairs.hasMore(),
-        comparison.progress().coverage().union(confirmation.coverage()),
+        computePosition(comparison, confirmation),
         comparison.completeness(),
         comparison.progress().knownAdvertisers());
+  }
+
+  /**
+   * Names batches of single shards only if the next cursor describes their rows and another shard
+   * still lacks them after the confirmation. The next listing repeats all other pairs anyway.
+   */
+  private static LogPosition computePosition(Comparison comparison, Confirmation confirmation) {
+    LogPosition position = comparison.sources().position();
+    return comparison.listing().needsConfirmation() && confirmation.isConfirmed()
+        ? position.union(confirmation.position())
+        : LogPosition.of(position.common());
   }
 
   private <T> CompletableFuture<T> runOnWorker(Callable<T> task) {

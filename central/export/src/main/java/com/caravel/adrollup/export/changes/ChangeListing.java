@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Compares one set of snapshots with a cursor. A pair is listed if it has a row that was saved at
  * or after the cursor's cutoff. An hour is <em>altered</em> if its earlier rows no longer match the
- * cursor's sketch, as after a wrong clock or a repair; all its advertisers are then listed.
+ * cursor's sketch, as after a wrong clock or a repair; all its advertisers are then listed. So are
+ * those of the {@link FetchedHours} after a central process has ended.
  */
 final class ChangeListing {
   static final long HOUR_MS = Duration.ofHours(1).toMillis();
@@ -43,6 +45,7 @@ final class ChangeListing {
   private final ChangeCursor cursor;
   private final Set<Long> purgedAdvertisers;
   private final Set<Long> knownAdvertisers;
+  private final OptionalInt processChecksum;
 
   /** The days that have data, or had some at the cursor or since. */
   private final NavigableSet<Long> candidateDays = new TreeSet<>();
@@ -59,8 +62,10 @@ final class ChangeListing {
       StoreProgress progress,
       Cutoffs cutoffs,
       Map<Long, SavedTimeScan.Hour> scannedHours,
+      OptionalInt processChecksum,
       long nowMs) {
     this.request = request;
+    this.processChecksum = processChecksum;
     this.scannedHours = scannedHours;
     retention = progress.retention();
     knownAdvertisers = progress.knownAdvertisers();
@@ -71,7 +76,11 @@ final class ChangeListing {
     current =
         new Summary(
             computeSketch(cutoffs.nextMs(), SavedTimeScan.Hour::nextDigest),
-            RetainedData.of(retention, days));
+            RetainedData.of(retention, days),
+            processChecksum.isEmpty()
+                ? null
+                : FetchedHours.of(
+                    processChecksum.getAsInt(), /* includesAllHours= */ requestCursor == null));
     cursor =
         requestCursor == null
             ? new ChangeCursor(nowMs, UnconfirmedGroups.NONE, current, null, Long.MAX_VALUE)
@@ -91,7 +100,8 @@ final class ChangeListing {
         .forEach(candidateHours::add);
     HourSketch recomputed = computeSketch(cutoffs.previousMs(), SavedTimeScan.Hour::previousDigest);
     candidateHours.stream()
-        .filter(hour -> recomputed.mayDiffer(hour, cursor.previous().sketch()))
+        .filter(
+            hour -> recomputed.mayDiffer(hour, cursor.previous().sketch()) || mayHaveLostRows(hour))
         .forEach(alteredHours::add);
   }
 
@@ -150,15 +160,23 @@ final class ChangeListing {
     UnconfirmedGroups groups =
         request.cursor() == null ? confirmation.unconfirmedGroups() : cursor.unconfirmedGroups();
     boolean isRetentionListed = isConfirmed && firstPage.retained().hasRetention(retention);
+    FetchedHours fetchedHours = firstPage.fetchedHours();
     Summary next =
         new Summary(
             sketch,
             isRetentionListed
                 ? firstPage.retained()
-                : cursor.previous().retained().withDays(candidateDays));
+                : cursor.previous().retained().withDays(candidateDays),
+            fetchedHours == null
+                ? null
+                : fetchedHours.withHours(pairs.advertisersByHour().keySet(), sketch));
     return pairs.hasMore()
         ? new ChangeCursor(nowMs, groups, cursor.previous(), next, pairs.endMs())
         : new ChangeCursor(nowMs, groups, next, null, 0);
+  }
+
+  private boolean mayHaveLostRows(long hour) {
+    return cursor.previous().mayHaveLostRows(hour, processChecksum);
   }
 
   private boolean hasNewDigest(long hour) {
@@ -173,8 +191,9 @@ final class ChangeListing {
     if (scanned != null) {
       advertisers.addAll(scanned.advertisers());
     }
-    // Expiry and repairs can remove an advertiser's last row of the hour.
+    // Expiry, crashes and repairs can remove an advertiser's last row of the hour.
     if (cursor.previous().retained().hasExpiredSince(hour, retention)
+        || mayHaveLostRows(hour)
         || (alteredHours.contains(hour)
             && request.repairTokensByDay().containsKey(hour - Math.floorMod(hour, DAY_MS)))) {
       advertisers.addAll(known);

@@ -2,6 +2,7 @@ package com.caravel.adrollup.export.changes;
 
 import com.caravel.adrollup.export.StepLoop;
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.coverage.LogPosition;
 import com.caravel.adrollup.query.QueryService;
 import com.caravel.adrollup.query.admission.ShardTask;
 import com.caravel.adrollup.query.session.ClusterSession;
@@ -87,6 +88,7 @@ final class ChangeOperations {
   }
 
   final ShardOperation<Boolean, StoreProgress> progress;
+  final ShardOperation<Boolean, LogPosition> position;
   final ShardOperation<Cutoffs, ScannedHours> savedTimes;
   final ShardOperation<AdvertiserRequest, Advertisers> advertisers;
   private final NodeEnvironment environment;
@@ -111,6 +113,13 @@ final class ChangeOperations {
                             snapshot.listFlushedDays(),
                             listsAdvertisers ? snapshot.listKnownAdvertisers() : Set.of())),
             StoreProgress::merge);
+    position =
+        registerOperation(
+            "change_position",
+            Boolean.class,
+            LogPosition.class,
+            (_, snapshot) -> createTask(() -> readPosition(snapshot)),
+            (left, right) -> LogPosition.mergePositions(List.of(left, right)));
     savedTimes =
         registerOperation(
             "change_saved_times",
@@ -159,6 +168,12 @@ final class ChangeOperations {
 
   private <R> ShardTask<R> createTask(Callable<R> reader) {
     return new ShardTask<>(MIN_COST_MICROS, _ -> loop.offload(WorkerPool.QUERY, reader));
+  }
+
+  private LogPosition readPosition(StoreSnapshot snapshot) {
+    return LogPosition.ofShard(
+        environment.topology().getShardOfNode(environment.nodeName()).range(),
+        snapshot.getCoverage());
   }
 
   private ShardTask<ScannedHours> planScan(Cutoffs cutoffs, StoreSnapshot snapshot) {

@@ -1,6 +1,6 @@
 package com.caravel.adrollup.export.changes;
 
-import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.coverage.LogPosition;
 import com.caravel.adrollup.query.result.Completeness;
 import java.util.List;
 import java.util.NavigableMap;
@@ -25,6 +25,6 @@ public record ChangePage(
     long rollupFloorMs,
     String cursor,
     boolean hasMore,
-    Coverage position,
+    LogPosition position,
     Completeness completeness,
     Set<Long> knownAdvertisers) {}

@@ -20,11 +20,13 @@ final class HourSketch {
   private static final int FIRST_DAY_CELL = RECENT_HOUR_COUNT + HOURS_PER_DAY;
   private static final int FIRST_RUN_CELL = FIRST_DAY_CELL + DAY_CELL_COUNT;
 
+  static final int CELL_COUNT = FIRST_RUN_CELL + RUN_CELL_COUNT;
+
   /** Any constant but 0, which is the sum of no rows. */
   private static final long INVALID_SUM = 1;
 
   private final long cutoffMs;
-  private final long[] cells = new long[FIRST_RUN_CELL + RUN_CELL_COUNT];
+  private final long[] cells = new long[CELL_COUNT];
 
   /** Creates an empty sketch for the bodies that were saved before cutoffMs. */
   HourSketch(long cutoffMs) {
@@ -79,7 +81,7 @@ final class HourSketch {
     return toEpochHour(cutoffMs) + 1 - toEpochHour(hourStartMs);
   }
 
-  private IntStream listCells(long hourStartMs) {
+  IntStream listCells(long hourStartMs) {
     if (isRecent(hourStartMs)) {
       return IntStream.of((int) getAgeHours(hourStartMs));
     }

@@ -3,6 +3,7 @@ package com.caravel.adrollup.export.raw;
 import com.caravel.adrollup.engine.ShardEngine;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.coverage.LogPosition;
 import com.caravel.adrollup.model.query.ReportQuery;
 import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.query.admission.ShardTask;
@@ -28,15 +29,16 @@ import org.jspecify.annotations.Nullable;
 final class ListingOperation<S extends EventScan<R>, R>
     extends ShardOperation<ListingOperation.Request, ListingOperation.Result<R>> {
   /** The position is null for the first page. */
-  record Request(JsonNode scan, @Nullable ListingPosition position) {}
+  record Request(JsonNode scan, @Nullable LogPosition position) {}
 
   /** The position is that of the snapshots which were read. */
-  record Result<R>(R value, ListingPosition position) {}
+  record Result<R>(R value, LogPosition position) {}
 
   private final Class<S> scanType;
   private final EventScanOperation<S, R> scanOperation;
   private final NodeEnvironment environment;
   private final ShardEngine engine;
+  private final long startTimeMs;
 
   ListingOperation(
       String name,
@@ -49,6 +51,7 @@ final class ListingOperation<S extends EventScan<R>, R>
     this.scanType = scanType;
     this.environment = environment;
     this.engine = engine;
+    startTimeMs = environment.clock().getWallTimeMs();
     scanOperation =
         new EventScanOperation<>(
             name, scanType, resultCodec, sizeEstimator, environment.loop(), engine);
@@ -56,7 +59,7 @@ final class ListingOperation<S extends EventScan<R>, R>
 
   /** Scans one page. The position of the result is the one for the next page's cursor. */
   CompletableFuture<Result<R>> gatherPage(
-      ReportQuery query, S scan, @Nullable ListingPosition position, ClusterSession session) {
+      ReportQuery query, S scan, @Nullable LogPosition position, ClusterSession session) {
     return gatherResult(
             new ShardRequest<>(query, new Request(Json.MAPPER.valueToTree(scan), position)),
             session)
@@ -70,16 +73,22 @@ final class ListingOperation<S extends EventScan<R>, R>
   public CompletableFuture<ShardTask<Result<R>>> planTask(
       ShardRequest<Request> request, StoreSnapshot snapshot) {
     HashRange range = environment.topology().getShardOfNode(environment.nodeName()).range();
-    ListingPosition required = request.parameters().position();
-    if (required != null
-        && !snapshot
-            .getCoverage()
-            .union(environment.topology().getLostCoverage())
-            .containsAll(required.getRequiredCoverage(range))) {
-      return CompletableFuture.failedFuture(SessionErrors.createLagError(environment.nodeName()));
+    LogPosition required = request.parameters().position();
+    Coverage missing =
+        required == null
+            ? Coverage.EMPTY
+            : required
+                .getRequiredCoverage(range)
+                .difference(snapshot.getCoverage())
+                .difference(environment.topology().getLostCoverage());
+    if (!missing.isEmpty()) {
+      return CompletableFuture.failedFuture(
+          hasCaughtUp(snapshot, missing)
+              ? SessionErrors.createMissingBatchError(environment.nodeName())
+              : SessionErrors.createLagError(environment.nodeName()));
     }
-    ListingPosition position =
-        ListingPosition.ofShard(range, required == null ? snapshot.getCoverage() : Coverage.EMPTY);
+    LogPosition position =
+        LogPosition.ofShard(range, required == null ? snapshot.getCoverage() : Coverage.EMPTY);
     return scanOperation
         .planTask(new ShardRequest<>(request.query(), readScan(request)), snapshot)
         .thenApply(
@@ -105,10 +114,21 @@ final class ListingOperation<S extends EventScan<R>, R>
     return scanOperation.estimateResultBytes(result.value());
   }
 
+  /**
+   * Returns whether the sites of batches have supplied all that they had when this node started.
+   */
+  private boolean hasCaughtUp(StoreSnapshot snapshot, Coverage batches) {
+    return batches.getStreams().stream()
+        .allMatch(
+            stream ->
+                snapshot.getWatermarksMs().getOrDefault(stream.group(), Long.MIN_VALUE)
+                    > startTimeMs);
+  }
+
   private Result<R> mergeResults(S scan, List<Result<R>> results) {
     return new Result<>(
         scan.mergeResults(results.stream().map(Result::value).toList()),
-        ListingPosition.mergePositions(results.stream().map(Result::position).toList()));
+        LogPosition.mergePositions(results.stream().map(Result::position).toList()));
   }
 
   private S readScan(ShardRequest<Request> request) {
@@ -117,7 +137,7 @@ final class ListingOperation<S extends EventScan<R>, R>
 
   /** Returns a codec of: int32 length of the position's JSON, that JSON, and the value. */
   private static <R> Codec<Result<R>> createCodec(Codec<R> valueCodec) {
-    Codec<ListingPosition> positionCodec = Codec.ofJson(ListingPosition.class);
+    Codec<LogPosition> positionCodec = Codec.ofJson(LogPosition.class);
     return new Codec<>(
         result -> {
           ByteBuffer position = positionCodec.encoder().apply(result.position());
@@ -131,7 +151,7 @@ final class ListingOperation<S extends EventScan<R>, R>
         encoded -> {
           ByteBuffer bytes = encoded.slice();
           int positionBytes = bytes.getInt();
-          ListingPosition position =
+          LogPosition position =
               positionCodec.decoder().apply(bytes.slice(Integer.BYTES, positionBytes));
           return new Result<>(
               valueCodec.decoder().apply(bytes.position(Integer.BYTES + positionBytes).slice()),

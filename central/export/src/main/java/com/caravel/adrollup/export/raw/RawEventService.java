@@ -1,6 +1,7 @@
 package com.caravel.adrollup.export.raw;
 
 import com.caravel.adrollup.engine.ShardEngine;
+import com.caravel.adrollup.model.coverage.LogPosition;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventIdentity;
 import com.caravel.adrollup.model.query.ReportQuery;
@@ -27,9 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Pages through the raw events behind reports. Each page reads a new snapshot; its cursor is a
- * position in a fixed order and a {@link ListingPosition}, so paging returns no item twice and
- * skips none that existed when it began. Thread-safe. Cancelling a result stops its scan on every
- * node.
+ * position in a fixed order and a {@link LogPosition}, so paging returns no item twice and skips
+ * none that existed when it began. Thread-safe. Cancelling a result stops its scan on every node.
  */
 public final class RawEventService {
   private static final int DEFAULT_IDS_PER_PAGE = 1 << 21;
@@ -260,7 +260,7 @@ public final class RawEventService {
   public CompletableFuture<RawPage<RepeatedId>> listRepeatedIds(RawRequest request) {
     long startHash =
         Objects.requireNonNullElse(request.decodeCursor(Long.class, hash -> hash >= 0), 0L);
-    ListingPosition position = request.decodeListingPosition();
+    LogPosition position = request.decodeListingPosition();
     return queries.runQuery(
         request.query(),
         QueryKind.MULTIPLE_CALLS,
@@ -307,7 +307,7 @@ public final class RawEventService {
       Function<PageBounds, S> scanFactory,
       BiFunction<R, Completeness, RawPage<T>> pageFactory) {
     PageCursor cursor = PageCursor.decodeCursor(request);
-    ListingPosition position = request.decodeListingPosition();
+    LogPosition position = request.decodeListingPosition();
     boolean includesStart = cursor != null && cursor.lastLoser() != null;
     PageBounds bounds =
         new PageBounds(

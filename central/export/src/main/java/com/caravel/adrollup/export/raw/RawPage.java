@@ -1,5 +1,6 @@
 package com.caravel.adrollup.export.raw;
 
+import com.caravel.adrollup.model.coverage.LogPosition;
 import com.caravel.adrollup.query.result.Completeness;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public record RawPage<T>(
     List<T> items, @Nullable String nextCursor, Completeness completeness, long byteCount) {
   /** Returns this page with a cursor that also carries position. */
-  RawPage<T> withPosition(RawRequest request, ListingPosition position) {
+  RawPage<T> withPosition(RawRequest request, LogPosition position) {
     return nextCursor == null
         ? this
         : new RawPage<>(

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.export.raw;
 
 import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.coverage.LogPosition;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.event.EventIdentity;
 import com.caravel.adrollup.model.event.EventIds;
@@ -99,15 +100,15 @@ public record RawRequest(
   }
 
   /** Returns encodedCursor with what all pages of the listing share. */
-  String appendPosition(String encodedCursor, ListingPosition position) {
+  String appendPosition(String encodedCursor, LogPosition position) {
     return encodedCursor
         + PART_SEPARATOR
-        + position.encodeText()
+        + ListingPosition.encodeText(position)
         + (nowMs == null ? "" : PART_SEPARATOR + nowMs);
   }
 
   /** Returns null for the first page, and for a cursor of release 0.2.0. */
-  @Nullable ListingPosition decodeListingPosition() {
+  @Nullable LogPosition decodeListingPosition() {
     String text = getCursorPart(cursor, POSITION_PART_INDEX);
     try {
       return text == null ? null : ListingPosition.decodeText(text);

@@ -8,11 +8,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.caravel.adrollup.export.StoreCluster;
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.coverage.LogPosition;
+import com.caravel.adrollup.model.coverage.PositionCodec;
 import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.model.event.Event;
 import com.caravel.adrollup.model.event.EventType;
 import com.caravel.adrollup.model.query.CompletenessRequirement;
 import com.caravel.adrollup.model.settings.Settings;
+import com.caravel.adrollup.model.topology.HashRange;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.store.Retention;
 import com.caravel.adrollup.store.SavedTimeScan;
@@ -116,7 +119,7 @@ class ChangeFeedTest {
 
     addCoverage();
     assertThat(listChanges()).contains(Pair.of(backfill));
-    assertThat(lastPage.position()).isEqualTo(REPAIRED_COVERAGE);
+    assertThat(lastPage.position()).isEqualTo(LogPosition.of(REPAIRED_COVERAGE));
 
     isSiteDelayed = false;
     assertThat(listChanges()).contains(Pair.of(backfill));
@@ -136,25 +139,66 @@ class ChangeFeedTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A cursor does not describe the rows that were saved after its cutoff",
-      withExceptions = AssertionError.class)
   void listsAnUnacknowledgedEventThatHasDisappeared() {
     Event event = Event.builder("unacknowledged", START_MS, EventType.CLICK, 1).build();
     saveEvents(List.of(event), cluster.simulation.getTimeMs() + 3_000);
     assertThat(listChanges()).containsExactly(Pair.of(event));
 
-    ChangeFeedTest withoutEvent = new ChangeFeedTest();
-    withoutEvent.advanceWatermarks(60_000);
-    withoutEvent.lastPage = lastPage;
+    restartNodes();
 
-    assertThat(withoutEvent.listChanges()).contains(Pair.of(event));
+    assertThat(listChanges())
+        .contains(Pair.of(event))
+        .allMatch(pair -> pair.hourStartMs() == START_MS);
+    assertThat(listChanges()).isEmpty();
+  }
+
+  @Test
+  void listsAnAdvertiserWhoseOnlyRowHasDisappeared() {
+    Event event = Event.builder("unacknowledged", START_MS, EventType.CLICK, 77).build();
+    saveEvents(List.of(event), cluster.simulation.getTimeMs());
+    assertThat(listChanges()).containsExactly(Pair.of(event));
+
+    restartNodes();
+
+    assertThat(
+            cluster
+                .executeQuery(StoreCluster.createQuery("'advertiser': 77, 'group_by': ['hour']"))
+                .rows())
+        .isEmpty();
+    assertThat(listChanges()).contains(Pair.of(event));
   }
 
   @Test
   @ExpectedToFail(
-      value = "The position is the union of the shards' coverages, and each shard needs all of it",
+      value = "No cursor and no store knows the day of the event",
       withExceptions = AssertionError.class)
+  void listsADayThatOnlyTheFirstLoadSaw() {
+    Event event =
+        Event.builder("unacknowledged", START_MS - 100 * DAY_MS, EventType.CLICK, 1).build();
+    saveEvents(List.of(event), cluster.simulation.getTimeMs());
+
+    restartNodes();
+
+    assertThat(listChanges()).contains(Pair.of(event));
+  }
+
+  @Test
+  void requiresABatchOnlyOfTheShardThatHadIt() {
+    for (String nodeName : List.of("central-1", "central-2", "central-3")) {
+      cluster.simulation.await(
+          cluster.getNode(nodeName).store().fold(List.of(), REPAIRED_COVERAGE, Map.of()));
+    }
+    String position = PositionCodec.encodePosition(fetchPage(null).position());
+    var query = StoreCluster.createQuery("'min_watermark': '%s'".formatted(position));
+    assertThat(cluster.executeQuery(query).rows()).hasSize(1);
+
+    restartNodes();
+
+    assertThatThrownBy(() -> cluster.executeQuery(query))
+        .hasFieldOrPropertyWithValue("code", "watermark_not_reached");
+  }
+
+  @Test
   void returnsAPositionThatEveryShardHas() {
     for (String nodeName : List.of("central-1", "central-2", "central-3")) {
       cluster.simulation.await(
@@ -162,7 +206,11 @@ class ChangeFeedTest {
     }
     listChanges();
 
-    assertThat(lastPage.position().difference(cluster.getNode("central-9").store().getCoverage()))
+    assertThat(
+            lastPage
+                .position()
+                .getRequiredCoverage(HashRange.FULL)
+                .difference(cluster.getNode("central-9").store().getCoverage()))
         .isEqualTo(Coverage.EMPTY);
   }
 
@@ -233,17 +281,11 @@ class ChangeFeedTest {
       withExceptions = AssertionError.class)
   void listsAWrongFigureThatVanishesBeforeAnyCheck() {
     callStores(ShardStore::flush);
+    listChanges();
     Event phantom = Event.builder("phantom", START_MS, EventType.CLICK, 1).build();
     saveEvents(List.of(phantom), cluster.simulation.getTimeMs());
 
-    List<String> nodeNames =
-        cluster.getNodes().stream().map(node -> node.environment().nodeName()).toList();
-    nodeNames.forEach(name -> cluster.simulation.getMachine(name).kill());
-    feeds.clear();
-    for (String nodeName : nodeNames) {
-      StoreCluster.Node node = cluster.startNode(nodeName);
-      feeds.add(new ChangeFeed(node.environment(), node.queries()));
-    }
+    restartNodes();
 
     assertThat(listChanges()).contains(Pair.of(phantom));
   }
@@ -320,6 +362,17 @@ class ChangeFeedTest {
     advanceWatermarks(3_000);
   }
 
+  private void restartNodes() {
+    List<String> nodeNames =
+        cluster.getNodes().stream().map(node -> node.environment().nodeName()).toList();
+    nodeNames.forEach(name -> cluster.simulation.getMachine(name).kill());
+    feeds.clear();
+    for (String nodeName : nodeNames) {
+      StoreCluster.Node node = cluster.startNode(nodeName);
+      feeds.add(new ChangeFeed(node.environment(), node.queries()));
+    }
+  }
+
   private void advanceWatermarks(long durationMs) {
     cluster.simulation.runFor(durationMs);
     if (!isSiteDelayed) {
@@ -369,6 +422,7 @@ class ChangeFeedTest {
       advanceWatermarks(100);
     }
     ChangePage result = cluster.simulation.await(page);
+    assertThat(result.cursor()).hasSizeLessThanOrEqualTo(3_100);
     earlierAdvertisers.addAll(result.knownAdvertisers());
     return result;
   }

@@ -70,6 +70,38 @@ class RawEventServiceTest {
   }
 
   @Test
+  void cursorExpiresOnceNoReplicaCanRegainABatchOfTheFirstPage() {
+    List<String> replicas = cluster.simulation.getTopology().shards().getLast().replicas();
+    Coverage batch = Coverage.of(new StreamId("east", "east-1", 1), 0, 1);
+    for (String name : replicas) {
+      cluster.simulation.await(cluster.getNode(name).store().fold(List.of(), batch, Map.of()));
+    }
+    String cursor =
+        cluster
+            .simulation
+            .await(service.listEvents(RawRequest.parse(StoreCluster.createRequest("'limit': 7"))))
+            .nextCursor();
+    RawRequest request =
+        RawRequest.parse(StoreCluster.createRequest("'limit': 7, 'cursor': '" + cursor + "'"));
+    for (String name : replicas) {
+      cluster.simulation.getMachine(name).kill();
+      StoreCluster.Node node = cluster.startNode(name);
+      var _ = new RawEventService(node.environment().loop(), node.queries(), 200, MAX_PAGE_BYTES);
+    }
+    cluster.simulation.runFor(5_000);
+    assertThatThrownBy(() -> cluster.simulation.await(service.listEvents(request)))
+        .hasFieldOrPropertyWithValue("code", "shard_unavailable");
+
+    cluster.simulation.await(cluster.foldEvents(List.of()));
+    assertThatThrownBy(() -> cluster.simulation.await(service.listEvents(request)))
+        .hasFieldOrPropertyWithValue("code", "cursor_expired");
+
+    cluster.simulation.getMachine(replicas.getLast()).kill();
+    assertThatThrownBy(() -> cluster.simulation.await(service.listEvents(request)))
+        .hasFieldOrPropertyWithValue("code", "shard_unavailable");
+  }
+
+  @Test
   void pagesReturnEachMatchingEventOnceInTimeOrder() {
     assertThat(
             readAllPages(

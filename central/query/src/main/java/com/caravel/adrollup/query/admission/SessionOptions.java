@@ -1,6 +1,10 @@
 package com.caravel.adrollup.query.admission;
 
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.coverage.LogPosition;
+import com.caravel.adrollup.model.topology.HashRange;
+import com.caravel.adrollup.model.topology.Topology;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param flowKey selects the fair queue
  * @param minWatermarkMs a replica waits for this watermark before it pins its snapshot
  * @param minPosition a replica also waits for these batches, unless they are declared lost
+ * @param minAdditions the same for single shards; null from a node of release 0.2.0
  * @param background whether no client waits for the result
  * @param maxCostMicros a replica refuses the query if it costs more there
  * @param multipleCalls keeps the snapshots pinned after the first call
@@ -20,12 +25,25 @@ public record SessionOptions(
     long flowKey,
     @Nullable Long minWatermarkMs,
     Coverage minPosition,
+    @Nullable List<LogPosition.Addition> minAdditions,
     boolean background,
     long maxCostMicros,
     boolean multipleCalls,
     long timeoutMs,
     Striping striping) {
   public static final long NO_COST_LIMIT = Long.MAX_VALUE;
+
+  /** Returns the batches for which the replica on nodeName waits. */
+  public Coverage getRequiredCoverage(Topology topology, String nodeName) {
+    if (minAdditions == null || minAdditions.isEmpty()) {
+      return minPosition;
+    }
+    HashRange range =
+        topology.findNode(nodeName) == null
+            ? HashRange.FULL
+            : topology.getShardOfNode(nodeName).range();
+    return new LogPosition(minPosition, minAdditions).getRequiredCoverage(range);
+  }
 
   /** Returns these options with {@code newStriping}, and with snapshots that stay pinned. */
   public SessionOptions withMultipleCalls(Striping newStriping) {
@@ -34,6 +52,7 @@ public record SessionOptions(
         flowKey,
         minWatermarkMs,
         minPosition,
+        minAdditions,
         background,
         maxCostMicros,
         true,

@@ -95,7 +95,8 @@ final class HedgedCall<R> {
       // A refusal must not wait for the timeout of a paused node.
       candidates.removeIf(candidate -> !candidate.isHealthy());
     } else if (!SessionErrors.isCorruption(failure)
-        && !SessionErrors.hasCode(failure, SessionErrors.REPLICA_LAGGING)) {
+        && !SessionErrors.hasCode(failure, SessionErrors.REPLICA_LAGGING)
+        && !SessionErrors.hasCode(failure, SessionErrors.BATCH_MISSING)) {
       session.getNode().recordFailure();
     }
     failuresByNode.put(session.getNode().getName(), failure);

@@ -16,6 +16,7 @@ public final class SessionErrors {
   static final String SHARD_UNAVAILABLE = "shard_unavailable";
   static final String REPLICA_CORRUPT = "replica_corrupt";
   static final String REPLICA_LAGGING = "replica_lagging";
+  static final String BATCH_MISSING = "batch_missing";
   private static final String SESSION_LOST = "session_lost";
 
   private SessionErrors() {}
@@ -31,6 +32,16 @@ public final class SessionErrors {
         REPLICA_LAGGING,
         "node=%s lacks events that the first page of the cursor read".formatted(nodeName),
         ShardProtocol.RETRY_AFTER_MS);
+  }
+
+  /**
+   * Like {@link #createLagError}, for a replica that has caught up since its start. If every
+   * replica of a shard returns it, the one that had the batch has lost it, and the site cannot
+   * supply it.
+   */
+  public static ServiceException createMissingBatchError(String nodeName) {
+    return ServiceException.unavailable(
+        BATCH_MISSING, createLagError(nodeName).getDetail(), ShardProtocol.RETRY_AFTER_MS);
   }
 
   /** Returns whether a pinned snapshot was lost, so that the query must start again. */
@@ -96,6 +107,15 @@ public final class SessionErrors {
           return failure;
         }
       }
+    }
+    if (shards.stream()
+        .flatMap(shard -> shard.replicas().stream())
+        .map(failuresByNode::get)
+        .allMatch(failure -> failure != null && hasCode(failure, BATCH_MISSING))) {
+      return new ServiceException(
+          ErrorCategory.GONE,
+          "cursor_expired",
+          "The first page of the cursor read unacknowledged events that no replica has any more. Start again without a cursor.");
     }
     String reasons =
         failuresByNode.entrySet().stream()

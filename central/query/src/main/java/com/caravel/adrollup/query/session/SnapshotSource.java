@@ -192,11 +192,11 @@ final class SnapshotSource implements SessionSource {
             .map(SiteGroup::site)
             .distinct()
             .toList();
+    Coverage required = options.getRequiredCoverage(environment.topology(), environment.nodeName());
     Coverage missing =
-        options.minPosition().isEmpty()
+        required.isEmpty()
             ? Coverage.EMPTY
-            : options
-                .minPosition()
+            : required
                 .difference(snapshot.getCoverage())
                 .difference(environment.topology().getLostCoverage());
     if (laggingSites.isEmpty() && missing.isEmpty()) {

@@ -193,6 +193,7 @@ class AdmissionControllerTest {
             flowKey,
             null,
             Coverage.EMPTY,
+            List.of(),
             false,
             SessionOptions.NO_COST_LIMIT,
             false,

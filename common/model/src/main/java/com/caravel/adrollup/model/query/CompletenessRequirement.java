@@ -1,6 +1,6 @@
 package com.caravel.adrollup.model.query;
 
-import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.coverage.LogPosition;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -16,13 +16,13 @@ public record CompletenessRequirement(
     boolean requireComplete,
     boolean requireClosed,
     @Nullable Long minWatermarkMs,
-    Coverage minPosition) {
+    LogPosition minPosition) {
   public static final CompletenessRequirement NONE =
       new CompletenessRequirement(false, false, null);
 
   public CompletenessRequirement(
       boolean requireComplete, boolean requireClosed, @Nullable Long minWatermarkMs) {
-    this(requireComplete, requireClosed, minWatermarkMs, Coverage.EMPTY);
+    this(requireComplete, requireClosed, minWatermarkMs, LogPosition.EMPTY);
   }
 
   /** Returns a copy with a request's {@code min_watermark}: a log position, a time, or absent. */
@@ -31,7 +31,7 @@ public record CompletenessRequirement(
     if (!value.isPresent()) {
       return this;
     }
-    Coverage position = value.findPosition();
+    LogPosition position = value.findPosition();
     return position == null
         ? new CompletenessRequirement(requireComplete, requireClosed, timeParser.applyAsLong(value))
         : new CompletenessRequirement(requireComplete, requireClosed, null, position);
@@ -39,6 +39,6 @@ public record CompletenessRequirement(
 
   /** Returns whether replicas may wait for events before they answer. */
   public boolean hasMinWatermark() {
-    return minWatermarkMs != null || !minPosition.isEmpty();
+    return minWatermarkMs != null || !minPosition.equals(LogPosition.EMPTY);
   }
 }

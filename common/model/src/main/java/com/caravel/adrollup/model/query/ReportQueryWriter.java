@@ -1,6 +1,7 @@
 package com.caravel.adrollup.model.query;
 
 import com.caravel.adrollup.model.Json;
+import com.caravel.adrollup.model.coverage.LogPosition;
 import com.caravel.adrollup.model.coverage.PositionCodec;
 import com.caravel.adrollup.model.event.EventType;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -63,7 +64,7 @@ public final class ReportQueryWriter {
       options.advertisers().forEach(request.putArray("advertiser")::add);
     }
     writeFlag("integers_as_strings", options.integersAsStrings(), request);
-    if (!options.requirement().minPosition().isEmpty()) {
+    if (!options.requirement().minPosition().equals(LogPosition.EMPTY)) {
       request.put(
           "min_watermark", PositionCodec.encodePosition(options.requirement().minPosition()));
     }

@@ -1,7 +1,7 @@
 package com.caravel.adrollup.model.query;
 
 import com.caravel.adrollup.model.Json;
-import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.coverage.LogPosition;
 import com.caravel.adrollup.model.coverage.PositionCodec;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
@@ -66,7 +66,7 @@ public record RequestValue(String path, JsonNode node) {
   }
 
   /** Returns the batches of a log position, or null if the value is of another kind. */
-  @Nullable Coverage findPosition() {
+  @Nullable LogPosition findPosition() {
     if (!node.isTextual() || !PositionCodec.isPosition(node.textValue())) {
       return null;
     }

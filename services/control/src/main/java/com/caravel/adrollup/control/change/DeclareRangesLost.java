@@ -3,16 +3,20 @@ package com.caravel.adrollup.control.change;
 import com.caravel.adrollup.control.ClusterObservation;
 import com.caravel.adrollup.control.RetiredLog;
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.coverage.OffsetRange;
+import com.caravel.adrollup.model.coverage.StreamId;
 import com.caravel.adrollup.model.topology.RetiredGroup;
 import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.model.topology.Topology;
 import com.caravel.adrollup.model.topology.TopologyBuilder;
+import java.util.StringJoiner;
 
 /**
  * Lets a group's watermark pass batches that a shard can never fold. Every later answer lists them.
  *
  * @param ranges the batches to give up; empty selects those that a shard lacks and no site node
- *     stores. Batches that every shard holds, or that do not exist, are never declared.
+ *     stores. Batches that every shard holds, or that do not exist, are never declared. Those that
+ *     only shards know must be named, since they may be newer than the observed inventories.
  */
 public record DeclareRangesLost(String groupName, Coverage ranges, String reason)
     implements TopologyChange {
@@ -50,16 +54,34 @@ public record DeclareRangesLost(String groupName, Coverage ranges, String reason
     if (wait != null) {
       return wait;
     }
+    Coverage heldByAnyShard = assessment.getHeldByAnyShard();
+    Coverage excluded = assessment.getHeldByAllShards().union(topology.getLostCoverage());
     Coverage lost =
-        (ranges.isEmpty() ? known.difference(stored) : known.intersection(ranges))
-            .difference(assessment.getHeldByAllShards())
-            .difference(topology.getLostCoverage());
+        (ranges.isEmpty()
+                ? known.difference(stored)
+                : known.union(heldByAnyShard).intersection(ranges))
+            .difference(excluded);
     return lost.isEmpty()
-        ? new Step.Done("Group %s has no further batches to declare lost".formatted(groupName))
+        ? new Step.Done(describeResult(heldByAnyShard.difference(known).difference(excluded)))
         : new Step.Publish(
             new TopologyBuilder(topology)
                 .addDataLoss(assessment.createLoss(site, lost, false, reason))
                 .build(),
             "Declaring %d batches lost: %s".formatted(lost.getBatchCount(), lost));
+  }
+
+  private String describeResult(Coverage orphanedBatches) {
+    StringJoiner options =
+        new StringJoiner(
+                " ",
+                ". Only some shards have batches that no site node listed. If a second run names them too, declare them with ",
+                "")
+            .setEmptyValue("");
+    for (StreamId stream : orphanedBatches.getStreams()) {
+      for (OffsetRange range : orphanedBatches.getRanges(stream)) {
+        options.add("--range %s:%d-%d".formatted(stream, range.start(), range.end()));
+      }
+    }
+    return "Group %s has no further batches to declare lost%s".formatted(groupName, options);
   }
 }

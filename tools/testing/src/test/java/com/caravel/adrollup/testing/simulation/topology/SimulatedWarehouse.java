@@ -6,7 +6,7 @@ import com.caravel.adrollup.export.changes.ChangeFeed;
 import com.caravel.adrollup.export.changes.ChangePage;
 import com.caravel.adrollup.export.changes.ChangeRequest;
 import com.caravel.adrollup.export.changes.ExpiredData;
-import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.coverage.LogPosition;
 import com.caravel.adrollup.model.event.Dimension;
 import com.caravel.adrollup.model.query.CompletenessRequirement;
 import com.caravel.adrollup.model.query.DimensionKey;
@@ -70,7 +70,7 @@ final class SimulatedWarehouse {
       assertThat(second).as("seconds for which the feed keeps listing pairs").isLessThan(120);
       simulation.runFor(1_000);
     }
-    return simulation.await(fetchCosts(Coverage.EMPTY));
+    return simulation.await(fetchCosts(LogPosition.EMPTY));
   }
 
   private @Nullable ChangeFeed findFeed(SimulatedNode node) {
@@ -129,7 +129,7 @@ final class SimulatedWarehouse {
         page.advertisersByHour().isEmpty() && !page.hasMore() ? emptyListingCount + 1 : 0;
   }
 
-  private CompletableFuture<Map<Pair, Long>> fetchCosts(Coverage position) {
+  private CompletableFuture<Map<Pair, Long>> fetchCosts(LogPosition position) {
     CentralProcess process = pickNode().getCentral();
     if (process == null) {
       return CompletableFuture.failedFuture(new IOException("Connection refused"));

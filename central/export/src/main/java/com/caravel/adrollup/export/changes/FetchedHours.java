@@ -1,0 +1,48 @@
+package com.caravel.adrollup.export.changes;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.OptionalInt;
+
+/**
+ * The hours that a client fetches before it uses a cursor. Its queries can read an unacknowledged
+ * batch that the cursor's sketch does not describe. Such a batch can disappear, but only when a
+ * central process ends.
+ *
+ * @param processChecksum the result of {@link ProcessProbe} before those queries
+ * @param cells the indexes of the hours' cells in the cursor's sketch; must not be modified
+ */
+record FetchedHours(int processChecksum, BitSet cells) {
+  private static final int CELL_BYTES = HourSketch.CELL_COUNT / Byte.SIZE;
+
+  static FetchedHours of(int processChecksum, boolean includesAllHours) {
+    BitSet cells = new BitSet();
+    cells.set(0, HourSketch.CELL_COUNT, includesAllHours);
+    return new FetchedHours(processChecksum, cells);
+  }
+
+  static FetchedHours readFrom(ByteBuffer source) {
+    int processChecksum = source.getInt();
+    byte[] cells = new byte[CELL_BYTES];
+    source.get(cells);
+    return new FetchedHours(processChecksum, BitSet.valueOf(cells));
+  }
+
+  void writeTo(ByteBuffer target) {
+    target.putInt(processChecksum).put(Arrays.copyOf(cells.toByteArray(), CELL_BYTES));
+  }
+
+  FetchedHours withHours(Collection<Long> hourStartsMs, HourSketch sketch) {
+    BitSet allCells = (BitSet) cells.clone();
+    hourStartsMs.stream().flatMapToInt(sketch::listCells).forEach(allCells::set);
+    return new FetchedHours(processChecksum, allCells);
+  }
+
+  /** Returns whether the client may have fetched rows of the hour that no longer exist. */
+  boolean mayHaveLostRows(long hourStartMs, HourSketch sketch, OptionalInt currentChecksum) {
+    return !currentChecksum.equals(OptionalInt.of(processChecksum))
+        && sketch.listCells(hourStartMs).allMatch(cells::get);
+  }
+}
