@@ -11,7 +11,7 @@ A raw cursor from before the crash got a retryable 503 forever.
 hours that it listed. If the sum has changed, those hours are listed for all advertisers that the feed knows. Cursors keep version 1 while a node of 0.2.0 answers.
 A raw cursor gets 410 once every replica of a shard lacks one of its batches, although each has a watermark from after its own start.
 
-**Cost.** One small request per replica and call, and 1 s while one is silent. After a restart, the previous listing's hours are listed once more, for all advertisers; after a first cursor, all hours are.
+**Cost.** One small request per replica and call, and 1 s while one is silent. After a restart, the previous listing's hours are listed once more, for all advertisers; after a first cursor, all hours are. While a site is delayed, each listing repeats them.
 
 | Rejected by reasoning | Why |
 |---|---|
