@@ -20,3 +20,4 @@ Unbilled amounts still take the new currency, as the refusal of an unconfirmed c
 every statement; neither was measured.
 
 **Tests.** `CurrencyChangeTest`, `CurrencyPeriodTest`, and "shows amounts in the currency of their dates" in the dashboard's tests.
+`UnknownCurrencyTest.pastAmountsKeepTheirCurrencyAfterAChange` has unbilled amounts, and is expected to fail.

@@ -51,3 +51,30 @@ need feature level 2), and **Restore** (the storage keeps its objects). The latt
 Two independent tests, run by a model, read the later changes. `StatementGateTest`, `RecipeChecks`, `ChainOwnershipTest` and `BillingModelTest` are as strict, though the model's stored chains
 overlap in about 75% of its seeds instead of 87%. `ZoneTest` and `ChangeFeedTest` keep their assertions, but `SharedZoneRulesTest` and `RetentionTest` now show the wiring.
 `DumpQuotingTest` had become weaker, since its exhaustive cases state the line ending. It has gained the assertion that the review asked for: each is equal or rejected without it.
+
+## Second review
+
+Another independent review, run by a model, covered commits 5b303a04 to c25faaa3. The ITs and the history check were only read.
+
+| Test | Verdict |
+|---|---|
+| `ImmutableDictionaryTest`, `UnknownCurrencyTest` | **Each lost an expected failure whose bug is only partly fixed.** Both are restored, and still fail. |
+| `BillingModelTest` | **Weaker, and restored.** It no longer forced an expiry over an overlap. Now only the new run with different bounds omits that, for an open bug. The former version also passes its 400 seeds. |
+| `ChainOwnershipTest` | **Lost a case** when its dates changed. The former expectation contradicted the manual; those dates are back, with the documented result. |
+| `DumpQuotingTest`, `EventFilesTest` | Their former inputs are now rejected as ambiguous. Other tests assert that, and one missing assertion was added. |
+| `KnownLimitsTest` | As strict. Two cases pass in `WatermarkAgeTest`, on the watermark that answers state. `EncodedBatchTest` replaces one that bypassed ingest. |
+| `Mutation.FUTURE_CHECKPOINT` | As strict. The check moved to the replica, and an age of 0 defeats it. |
+| `SimulatedNetwork` | Right. A name that is added again can have a lower generation, so the topology version decides the route. No fault is removed. |
+| `ClosedPeriodTest`, `AccessControlTest` and the rest | As strict or stricter. Sites may call one more endpoint, which the manual lists. |
+
+**One promise became weaker.** `CentralTimeTest.slowClocksOnAllNodesChangeNoClosedPeriod` passes on 5b303a04, and is expected to fail on c25faaa3. Slow clocks are a tolerated fault.
+The change that broke it admits late events after all clocks were fast, which is not one. **Shard restart** had lost its promise for the first two replicas, and has it again.
+
+| Claim that no fix exists | Verdict |
+|---|---|
+| [Two old disks](two-old-site-disks.md) without a witness; [a replaced machine](replaced-and-cloned-machines.md) with an emptied peer | Proofs: the indistinguishable run has a guarantee of progress. |
+| [Clones and revoked certificates](replaced-and-cloned-machines.md); [zone rules](zone-rules-differ-between-nodes.md) | Proofs only while the other party is unreachable |
+| [Vanished wrong figures](change-feed-omissions.md) | A proof for faults that leave no file |
+| [Re-stamped copies](copies-outside-the-search.md) | A proof that none can be decided, but not that none can be flagged |
+| [Slow clocks](slow-mirror-changes-closed-period.md); [fast clocks and a reboot](watermarks-under-wrong-clocks.md) | Not proofs. The runs are indistinguishable, but refusing in both is safe. |
+| [Streams](streams-are-never-forgotten.md), [mapped pages](read-errors-stop-replica.md), [dictionaries](dictionaries-on-a-full-disk.md), [rollback](rollback-drops-statements.md) | Not proofs. Each has a design that was not built. |
