@@ -64,6 +64,9 @@ final class ChainBalance {
       totals.queryTotals(counted).forEach(unbilled::addRow);
       balance.periods.add(new PeriodBalance(index, billedPeriods.get(index), counted, unbilled));
     }
+    for (PeriodBalance period : balance.periods) {
+      balance.recountAroundOverlaps(period);
+    }
     for (PeriodBalance period : balance.periods.subList(0, chain.statements().size())) {
       balance.subtractForeignChanges(period);
       balance.addUncountedRanges(period, floors);
@@ -184,6 +187,32 @@ final class ChainBalance {
       }
     }
     return Optional.empty();
+  }
+
+  /** Makes recount hold the same reading of each overlap that its foreign changes subtract. */
+  private void recountAroundOverlaps(PeriodBalance recount) throws InterruptedException {
+    Map<Long, List<ForeignChanges>> overlapsByAdvertiser = new HashMap<>();
+    for (int index = 0; index < chain.statements().size(); index++) {
+      for (ForeignChanges changes : chain.foreignChanges().get(index)) {
+        TimeRange range = recount.counted().getRange(changes.advertiser());
+        if (range.containsTime(changes.range().fromMs())
+            && changes.range().toMs() <= range.toMs()
+            && overlapTotals.readsPresentTotals(changes)) {
+          overlapsByAdvertiser
+              .computeIfAbsent(changes.advertiser(), _ -> new ArrayList<>())
+              .add(changes);
+        }
+      }
+    }
+    recount.unbilled().listRows().stream()
+        .filter(row -> overlapsByAdvertiser.containsKey(row.advertiser()))
+        .forEach(recount.unbilled()::subtractRow);
+    for (var entry : overlapsByAdvertiser.entrySet()) {
+      overlapTotals
+          .queryPresentTotals(
+              entry.getKey(), recount.counted().getRange(entry.getKey()), entry.getValue())
+          .forEach(recount.unbilled()::addRow);
+    }
   }
 
   private void subtractForeignChanges(PeriodBalance period) throws InterruptedException {

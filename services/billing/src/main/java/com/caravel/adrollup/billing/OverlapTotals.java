@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,29 @@ final class OverlapTotals {
     return sums.listRows();
   }
 
+  /** Returns whether {@link #computeChanges} reads the present totals for changes. */
+  boolean readsPresentTotals(ForeignChanges changes) {
+    return changes.getEnd().savedBeforeMs() == SavedTotals.PRESENT_MS
+        && isReadable(changes.range());
+  }
+
+  /**
+   * Returns the present totals of advertiser in range. In the overlaps, which are ascending and
+   * disjoint, they are those that {@link #computeChanges} uses, whatever is saved meanwhile.
+   */
+  List<StatementRow> queryPresentTotals(
+      long advertiser, TimeRange range, List<ForeignChanges> overlaps) throws InterruptedException {
+    List<StatementRow> rows = new ArrayList<>();
+    long fromMs = range.fromMs();
+    for (ForeignChanges overlap : overlaps) {
+      rows.addAll(queryRange(advertiser, fromMs, overlap.range().fromMs()));
+      rows.addAll(Objects.requireNonNull(findRows(overlap.getEnd())));
+      fromMs = overlap.range().toMs();
+    }
+    rows.addAll(queryRange(advertiser, fromMs, range.toMs()));
+    return rows;
+  }
+
   /** Returns whether {@link #computeChanges} reads times of saving for changes. */
   boolean needsRawRows(ForeignChanges changes) {
     return !storedRows.containsKey(changes.getStart());
@@ -48,16 +72,29 @@ final class OverlapTotals {
 
   private @Nullable List<StatementRow> findRows(SavedTotals.Selection selection)
       throws InterruptedException {
+    SavedTotals used = usedTotals.get(selection);
+    if (used != null) {
+      return used.rows();
+    }
     List<StatementRow> rows = storedRows.get(selection);
     if ((rows == null || selection.savedBeforeMs() == SavedTotals.PRESENT_MS)
-        && floors.isReadable(selection.range().fromMs())
-        && floors.isReadable(selection.range().toMs())) {
+        && isReadable(selection.range())) {
       rows = queryRows(selection);
     }
     if (rows != null) {
       usedTotals.put(selection, new SavedTotals(selection, rows));
     }
     return rows;
+  }
+
+  private boolean isReadable(TimeRange range) {
+    return floors.isReadable(range.fromMs()) && floors.isReadable(range.toMs());
+  }
+
+  private List<StatementRow> queryRange(long advertiser, long fromMs, long toMs)
+      throws InterruptedException {
+    return totals.queryTotals(
+        new BilledPeriod(advertiser, new TimeRange(fromMs, toMs), new TreeMap<>()));
   }
 
   /** Events before the raw floor count as saved before every statement. */
@@ -69,11 +106,7 @@ final class OverlapTotals {
             ? range.toMs()
             : Math.clamp(floors.rawFloorMs(), range.fromMs(), range.toMs());
     CampaignSums sums = new CampaignSums();
-    totals
-        .queryTotals(
-            new BilledPeriod(
-                selection.advertiser(), new TimeRange(range.fromMs(), rawFromMs), new TreeMap<>()))
-        .forEach(sums::addRow);
+    queryRange(selection.advertiser(), range.fromMs(), rawFromMs).forEach(sums::addRow);
     if (rawFromMs < range.toMs()) {
       totals.querySavedTotals(selection.withRange(rawFromMs, range.toMs())).forEach(sums::addRow);
     }

@@ -34,6 +34,9 @@ final class InMemoryBilling implements TotalsSource {
   final List<AdvertiserEntry> catalog = new ArrayList<>();
   Settings settings = Settings.DEFAULTS;
 
+  /** Runs before each query of present totals. */
+  Runnable queryListener = () -> {};
+
   private final Map<String, Statement> statementsById = new HashMap<>();
   private final Map<String, StatementSummary> summariesById = new LinkedHashMap<>();
   private final Set<String> independentIds = new HashSet<>();
@@ -224,6 +227,7 @@ final class InMemoryBilling implements TotalsSource {
 
   @Override
   public List<StatementRow> queryTotals(BilledPeriod period) {
+    queryListener.run();
     return sumCharges(period, charges);
   }
 

@@ -157,8 +157,6 @@ class RepeatFinderTest {
         && left.type() == right.type()
         && left.eventId().equals(right.eventId())
         && (left.type() == EventType.CONVERSION
-            || (left.type() == EventType.CLICK
-                && Math.abs(left.eventTimeMs() - right.eventTimeMs()) <= 60_000)
             || isRounded(left.eventTimeMs(), right.eventTimeMs())
             || isRounded(right.eventTimeMs(), left.eventTimeMs()));
   }

@@ -13,11 +13,9 @@ import com.caravel.adrollup.transport.EventLoop;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -55,7 +53,7 @@ final class RepeatOperations implements AutoCloseable {
   }
 
   /**
-   * Finds the conversions of slice, or else its clicks and its impressions at whole seconds.
+   * Finds the conversions of slice, or else its other events at whole seconds.
    *
    * @param limitPerShard the count at which one shard's result is truncated
    */
@@ -142,9 +140,7 @@ final class RepeatOperations implements AutoCloseable {
           .visitOccurrences(
               request.slice(),
               (typeCode, timeMs) ->
-                  typeCode == EventType.CLICK.getCode()
-                      || (timeMs % RepeatRule.SECOND_MS == 0
-                          && typeCode == EventType.IMPRESSION.getCode()),
+                  timeMs % RepeatRule.SECOND_MS == 0 && typeCode != EventType.CONVERSION.getCode(),
               collector);
     }
     return new Occurrences(found, found.size() >= request.limitPerShard());
@@ -183,19 +179,13 @@ final class RepeatOperations implements AutoCloseable {
   private static Set<Occurrence> findRoundedPairs(FindPairs request, RowReader rows) {
     Set<Occurrence> candidates = new HashSet<>(request.candidates());
     Set<Occurrence> found = new HashSet<>();
-    Map<Long, NavigableSet<Long>> timesMsByHash = new HashMap<>();
-    for (Occurrence candidate : candidates) {
-      timesMsByHash
-          .computeIfAbsent(candidate.idHash(), _ -> new TreeSet<>())
-          .add(candidate.timeMs());
-    }
     RowReader.Visitor collector =
         (batch, row) -> {
           Occurrence event = Occurrence.of(batch, row);
-          for (long timeMs : listPartnerTimesMs(event, batch.getTypeCodes()[row], timesMsByHash)) {
-            Occurrence partner = new Occurrence(event.advertiser(), event.idHash(), timeMs);
-            if (candidates.contains(partner)) {
-              Collections.addAll(found, partner, event);
+          for (long roundedTimeMs : RepeatRule.listRoundedTimesMs(event.timeMs())) {
+            Occurrence rounded = new Occurrence(event.advertiser(), event.idHash(), roundedTimeMs);
+            if (candidates.contains(rounded)) {
+              Collections.addAll(found, rounded, event);
             }
           }
           return found.size() < request.limitPerShard();
@@ -213,22 +203,6 @@ final class RepeatOperations implements AutoCloseable {
       }
     }
     return found;
-  }
-
-  /** Returns times at which a candidate with the id of event would be related to it. */
-  private static long[] listPartnerTimesMs(
-      Occurrence event, int typeCode, Map<Long, NavigableSet<Long>> timesMsByHash) {
-    if (typeCode != EventType.CLICK.getCode()) {
-      return RepeatRule.listRoundedTimesMs(event.timeMs());
-    }
-    // One partner suffices, because candidates on one side of event also find each other.
-    NavigableSet<Long> timesMs =
-        timesMsByHash.getOrDefault(event.idHash(), Collections.emptyNavigableSet());
-    return RepeatRule.selectTimesNear(timesMs, event.timeMs(), RepeatRule.CLICK_WINDOW_MS).stream()
-        .mapToLong(Long::longValue)
-        .filter(timeMs -> timeMs != event.timeMs())
-        .limit(1)
-        .toArray();
   }
 
   private static Events fetchEvents(FetchEvents request, StoreSnapshot snapshot) {

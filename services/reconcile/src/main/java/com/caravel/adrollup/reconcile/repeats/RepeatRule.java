@@ -24,9 +24,6 @@ final class RepeatRule {
   /** Conversions that are further apart are not compared. */
   static final long CONVERSION_WINDOW_MS = Duration.ofDays(100).toMillis();
 
-  /** Clicks that are further apart are not compared. It must not exceed {@link #MINUTE_MS}. */
-  static final long CLICK_WINDOW_MS = MINUTE_MS;
-
   private static final Comparator<SavedEvent> ORIGINAL_FIRST =
       Comparator.comparingLong(SavedEvent::firstSavedAtMs)
           .thenComparingLong(saved -> getRoundingUnitMs(saved.event()))
@@ -61,14 +58,12 @@ final class RepeatRule {
       long timeMs = event.eventTimeMs();
       long[] roundedTimesMs = listRoundedTimesMs(timeMs);
       boolean isCopy =
-          switch (event.type()) {
-            case CONVERSION ->
-                !selectTimesNear(earlierTimesMs, timeMs, CONVERSION_WINDOW_MS).isEmpty();
-            case CLICK -> !selectTimesNear(earlierTimesMs, timeMs, CLICK_WINDOW_MS).isEmpty();
-            case IMPRESSION ->
-                earlierRoundedTimesMs.contains(timeMs)
-                    || Arrays.stream(roundedTimesMs).anyMatch(earlierTimesMs::contains);
-          };
+          event.type() == EventType.CONVERSION
+              ? !earlierTimesMs
+                  .subSet(timeMs - CONVERSION_WINDOW_MS, true, timeMs + CONVERSION_WINDOW_MS, true)
+                  .isEmpty()
+              : earlierRoundedTimesMs.contains(timeMs)
+                  || Arrays.stream(roundedTimesMs).anyMatch(earlierTimesMs::contains);
       if (isCopy) {
         copies.add(saved);
       }
@@ -76,11 +71,6 @@ final class RepeatRule {
       Arrays.stream(roundedTimesMs).forEach(earlierRoundedTimesMs::add);
     }
     return copies;
-  }
-
-  /** Returns those of timesMs that are at most windowMs from timeMs. */
-  static Set<Long> selectTimesNear(NavigableSet<Long> timesMs, long timeMs, long windowMs) {
-    return timesMs.subSet(timeMs - windowMs, true, timeMs + windowMs, true);
   }
 
   private static long getRoundingUnitMs(Event event) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The results of the search for repeats in one UTC month, stored as a replicated JSON document. */
 record SearchedHours(int formatVersion, long version, Map<Long, Hour> hoursByStartMs) {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 1;
   private static final String DOCUMENT_KIND = "repeats";
 
   /** The advertisers with an event that was related to another when the hour had digest. */
@@ -27,15 +27,9 @@ record SearchedHours(int formatVersion, long version, Map<Long, Hour> hoursBySta
   static SearchedHours read(DocumentStore documents, YearMonth month)
       throws IOException, InterruptedException {
     byte[] content = documents.getDocument(DOCUMENT_KIND, month.toString());
-    if (content == null) {
-      return new SearchedHours(FORMAT_VERSION, 0, Map.of());
-    }
-    SearchedHours stored =
-        VersionedDocuments.parseDocument(content, FORMAT_VERSION, SearchedHours.class);
-    // The search of format version 1 compared clicks only at rounded times.
-    return stored.formatVersion() == FORMAT_VERSION
-        ? stored
-        : new SearchedHours(FORMAT_VERSION, stored.version(), Map.of());
+    return content == null
+        ? new SearchedHours(FORMAT_VERSION, 0, Map.of())
+        : VersionedDocuments.parseDocument(content, FORMAT_VERSION, SearchedHours.class);
   }
 
   /**
