@@ -8,10 +8,8 @@
 The floors also became durable only with a flush, whose segments can be far larger than any reserve.
 
 **Fix.** The manifest and the record may use the reserve. After a failed flush, the store commits the rollup floor alone, and compaction starts with the days before it.
-The raw floor cannot be committed early: after a crash, the replay of unflushed rows before it would be dropped instead of entering the rollups.
-
-**Open.** An expiry of only raw rows must write a day's long-term rollups before it deletes the rows, and those have no bounded size. Lending it the reserve was not built.
+An expiry of [only raw rows](raw-expiry-on-full-disks.md) needs more.
 
 **Cost.** None while the disk has space.
 
-**Tests.** `FullDiskTest.expiryFreesSpaceForAFlushThatFails`, and `expiryOfOnlyRawRowsFreesAFullDisk`, which is expected to fail.
+**Test.** `FullDiskTest.expiryFreesSpaceForAFlushThatFails`.

@@ -1,7 +1,15 @@
-# Central nodes of 0.2.0 and 0.3.0 together answer statements with 500 (open)
+# Central nodes of 0.2.0 and 0.3.0 together answered statements with 500
 
-**Found by** a run on real processes, by a model. docs/upgrade.md forbids this mix. No fix has been tried, and no test shows it yet.
+**Found by** a run on real processes, by a model. docs/upgrade.md forbids this mix.
 
-**Symptom.** `POST /v1/statements` gets 500 on nodes of both releases, instead of a retryable refusal. Queries, raw events and catalog uploads got 200.
+**Symptom.** `POST /v1/statements` got 500 on nodes of both releases, instead of a retryable refusal.
 
-**Cause.** On 0.3.0, a `NullPointerException`, probably for a field that the messages of 0.2.0 lack. No node refuses a peer of the other release.
+**Cause.** The watermarks in the response to `reconcile.check` moved to another field. Each release read null from the other.
+
+**Fix.** The statement gate recognizes the earlier response, and answers 503 `not_reconciled` with the names of those replicas.
+
+A node of 0.2.0 still answers 500, and creates no statement. Sending it the field that it expects was rejected: it would then bill from a mixed cluster, which nothing tests.
+
+**Cost.** None.
+
+**Test.** `SecondReleaseTest.statementIsRefusedUntilTheLastReplicaIsUpgraded`.

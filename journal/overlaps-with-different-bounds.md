@@ -12,7 +12,7 @@ an expiry of a changed overlap is refused.
 
 Dividing the change by the stored sums alone cannot work: one event in the overlap changes both periods just as two events on either side of it do.
 
-**Cost.** The first successor reads the advertiser's raw rows in the overlap, on one thread of each shard; the time is not measured. A statement with such sums has format version 3, which 0.2.0 refuses.
+**Cost.** The first successor reads the advertiser's raw rows in the overlap, on one thread of each shard; the time is not measured. A statement with such sums has format version 3, and a [copy for 0.2.0](rollback-with-version-3-statements.md).
 
 **Not covered.** A change counts as billed by the old statement if it has no time of saving (feature level 1), if an earlier release or `--discard-unbilled` has expired its raw row, or if it
 was saved before that statement but reached the store after it. Nothing stored tells it from an event that the statement read. Once a bound of the overlap inside a quarter hour has expired, its further changes are adjusted by both chains.

@@ -4,10 +4,12 @@
 
 **Cause.** An existing, empty directory passed for a new location.
 
-**Fix.** Each node records in `backup-location` the URL at which it has seen a backup. If that location has none later, backups fail, and changes get `backup_unavailable`.
+**Fix.** The replicated document `backup-location` has the last URL at which a node has seen a backup. If that location has none later, backups fail, and changes get `backup_unavailable`.
 
-**Limit.** A node that has never seen a backup there cannot tell. A subdirectory of the share as `backup_url` covers that.
+**Failed attempt.** The first fix kept the URL in a file of each node, so an emptied or new replica still wrote to the mount point.
 
-**Cost.** One more listing for each poll and each confirmed change. A location that was emptied on purpose needs a new `backup_url`.
+**Limit.** Before the first backup at a URL, an empty mount point is indistinguishable from a valid, empty directory. A subdirectory of the share as `backup_url` covers that.
 
-**Test.** `DocumentRecoveryTest.nothingIsWrittenToAnEmptyMountPointAfterARestart`.
+**Cost.** One more listing for each poll and each confirmed change, and one more request to the peers for each backup and change. A location that was emptied on purpose needs a new `backup_url`.
+
+**Tests.** `DocumentRecoveryTest.nothingIsWrittenToAnEmptyMountPointAfterARestart` and `emptiedReplicaWritesNothingToAnEmptyMountPoint`.

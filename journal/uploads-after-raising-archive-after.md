@@ -8,4 +8,4 @@
 
 **Cost.** Such segments stay local until their day reaches the new age.
 
-**Test.** Only the original procedure, on real processes. Two tests of a single store passed without the fix too, probably because they had no sealed day, and were discarded.
+**Test.** `ArchiveTest.uploadsOfAPartlyArchivedDayStopOnceItIsNotOldEnough`. Two earlier tests passed without the fix too, and were discarded.

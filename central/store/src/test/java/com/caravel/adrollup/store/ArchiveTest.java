@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -145,6 +146,55 @@ class ArchiveTest {
       assertThat(StoreModel.aggregateScans(snapshot, request))
           .isEqualTo(new StoreModel(events).aggregateEvents(request));
     }
+  }
+
+  @Test
+  void uploadsOfAPartlyArchivedDayStopOnceItIsNotOldEnough() {
+    settings =
+        Settings.DEFAULTS
+            .with(StoreSettings.SEGMENT_ROWS.key(), "100")
+            .with(StoreSettings.ROLLUP_MIN_ROWS.key(), "1")
+            .with(StoreSettings.FLUSH_INTERVAL.key(), "200ms")
+            .with(ArchiveSettings.URL.key(), "/archive");
+    fixture = new StoreFixture(1, settings);
+    fixture.setArchiveStorage(storage);
+    long recentOffsetMs = RandomEvents.FIRST_TIME_MS - Simulation.START_TIME_MS + 2 * DAY_MS;
+    fixture.getMachine().setClockOffsetMs(recentOffsetMs);
+    // Compaction does not split a large segment, so each flush has store_segment_rows rows.
+for (int start = 0; start < 2_000; start += 100) {
+    foldEvents(
+        IntStream.range(start, start + 100)
+            .mapToObj(
+                index ->
+                    Event.builder(
+                            "e" + index,
+                            RandomEvents.FIRST_TIME_MS + index * 40_000L,
+                            EventType.CLICK,
+                            7)
+                        .build())
+            .toList());
+fixture.await(fixture.getStore().flush());
+}
+    fixture.await(fixture.getStore().compact());
+    fixture.getMachine().setClockOffsetMs(CLOCK_OFFSET_MS);
+    for (int elapsedMs = 0;
+        elapsedMs < SETTLING_TIME_MS && fixture.getStore().getArchiveStatus().archivedBytes() == 0;
+        elapsedMs++) {
+      fixture.getSimulation().runFor(1);
+    }
+    int archivedCount = fixture.getStore().listArchiveReferences().size();
+    assertThat(archivedCount).isBetween(1, 10);
+
+    // An earlier wall time has the effect of a higher archive_after.
+    fixture.getMachine().setClockOffsetMs(recentOffsetMs);
+    settleStore();
+
+    // One upload may have been running.
+    assertThat(fixture.getStore().listArchiveReferences().size())
+        .isLessThanOrEqualTo(archivedCount + 1);
+    fixture.getMachine().setClockOffsetMs(CLOCK_OFFSET_MS);
+    settleStore();
+    assertThat(fixture.getStore().listArchiveReferences()).hasSizeGreaterThanOrEqualTo(20);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package com.caravel.adrollup.transport;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.SplittableRandom;
 import org.slf4j.Logger;
@@ -43,6 +44,23 @@ public final class DiskReserve {
       }
     } catch (IOException e) {
       LOGGER.warn("Cannot reserve {} bytes of the disk: {}", RESERVED_BYTES, e.toString());
+    }
+  }
+
+  /** Grows an existing reserve from which writes have taken space. Call it after a deletion. */
+  public static void refillReserve(Disk disk) {
+    try {
+      if (disk.exists(PATH) && readReservedBytes(disk) < RESERVED_BYTES) {
+        fillReserve(disk);
+      }
+    } catch (IOException | UncheckedIOException e) {
+      LOGGER.warn("Cannot read the size of path={}: {}", PATH, e.toString());
+    }
+  }
+
+  private static long readReservedBytes(Disk disk) throws IOException {
+    try (DiskFile file = disk.open(PATH)) {
+      return file.size();
     }
   }
 

@@ -244,7 +244,8 @@ public final class BackupService implements AutoCloseable {
   }
 
   /** Opens the configured repository, and reads the shard's newest intact manifest. */
-  private BackupRepository openRepository(ClusterStorage storage) throws IOException {
+  private BackupRepository openRepository(ClusterStorage storage)
+      throws IOException, InterruptedException {
     Clock clock = environment.clock();
     String configuredUrl = storage.topology().settings().get(CommonSettings.BACKUP_URL);
     if (!configuredUrl.equals(url) || storage.getLineage() != lineage) {
@@ -253,7 +254,7 @@ public final class BackupService implements AutoCloseable {
       newest = null;
       scheduleStartMs = clock.getMonotonicMs();
     }
-    MountCheck.checkLocation(storage, environment.disk());
+    MountCheck.checkLocation(storage, documents);
     BackupRepository repository = storage.openBackups();
     NavigableMap<BackupId, ListedObject> listing = repository.listManifests(shard.id());
     lastSequence = listing.isEmpty() ? 0 : listing.lastKey().sequence();
@@ -373,6 +374,7 @@ public final class BackupService implements AutoCloseable {
           "The replica lacks batches of backup=%s; it must catch up or be restored first"
               .formatted(previous.id()));
     }
+    MountCheck.checkLocationWithPeers(storage, documents);
     List<DocumentId> documentIds = documents.listAllDocuments();
     BackupId id = new BackupId(shard.id(), author.lineage(), lastSequence + 1, author.node());
     activity.recordProgress();
@@ -398,10 +400,10 @@ public final class BackupService implements AutoCloseable {
               files,
               archiveUrl.equals(url) ? "" : archiveUrl,
               snapshot.getDescriptor().archiveIds());
-      MountCheck.checkLocation(storage, environment.disk());
+      MountCheck.checkLocation(storage, documents);
       repository.writeManifest(manifest);
       // This records the first backup at a location.
-      MountCheck.checkLocation(storage, environment.disk());
+      MountCheck.checkLocation(storage, documents);
       newest = manifest;
       scheduleStartMs = startMs;
       uploadedBytes.addAndGet(writer.getUploadedBytes());

@@ -49,7 +49,7 @@ public final class DocumentCopies {
       return;
     }
     try (TransferPool pool = TransferPool.createForNode(() -> {})) {
-      MountCheck.checkLocation(storage, environment.disk());
+      MountCheck.checkLocationWithPeers(storage, documents);
       uploadMissing(storage.withoutArchive(), documents, pool, environment.random().nextLong());
     } catch (IOException e) {
       throw ServiceException.unavailable(
@@ -64,12 +64,13 @@ public final class DocumentCopies {
    * Copies a revision before any node stores it, for a change that has no request to confirm. Does
    * nothing if backups are off or the cluster is a drill.
    */
-  public static void uploadRevision(NodeEnvironment environment, DocumentId id, byte[] content)
-      throws IOException {
+  public static void uploadRevision(
+      NodeEnvironment environment, DocumentStore documents, DocumentId id, byte[] content)
+      throws IOException, InterruptedException {
     ClusterStorage storage = new ClusterStorage(environment.topology()).withoutArchive();
     if (storage.hasBackupUrl() && !LineageSettings.isDrill(storage.topology().settings())) {
       storage.checkOwnership();
-      MountCheck.checkLocation(storage, environment.disk());
+      MountCheck.checkLocationWithPeers(storage, documents);
       String key = getKey(storage.getLineage(), id, environment.random().nextLong());
       storage.openBackups().storage().putObject(key, content);
       storage.checkOwnership();

@@ -60,8 +60,9 @@ public final class BilledCurrencies implements CurrencyHistory.BilledCurrencyRea
   /** Returns null until this node has copied the statement of a ledger entry. */
   private @Nullable Summary readSummary(String entry) throws IOException {
     String id = Json.MAPPER.readTree(entry).path("id").asText();
-    try (InputStream input =
-        documents.openLocalContent(new DocumentId(CurrencyHistory.STATEMENT_KIND, id, 0, id))) {
+    DocumentId revision =
+        documents.findStoredRevision(CurrencyHistory.STATEMENT_KIND, id).orElse(null);
+    try (InputStream input = revision == null ? null : documents.openLocalContent(revision)) {
       if (input == null) {
         return null;
       }

@@ -75,6 +75,20 @@ public record Statement(
             .toList());
   }
 
+  /** Returns this statement without the fields that release 0.2.0 cannot read. */
+  Statement toVersion2() {
+    return new Statement(
+        2,
+        period,
+        rows,
+        adjustments,
+        dataLoss,
+        bounds,
+        attributedAdjustments,
+        notes.toVersion2(),
+        List.of());
+  }
+
   PeriodTerms getTerms() {
     return PeriodTerms.of(period, bounds);
   }

@@ -36,7 +36,10 @@ public final class StatementDowngrade {
     }
     List<String> skippedIds = new ArrayList<>();
     for (String id : validIds) {
-      String path = DocumentStore.getPath(new DocumentId(StatementStore.CONTENT_KIND, id, 0, id));
+      String path = DocumentStore.getPath(new DocumentId(StatementStore.ORIGINAL_KIND, id, 0, id));
+      if (!disk.exists(path)) {
+        path = DocumentStore.getPath(new DocumentId(StatementStore.CONTENT_KIND, id, 0, id));
+      }
       Statement statement = Statement.decode(id, disk.readAll(path));
       if (hasOneRange(statement) && !skippedIds.contains(statement.period().previous())) {
         byte[] content = encodeVersion1(statement);

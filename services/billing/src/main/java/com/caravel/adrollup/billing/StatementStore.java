@@ -27,11 +27,16 @@ import org.slf4j.LoggerFactory;
  * <p>A statement exists once the {@link Ledger} has an entry for it. Its content is stored first,
  * so a failed request can leave a document that nothing refers to. Statements of format version 1
  * have their own document kind and no ledger entries.
+ *
+ * <p>Release 0.2.0 reads {@link #CONTENT_KIND} after a rollback, so that kind has format version 2.
+ * For a statement of a later version it holds a reduced copy, and {@link #ORIGINAL_KIND} holds the
+ * content whose digest is the id.
  */
 public final class StatementStore implements StatementSource {
   private static final Logger LOGGER = LoggerFactory.getLogger(StatementStore.class);
   static final String VERSION_1_KIND = "statement";
   static final String CONTENT_KIND = "statement-content";
+  static final String ORIGINAL_KIND = "statement-original";
   private static final String POSITION_KIND = "statement-position";
   private static final String CANCELLATION_KIND = "statement-cancellation";
   private static final int CANCELLATION_FORMAT_VERSION = 1;
@@ -90,7 +95,7 @@ public final class StatementStore implements StatementSource {
       byte[] content =
           parseEntry(text).id().equals(id) ? documents.getDocument(CONTENT_KIND, id) : null;
       if (content != null) {
-        return Statement.decode(id, content);
+        return decodeOriginal(id, content);
       }
     }
     return readStatement(readIndex().getSummary(id));
@@ -162,7 +167,7 @@ public final class StatementStore implements StatementSource {
           id,
           0,
           Json.toBytes(new PositionDocument(POSITION_FORMAT_VERSION, position)));
-      documents.putDocument(CONTENT_KIND, id, 0, content);
+      storeContent(id, statement, content);
       LedgerEntry entry =
           new LedgerEntry(
               ENTRY_FORMAT_VERSION, id, new Timestamp(clock.getWallTimeMs()), statement.period());
@@ -282,7 +287,26 @@ public final class StatementStore implements StatementSource {
   }
 
   private Statement readContent(String kind, String id) throws IOException, InterruptedException {
-    return Statement.decode(id, readDocument(kind, id));
+    byte[] content = readDocument(kind, id);
+    return kind.equals(CONTENT_KIND) ? decodeOriginal(id, content) : Statement.decode(id, content);
+  }
+
+  /** Decodes content, a document of CONTENT_KIND, or its original if it is a reduced copy. */
+  private Statement decodeOriginal(String id, byte[] content)
+      throws IOException, InterruptedException {
+    return Statement.decode(
+        id,
+        DocumentId.computeDigest(content).equals(id) ? content : readDocument(ORIGINAL_KIND, id));
+  }
+
+  private void storeContent(String id, Statement statement, byte[] content)
+      throws IOException, InterruptedException {
+    if (statement.formatVersion() > 2) {
+      documents.putDocument(ORIGINAL_KIND, id, 0, content);
+      documents.putDocument(CONTENT_KIND, id, 0, Json.toBytes(statement.toVersion2()));
+    } else {
+      documents.putDocument(CONTENT_KIND, id, 0, content);
+    }
   }
 
   private byte[] readDocument(String kind, String id) throws IOException, InterruptedException {

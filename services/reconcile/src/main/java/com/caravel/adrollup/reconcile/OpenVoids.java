@@ -102,7 +102,8 @@ public record OpenVoids(NodeEnvironment environment, DocumentStore documents) {
 
   /** Stores a revision where a restore finds it, or throws. */
   public interface RevisionUploader {
-    void uploadRevision(DocumentId id, byte[] content) throws IOException;
+    void uploadRevision(DocumentStore documents, DocumentId id, byte[] content)
+        throws IOException, InterruptedException;
   }
 
   /** A removed void has a document without a value. */
@@ -183,6 +184,7 @@ public record OpenVoids(NodeEnvironment environment, DocumentStore documents) {
     long version = getBaseVersion(revisions) + 1;
     byte[] content = encodeDocument(null);
     uploader.uploadRevision(
+        documents,
         new DocumentId(DOCUMENT_KIND, openVoid.id(), version, DocumentId.computeDigest(content)),
         content);
     documents.putDocument(DOCUMENT_KIND, openVoid.id(), version, content);

@@ -42,7 +42,12 @@ final class ReconcileProtocol {
       long repairToken,
       Coverage sourceBatches,
       Coverage coverage,
-      SnapshotWatermarks watermarks) {}
+      SnapshotWatermarks watermarks) {
+    /** The responses of releases up to 0.2.0 have neither coverage nor watermarks. */
+    boolean isFromEarlierRelease() {
+      return watermarks == null;
+    }
+  }
 
   /** Hour digests, and the coverage of the snapshot that has them. */
   record Digests(Coverage coverage, List<HourDigest> hours) {}

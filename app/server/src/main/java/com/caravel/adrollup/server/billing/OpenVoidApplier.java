@@ -156,7 +156,9 @@ final class OpenVoidApplier implements AutoCloseable {
         && closedBefore != null
         && closedBefore.epochMs() >= range.toMs()) {
       openVoids.closeVoid(
-          openVoid, (id, content) -> DocumentCopies.uploadRevision(environment, id, content));
+          openVoid,
+          (documents, id, content) ->
+              DocumentCopies.uploadRevision(environment, documents, id, content));
     }
   }
 

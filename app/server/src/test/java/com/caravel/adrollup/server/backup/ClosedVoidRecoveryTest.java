@@ -81,7 +81,7 @@ class ClosedVoidRecoveryTest {
                 getOpenVoids()
                     .closeVoid(
                         openVoid,
-                        (_, _) -> {
+                        (_, _, _) -> {
                           throw new IOException("The storage is unavailable");
                         }));
 
@@ -97,7 +97,7 @@ class ClosedVoidRecoveryTest {
                 getOpenVoids()
                     .closeVoid(
                         openVoid,
-                        (id, _) -> {
+                        (_, id, _) -> {
                           uploadedIds.add(id);
                           throw new IOException("The response is lost");
                         }));

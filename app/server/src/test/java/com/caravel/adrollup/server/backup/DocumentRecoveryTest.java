@@ -136,6 +136,22 @@ class DocumentRecoveryTest {
   }
 
   @Test
+  void emptiedReplicaWritesNothingToAnEmptyMountPoint() throws Exception {
+    assertThat(createBackup(cluster, "central-1").requestError()).isNull();
+    cluster.nodes.stopNode("central-1");
+    Files.move(getDataDirectory("central-1"), root.resolve("old-disk"));
+    Files.move(storage, root.resolve("unmounted"));
+    Files.createDirectory(storage);
+    cluster.nodes.startNode("central-1", Features.ALL);
+    TestCluster.waitUntil(
+        () -> cluster.nodes.getContext("central-1").collectNotReadyReasons().isEmpty());
+
+    assertThat(createBackup(cluster, "central-1").requestError()).contains("may not be mounted");
+    assertThat(fetchOutcome("/v1/catalog", createCatalog("Acme"))).contains("backup_unavailable");
+    assertThat(storage).isEmptyDirectory();
+  }
+
+  @Test
   void changeIsConfirmedOnlyAfterItIsCopiedOnce() throws Exception {
     String voidId = fetchJson(OPEN_VOIDS, createSelection(1)).get("id").asText();
     Path unmounted = Files.move(storage, root.resolve("unmounted"));

@@ -22,6 +22,8 @@ public record CompactionJob(List<Partition> inputs, Kind kind) {
     PURGE,
     /** One partition of long-term rollups, without segments or purged advertisers. */
     EXPIRE_SEGMENTS,
+    /** The inputs without their cubes, whose space the long-term rollups need. */
+    DELETE_CUBES,
     /** Nothing. */
     DELETE
   }

@@ -140,7 +140,7 @@ public record CompactionPolicy(int maxSegmentRows, int minRollupRows) {
   public boolean isLongJob(CompactionJob job) {
     return switch (job.kind()) {
       case PURGE, EXPIRE_SEGMENTS -> true;
-      case DELETE -> false;
+      case DELETE, DELETE_CUBES -> false;
       case MERGE_SEGMENTS, MERGE_SEGMENTS_ONLY ->
           Partition.countRows(job.inputs()) > maxSegmentRows;
       case BUILD_CUBE ->

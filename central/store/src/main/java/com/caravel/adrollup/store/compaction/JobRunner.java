@@ -41,6 +41,10 @@ public record JobRunner(
             case BUILD_CUBE -> List.of(buildCube(job.inputs(), writer));
             case PURGE -> purgePartition(job.inputs().getFirst(), writer);
             case EXPIRE_SEGMENTS -> List.of(expireSegments(job.inputs(), writer));
+            case DELETE_CUBES ->
+                job.inputs().stream()
+                    .map(input -> input.withFiles(input.segments(), null, input.purgedCount()))
+                    .toList();
             case DELETE -> List.of();
           });
     }

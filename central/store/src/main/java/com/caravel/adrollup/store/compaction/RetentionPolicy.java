@@ -9,8 +9,13 @@ import java.util.Optional;
 public final class RetentionPolicy {
   private RetentionPolicy() {}
 
-  /** Returns a job for some of partitions, which share a day and a dictionary. */
-  public static Optional<CompactionJob> selectJob(List<Partition> partitions, Retention retention) {
+  /**
+   * Returns a job for some of partitions, which share a day and a dictionary.
+   *
+   * @param needsSpace whether to delete the cubes of expired rows before their rollups are written
+   */
+  public static Optional<CompactionJob> selectJob(
+      List<Partition> partitions, Retention retention, boolean needsSpace) {
     long dayStartMs = partitions.getFirst().getDayStartMs();
     if (dayStartMs < retention.rollupFloorMs()) {
       return Optional.of(new CompactionJob(partitions, CompactionJob.Kind.DELETE));
@@ -22,6 +27,10 @@ public final class RetentionPolicy {
     if (dayStartMs >= retention.rawFloorMs()) {
       return unpurged.map(
           partition -> new CompactionJob(List.of(partition), CompactionJob.Kind.PURGE));
+    }
+    List<Partition> withCubes = partitions.stream().filter(Partition::hasCube).toList();
+    if (needsSpace && !withCubes.isEmpty()) {
+      return Optional.of(new CompactionJob(withCubes, CompactionJob.Kind.DELETE_CUBES));
     }
     boolean hasSegments = !Partition.listSegments(partitions).isEmpty();
     return hasSegments || unpurged.isPresent()

@@ -2,6 +2,7 @@ package com.caravel.adrollup.store.file;
 
 import com.caravel.adrollup.store.archive.Archive;
 import com.caravel.adrollup.transport.Disk;
+import com.caravel.adrollup.transport.DiskReserve;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.ObjectStorage;
@@ -64,7 +65,11 @@ public record StoreDirectory(
   /** Deletes files in the background. The next start deletes any that remain. */
   public void deleteLater(Collection<String> fileNames) {
     if (!fileNames.isEmpty()) {
-      runLater(() -> fileNames.forEach(this::deleteFile));
+      runLater(
+          () -> {
+            fileNames.forEach(this::deleteFile);
+            DiskReserve.refillReserve(getDisk());
+          });
     }
   }
 

@@ -68,10 +68,11 @@ final class CompactionJobSelector {
   }
 
   /** Returns a job that removes what retention no longer keeps. */
-  Optional<CompactionJob> selectRemoval(List<Partition> available) {
+  Optional<CompactionJob> selectRemoval(List<Partition> available, boolean needsSpace) {
     Retention retention = state.getView().getDurableRetention();
     return groupByDictionary(available).stream()
-        .flatMap(partitions -> RetentionPolicy.selectJob(partitions, retention).stream())
+        .flatMap(
+            partitions -> RetentionPolicy.selectJob(partitions, retention, needsSpace).stream())
         .findFirst();
   }
 

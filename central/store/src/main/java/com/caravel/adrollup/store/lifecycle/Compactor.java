@@ -79,6 +79,7 @@ final class Compactor {
   private int runningLongJobCount;
   private boolean timerScheduled;
   private boolean awaitingRetry;
+  private boolean hasLastExpiryFailed;
   private boolean reservesDays;
 
   Compactor(StoreState state) {
@@ -327,7 +328,9 @@ final class Compactor {
     List<Long> dayStartsMs =
         new ArrayList<>(activityByDay.tailMap(firstDayMs, true).descendingKeySet());
     // Deletions come first, because on a full disk every other job fails and postpones the rest.
-    dayStartsMs.sort(Comparator.comparing(dayMs -> dayMs >= consideredRetention.rollupFloorMs()));
+    dayStartsMs.sort(
+        Comparator.comparing((Long dayMs) -> dayMs >= consideredRetention.rollupFloorMs())
+            .thenComparing(dayMs -> dayMs >= consideredRetention.rawFloorMs()));
     for (long dayStartMs : dayStartsMs) {
       DayActivity activity = getActivity(dayStartMs);
       if (!activity.isDeferred(nowMs) && !awaitingRetry && backlog < MAX_BACKLOG) {
@@ -380,7 +383,7 @@ final class Compactor {
       mergeable.removeAll(listReserved(dayStartMs));
       Optional<CompactionJob> job =
           selector
-              .selectRemoval(available)
+              .selectRemoval(available, hasLastExpiryFailed)
               .or(
                   () ->
                       hasJob
@@ -448,6 +451,9 @@ final class Compactor {
                       job.inputs().forEach(busyPartitions::remove);
                       runningLongJobCount -= isLong ? 1 : 0;
                       runningJobCount.decrementAndGet();
+                      if (job.kind() == CompactionJob.Kind.EXPIRE_SEGMENTS) {
+                        hasLastExpiryFailed = failure != null;
+                      }
                       if (failure != null) {
                         LOG.warn(
                             "A compaction of rowCount={} failed and will be retried",

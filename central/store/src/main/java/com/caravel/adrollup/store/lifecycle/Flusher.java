@@ -46,7 +46,7 @@ final class Flusher {
   private final Consumer<List<Partition>> flushListener;
   private final AtomicLong flushCount = new AtomicLong();
   private Progress frozenProgress = Progress.EMPTY;
-  private long requestedRollupFloorMs = Long.MIN_VALUE;
+  private Retention requestedRetention = Retention.KEEP_ALL;
   private volatile @Nullable String writeError;
 
   /** The start of the UTC day on which the active dictionary generation was last flushed. */
@@ -97,9 +97,9 @@ final class Flusher {
     return state.getView().flushing() == null ? null : writeError;
   }
 
-  /** Makes a failed flush commit floorMs, so that the days before it free their space. */
-  void requestRollupFloor(long floorMs) {
-    requestedRollupFloorMs = Math.max(requestedRollupFloorMs, floorMs);
+  /** Makes a failed flush commit the floors of retention, so that earlier days free their space. */
+  void requestFloors(Retention retention) {
+    requestedRetention = requestedRetention.union(retention);
   }
 
   /** Makes the active memtable the flushing one. No fold or flush may be in progress. */
@@ -131,20 +131,28 @@ final class Flusher {
             written ->
                 written
                     ? CompletableFuture.completedFuture(true)
-                    : commitRollupFloor().thenApply(_ -> false));
+                    : commitFloors().thenApply(_ -> false));
   }
 
   /**
-   * Nothing before the rollup floor is kept, so it may become durable before the unflushed rows. A
-   * higher raw floor may not: after a crash, it would keep their replay out of the rollups.
+   * Nothing before the rollup floor is kept, so it may become durable before the unflushed rows.
+   * The raw floor stops at their first day: after a crash, it would keep their replay out of the
+   * rollups.
    */
-  private CompletableFuture<?> commitRollupFloor() {
-    long floorMs = requestedRollupFloorMs;
-    if (!state.isUsable() || floorMs <= state.getView().getDurableRetention().rollupFloorMs()) {
+  private CompletableFuture<?> commitFloors() {
+    long rollupFloorMs = requestedRetention.rollupFloorMs();
+    long rawFloorMs =
+        state.getView().listMemtables().stream()
+            .filter(memtable -> memtable.getRowCount() > 0)
+            .mapToLong(memtable -> Grain.DAY.getCellStart(memtable.getMinTimeMs()))
+            .reduce(requestedRetention.rawFloorMs(), Math::min);
+    Retention retention =
+        new Retention(Math.max(rawFloorMs, rollupFloorMs), rollupFloorMs, Set.of());
+    Retention durable = state.getView().getDurableRetention();
+    if (!state.isUsable() || durable.union(retention).equals(durable)) {
       return CompletableFuture.allOf();
     }
-    Progress floor =
-        new Progress(Coverage.EMPTY, Map.of(), new Retention(floorMs, floorMs, Set.of()));
+    Progress floor = new Progress(Coverage.EMPTY, Map.of(), retention);
     frozenProgress = frozenProgress.union(floor);
     return state
         .commitChange(

@@ -371,7 +371,7 @@ public final class LogStructuredStore implements ShardStore {
 
   @Override
   public CompletableFuture<Retention> applyRetention(Retention retention) {
-    flusher.requestRollupFloor(retention.rollupFloorMs());
+    flusher.requestFloors(retention);
     FoldRequest request =
         new FoldRequest(
             List.of(),

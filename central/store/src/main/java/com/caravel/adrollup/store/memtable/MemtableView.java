@@ -48,6 +48,11 @@ public final class MemtableView {
     return totals.minTimeMs() < toMs && totals.maxTimeMs() >= fromMs;
   }
 
+  /** Returns the earliest time of a row. There must be one. */
+  public long getMinTimeMs() {
+    return totals.minTimeMs();
+  }
+
   public Memtable getMemtable() {
     return memtable;
   }
