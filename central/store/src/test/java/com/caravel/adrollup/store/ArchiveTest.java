@@ -161,20 +161,20 @@ class ArchiveTest {
     long recentOffsetMs = RandomEvents.FIRST_TIME_MS - Simulation.START_TIME_MS + 2 * DAY_MS;
     fixture.getMachine().setClockOffsetMs(recentOffsetMs);
     // Compaction does not split a large segment, so each flush has store_segment_rows rows.
-for (int start = 0; start < 2_000; start += 100) {
-    foldEvents(
-        IntStream.range(start, start + 100)
-            .mapToObj(
-                index ->
-                    Event.builder(
-                            "e" + index,
-                            RandomEvents.FIRST_TIME_MS + index * 40_000L,
-                            EventType.CLICK,
-                            7)
-                        .build())
-            .toList());
-fixture.await(fixture.getStore().flush());
-}
+    for (int start = 0; start < 2_000; start += 100) {
+      foldEvents(
+          IntStream.range(start, start + 100)
+              .mapToObj(
+                  index ->
+                      Event.builder(
+                              "e" + index,
+                              RandomEvents.FIRST_TIME_MS + index * 40_000L,
+                              EventType.CLICK,
+                              7)
+                          .build())
+              .toList());
+      fixture.await(fixture.getStore().flush());
+    }
     fixture.await(fixture.getStore().compact());
     fixture.getMachine().setClockOffsetMs(CLOCK_OFFSET_MS);
     for (int elapsedMs = 0;

@@ -1,6 +1,5 @@
 package com.caravel.adrollup.store;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.model.coverage.Coverage;
@@ -12,6 +11,7 @@ import com.caravel.adrollup.simulation.SimulatedDisk;
 import com.caravel.adrollup.transport.DiskReserve;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -24,7 +24,8 @@ class FullDiskTest {
       RandomEvents.FIRST_TIME_MS + Duration.ofDays(2).toMillis();
   private static final Retention RAW_EXPIRY = new Retention(RAW_FLOOR_MS, Long.MIN_VALUE, Set.of());
 
-  private final List<Event> storedEvents = new ArrayList<>(new RandomEvents(new SplittableRandom(2), true).createEvents(5_000));
+  private final List<Event> storedEvents =
+      new ArrayList<>(new RandomEvents(new SplittableRandom(2), true).createEvents(5_000));
   private final StoreFixture fixture = new StoreFixture(1, Settings.DEFAULTS);
   private final List<Event> events =
       new RandomEvents(new SplittableRandom(1), true).createEvents(200);
@@ -73,8 +74,14 @@ class FullDiskTest {
   @Test
   void expiryOfOnlyRawRowsBorrowsTheReserve() throws IOException {
     // Unlike the random events, these are larger than their rollups.
-    new SplittableRandom(3).longs(20_000).forEach(id -> storedEvents.add(
-        Event.builder(Long.toHexString(id), RandomEvents.FIRST_TIME_MS, EventType.CLICK, 7).build()));
+    new SplittableRandom(3)
+        .longs(20_000)
+        .forEach(
+            id ->
+                storedEvents.add(
+                    Event.builder(
+                            Long.toHexString(id), RandomEvents.FIRST_TIME_MS, EventType.CLICK, 7)
+                        .build()));
     StoreFixture full = createFullStore(/* hasReserve= */ true, /* hasCubes= */ false);
 
     assertRawRowsExpire(full);

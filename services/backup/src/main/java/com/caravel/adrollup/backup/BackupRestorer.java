@@ -83,6 +83,9 @@ public record BackupRestorer(ClusterStorage storage, BackupRepository repository
     for (DocumentId id : ids) {
       downloadDocument(stored, id, disk);
     }
+    String markerPath = DocumentStore.getPath(DocumentRecovery.ROLLBACK_MARKER);
+    disk.createDirectory(Disk.getParent(markerPath));
+    disk.writeAtomically(markerPath, new byte[0]);
     return ids;
   }
 

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.backup;
 
+import com.caravel.adrollup.metadata.DocumentId;
 import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.settings.LineageSettings;
@@ -18,7 +19,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Imports the confirmed documents of earlier lineages from backup_url, once after each takeover. A
  * node that starts on an old disk has no restore that would supply them. A reclaimed lineage has
- * written a backup, so its nodes have them. Thread-safe.
+ * written a backup, so its nodes have them, unless it began with a rollback to release 0.1.0.
+ * Thread-safe.
  */
 public final class DocumentRecovery implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DocumentRecovery.class);
@@ -28,10 +30,18 @@ public final class DocumentRecovery implements AutoCloseable {
   private static final StateFile<Integer> FILE =
       new StateFile<>("document-import", 1, Integer.class);
 
+  /**
+   * An empty document which says that the cluster has run release 0.1.0 without the later catalog.
+   * That release replicates it, and reclaims a lineage without an import.
+   */
+  static final DocumentId ROLLBACK_MARKER =
+      new DocumentId("rollback-marker", "v1", 1, DocumentId.computeDigest(new byte[0]));
+
   private final NodeEnvironment environment;
   private final Semaphore wakeups = new Semaphore(0);
   private volatile int importedLineage;
   private volatile @Nullable String error;
+  private volatile boolean hasRollbackMarker;
   private volatile boolean closed;
 
   public DocumentRecovery(NodeEnvironment environment) throws IOException {
@@ -44,6 +54,7 @@ public final class DocumentRecovery implements AutoCloseable {
   }
 
   public void start(DocumentStore documents) {
+    hasRollbackMarker = !documents.needsRevision(ROLLBACK_MARKER);
     environment.topologyStore().addListener(_ -> wakeups.release());
     Thread.ofPlatform().daemon().name("document-import").start(() -> runImports(documents));
   }
@@ -77,7 +88,7 @@ public final class DocumentRecovery implements AutoCloseable {
 
   private boolean isPending(ClusterStorage storage) {
     return importedLineage < storage.getLineage()
-        && !storage.isReclaimed()
+        && (hasRollbackMarker || !storage.isReclaimed())
         && !LineageSettings.isDrill(storage.topology().settings());
   }
 

@@ -10,7 +10,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Writes statements in format version 1, for a rollback to release 0.1.0. Methods block. */
 public final class StatementDowngrade {
@@ -21,10 +23,16 @@ public final class StatementDowngrade {
    * of the ledger. Later releases prefer the original.
    *
    * @param ids the documents on disk, in the order of their keys
-   * @return the ids of the statements that version 1 cannot express, and of their successors
+   * @return a warning for each statement that release 0.1.0 hides, or shows although it is replaced
    */
   public static List<String> writeStatements(Disk disk, List<DocumentId> ids) throws IOException {
     Set<String> validIds = new LinkedHashSet<>();
+    List<String> warnings = new ArrayList<>();
+    Set<String> version1Ids =
+        ids.stream()
+            .filter(id -> id.kind().equals(StatementStore.VERSION_1_KIND))
+            .map(DocumentId::name)
+            .collect(Collectors.toSet());
     for (DocumentId id : ids) {
       if (id.kind().equals(Ledger.DOCUMENT_KIND)) {
         var entry =
@@ -32,6 +40,11 @@ public final class StatementDowngrade {
                 disk.readAll(DocumentStore.getPath(id)), StatementStore.LedgerEntry.class);
         validIds.remove(entry.period().replaces());
         validIds.add(entry.id());
+        if (version1Ids.contains(entry.period().replaces())) {
+          warnings.add(
+              "Release 0.1.0 will list id=%s, although id=%s replaces it. Neither invoice nor continue it"
+                  .formatted(entry.period().replaces(), entry.id()));
+        }
       }
     }
     List<String> skippedIds = new ArrayList<>();
@@ -48,9 +61,45 @@ public final class StatementDowngrade {
         disk.writeAtomically(DocumentStore.getPath(copyId), content);
       } else {
         skippedIds.add(id);
+        warnings.add(
+            "Release 0.1.0 cannot express the bounds of id=%s or of its chain. It returns with the next upgrade; do not bill its period again"
+                .formatted(id));
       }
     }
-    return skippedIds;
+    return warnings;
+  }
+
+  /**
+   * Release 0.1.0 answers a repeated request for a downgraded statement by storing the same content
+   * again, with its digest as the id. This marks that duplicate as replaced in summariesById or, if
+   * only the duplicate has a successor, the original.
+   */
+  static void cancelDuplicates(
+      List<DocumentId> version1Documents, Map<String, StatementSummary> summariesById) {
+    for (DocumentId copy : version1Documents) {
+      if (!copy.name().equals(copy.digest()) && summariesById.containsKey(copy.digest())) {
+        if (!hasSuccessor(copy.digest(), summariesById)) {
+          markReplaced(copy.digest(), copy.name(), summariesById);
+        } else if (!hasSuccessor(copy.name(), summariesById)) {
+          markReplaced(copy.name(), copy.digest(), summariesById);
+        }
+      }
+    }
+  }
+
+  private static boolean hasSuccessor(String id, Map<String, StatementSummary> summariesById) {
+    return summariesById.values().stream()
+        .anyMatch(summary -> id.equals(summary.period().previous()));
+  }
+
+  private static void markReplaced(
+      String id, String replacedBy, Map<String, StatementSummary> summariesById) {
+    summariesById.computeIfPresent(
+        id,
+        (_, summary) ->
+            summary.replacedBy() == null
+                ? new StatementSummary(id, summary.period(), summary.createdAt(), replacedBy)
+                : summary);
   }
 
   /** Release 0.1.0 recounts a chain over one range, and bills every difference as an adjustment. */

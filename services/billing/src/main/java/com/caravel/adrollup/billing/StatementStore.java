@@ -223,7 +223,8 @@ public final class StatementStore implements StatementSource {
   private StatementIndex createIndex(List<String> ledgerTexts, List<String> displacedTexts)
       throws IOException, InterruptedException {
     Map<String, StatementSummary> summariesById = new LinkedHashMap<>();
-    for (DocumentId document : documents.listCompletely(VERSION_1_KIND)) {
+    List<DocumentId> version1Documents = documents.listCompletely(VERSION_1_KIND);
+    for (DocumentId document : version1Documents) {
       String id = document.name();
       StatementPeriod period = version1PeriodsById.get(id);
       if (period == null) {
@@ -243,6 +244,7 @@ public final class StatementStore implements StatementSource {
                 new StatementSummary(id, replaced.period(), replaced.createdAt(), entry.id()));
       }
     }
+    StatementDowngrade.cancelDuplicates(version1Documents, summariesById);
     if (!displacedTexts.isEmpty()) {
       Map<String, String> replacementsById = readCancellations();
       for (String text : displacedTexts) {

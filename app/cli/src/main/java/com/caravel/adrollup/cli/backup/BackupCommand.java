@@ -153,14 +153,13 @@ public final class BackupCommand {
               description = "The node's configuration file.")
           Path configFile)
       throws IOException {
-    List<String> skippedIds =
+    List<String> warnings =
         NodeRestore.downgradeStatements(NodeConfig.read(configFile), openRepository(url));
     System.out.println(
-        skippedIds.isEmpty()
+        warnings.isEmpty()
             ? "Release 0.1.0 will show every valid statement"
-            : "Release 0.1.0 cannot express the bounds of these statements. They return with the next upgrade; do not bill their periods again: "
-                + skippedIds);
-    return skippedIds.isEmpty() ? 0 : 1;
+            : String.join("\n", warnings));
+    return warnings.isEmpty() ? 0 : 1;
   }
 
   @Command(name = "list-drills", description = "Lists the drills that keep archived rows.")

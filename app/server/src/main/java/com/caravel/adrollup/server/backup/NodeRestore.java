@@ -37,8 +37,8 @@ public final class NodeRestore {
   }
 
   /**
-   * Adds the statements of later releases to a node that release 0.1.0 has restored. Returns the
-   * ids of those that it keeps but does not show.
+   * Adds the statements of later releases to a node that release 0.1.0 has restored. Returns a
+   * warning for each that it hides, or shows although it is replaced.
    */
   public static List<String> downgradeStatements(NodeConfig config, BackupRepository repository)
       throws IOException {

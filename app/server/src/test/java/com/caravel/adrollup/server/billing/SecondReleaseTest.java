@@ -63,7 +63,8 @@ class SecondReleaseTest {
       // A restarted coordinator has no reconnection delay during which it would skip central-3.
       cluster.nodes.stopNode("central-1");
       cluster.nodes.startNode("central-1", Features.ALL);
-      TestCluster.waitUntil(() -> cluster.nodes.getContext("central-1").collectNotReadyReasons().isEmpty());
+      TestCluster.waitUntil(
+          () -> cluster.nodes.getContext("central-1").collectNotReadyReasons().isEmpty());
       cluster.fetchJson("central-1", STATEMENTS, null);
 
       HttpResponse<String> response =
