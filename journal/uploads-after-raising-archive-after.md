@@ -4,8 +4,8 @@
 
 **Cause.** A partition with any archived segment moved its other segments at any age, including those that a purge had rewritten.
 
-**Fix.** The age applies to every segment.
+**Fix.** The age applies to every segment. It is checked again after each upload, because a second test found that a slow one could end after the copy.
 
 **Cost.** Such segments stay local until their day reaches the new age.
 
-**Test.** `ArchiveTest.uploadsOfAPartlyArchivedDayStopOnceItIsNotOldEnough`. Two earlier tests passed without the fix too, and were discarded.
+**Test.** `ArchiveTest.uploadsOfAPartlyArchivedDayStopOnceItIsNotOldEnough` and `fileStaysLocalIfItsDayIsNotOldEnoughAfterTheUpload`. Two earlier tests passed without the fix too, and were discarded.

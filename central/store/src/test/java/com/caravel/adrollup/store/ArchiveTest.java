@@ -198,6 +198,22 @@ class ArchiveTest {
   }
 
   @Test
+  void fileStaysLocalIfItsDayIsNotOldEnoughAfterTheUpload() {
+    startStore(1);
+    storage.setUploadListener(
+        () -> fixture.getMachine().setClockOffsetMs(CLOCK_OFFSET_MS - 198 * DAY_MS));
+
+    foldEvents(generator.createEvents(1_500));
+    settleStore();
+
+    assertThat(storage.getObjects()).isNotEmpty();
+    assertThat(fixture.getStore().listArchiveReferences()).isEmpty();
+    storage.getObjects().clear();
+    fixture.restartAfterPowerCut();
+    fixture.assertContents(events);
+  }
+
+  @Test
   void readsBlocksThatCrossPagesAndObjects() {
     settings = Settings.DEFAULTS.with(ArchiveSettings.URL.key(), "/archive");
     NodeEnvironment environment =

@@ -17,6 +17,7 @@ public final class MemoryStorage implements ObjectStorage {
   private final AtomicLong uploadedBytes = new AtomicLong();
   private final AtomicLong downloadedBytes = new AtomicLong();
   private boolean reachable = true;
+  private volatile Runnable uploadListener = () -> {};
   private boolean versionsFixed;
 
   /** Returns the mutable contents by key. */
@@ -41,8 +42,14 @@ public final class MemoryStorage implements ObjectStorage {
     this.reachable = reachable;
   }
 
+  /** Makes each later putObject call listener first. */
+  public void setUploadListener(Runnable listener) {
+    uploadListener = listener;
+  }
+
   @Override
   public synchronized void putObject(String key, byte[] contents) throws IOException {
+    uploadListener.run();
     checkReachable();
     objects.put(key, contents);
     uploadedBytes.addAndGet(contents.length);

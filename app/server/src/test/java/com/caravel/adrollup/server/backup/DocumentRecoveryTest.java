@@ -12,6 +12,8 @@ import static com.caravel.adrollup.server.backup.RecoverySteps.verifyBackups;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.caravel.adrollup.backup.BackupRepository;
+import com.caravel.adrollup.metadata.DocumentId;
+import com.caravel.adrollup.metadata.DocumentStore;
 import com.caravel.adrollup.model.Json;
 import com.caravel.adrollup.server.Features;
 import com.caravel.adrollup.server.TestCluster;
@@ -19,6 +21,7 @@ import com.caravel.adrollup.server.auth.Scope;
 import com.caravel.adrollup.server.billing.BillingCluster;
 import com.caravel.adrollup.store.version.Manifest;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,6 +38,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Statements, catalog uploads and open voids that are newer than a backup or a node's disk. */
 class DocumentRecoveryTest {
@@ -266,6 +270,44 @@ class DocumentRecoveryTest {
     assertThat(createBackup(cluster, "central-1").requestError()).isNull();
     BackupRepository repository = BackupRepository.open(storage.toString());
     assertThat(verifyBackups(repository, repository.listBackups())).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A displaced statement is appended only after its predecessor",
+      withExceptions = AssertionError.class)
+  void successorOfALostLedgerEntryIsListed() throws Exception {
+    String marchId = fetchJson(STATEMENTS, MARCH).get("id").asText();
+    String lostId = "0".repeat(64);
+    ObjectNode statement =
+        (ObjectNode)
+            Json.MAPPER.readTree(
+                listCopies("statement-content." + marchId).stream()
+                    .filter(path -> !path.toString().endsWith(".tmp"))
+                    .findFirst()
+                    .orElseThrow()
+                    .toFile());
+    ObjectNode period = statement.withObjectProperty("period");
+    period
+        .put("from", "2026-05-01T00:00:00Z")
+        .put("to", "2026-06-01T00:00:00Z")
+        .put("previous", lostId);
+    byte[] content = Json.toBytes(statement);
+    String id = DocumentId.computeDigest(content);
+    DocumentStore documents =
+        cluster.nodes.getContext("central-1").getComponent(DocumentStore.class);
+
+    // A takeover stores these for an entry that follows a corrupt one.
+    documents.putDocument("statement-content", id, 0, content);
+    documents.putDocument(
+        "displaced-ledger",
+        "3",
+        0,
+        Json.toBytes(
+            Map.of(
+                "format_version", 1, "id", id, "created_at", period.get("to"), "period", period)));
+
+    assertThat(fetchJson(STATEMENTS, null).findValuesAsText("id")).contains(id);
   }
 
   private String createStatement(int advertiser) throws Exception {

@@ -46,6 +46,11 @@ public record ArchivePolicy(long endMs, long cubeEndMs, long fullRowCount, Reten
         .findFirst();
   }
 
+  /** Returns whether the day of job has the age from which its segments move. */
+  public boolean isOldEnough(ArchiveJob job) {
+    return Grain.DAY.getCellEnd(job.input().getDayStartMs()) <= endMs;
+  }
+
   private Stream<DataFile> listDueFiles(Partition partition, long dayEndMs) {
     Stream<DataFile> segments = partition.segments().stream().map(Segment::getFile);
     return dayEndMs <= cubeEndMs && partition.rollups() instanceof CubeFile cube

@@ -167,7 +167,14 @@ final class Archiver {
         .thenCompose(
             attempt -> {
               CompletableFuture<Boolean> moved;
-              if (attempt.output() != null) {
+              Settings settings = state.getDirectory().environment().settings();
+              if (attempt.output() != null && !createPolicy(settings).isOldEnough(job)) {
+                // archive_after was raised meanwhile, so a copy of the archive may lack this file.
+                moved =
+                    CompletableFuture.completedFuture(
+                        releaseOutputs(
+                            job.input(), List.of(attempt.output()), /* replaced= */ false));
+              } else if (attempt.output() != null) {
                 moved = commitOutputs(job.input(), List.of(attempt.output()));
               } else if (verifiers != null) {
                 moved =
@@ -219,19 +226,22 @@ final class Archiver {
 
   /** Takes one reference to each file of outputs. */
   private CompletableFuture<Boolean> commitOutputs(Partition input, List<Partition> outputs) {
-    List<DataFile> inputFiles = Partition.listFiles(List.of(input));
     return compactor
         .replaceIfUnused(input, outputs)
-        .thenApply(
-            replaced -> {
-              for (DataFile file : Partition.listFiles(outputs)) {
-                if (replaced || inputFiles.contains(file)) {
-                  file.release();
-                } else {
-                  file.discard();
-                }
-              }
-              return replaced;
-            });
+        .thenApply(replaced -> releaseOutputs(input, outputs, replaced));
+  }
+
+  /** Deletes the new files of outputs unless they have replaced input, and returns replaced. */
+  private static boolean releaseOutputs(
+      Partition input, List<Partition> outputs, boolean replaced) {
+    List<DataFile> inputFiles = Partition.listFiles(List.of(input));
+    for (DataFile file : Partition.listFiles(outputs)) {
+      if (replaced || inputFiles.contains(file)) {
+        file.release();
+      } else {
+        file.discard();
+      }
+    }
+    return replaced;
   }
 }
