@@ -8,8 +8,10 @@
 
 **Fix.** The statement gate recognizes the earlier response, and answers 503 `not_reconciled` with the names of those replicas.
 
+The rerun also found that a node of 0.3.0 halted on its first poll of such a replica, whose response lacks `checkpoint_clocks_ms`. That field now defaults to empty.
+
 A node of 0.2.0 still answers 500, and creates no statement. Sending it the field that it expects was rejected: it would then bill from a mixed cluster, which nothing tests.
 
 **Cost.** None.
 
-**Test.** `SecondReleaseTest.statementIsRefusedUntilTheLastReplicaIsUpgraded`.
+**Tests.** `ReplicaProtocolTest`, and `SecondReleaseTest.statementIsRefusedUntilTheLastReplicaIsUpgraded`.

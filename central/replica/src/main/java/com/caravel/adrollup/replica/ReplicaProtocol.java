@@ -14,6 +14,7 @@ import com.caravel.adrollup.transport.Empty;
 import com.caravel.adrollup.transport.Endpoint;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The operations between replicas. The public ones are also for other modules. */
@@ -111,7 +112,12 @@ public final class ReplicaProtocol {
       StateResponse state,
       boolean corrupt,
       List<Long> damagedDays,
-      Map<String, Long> checkpointClocksMs) {}
+      Map<String, Long> checkpointClocksMs) {
+    PollResponse {
+      // Release 0.2.0 does not send checkpointClocksMs.
+      checkpointClocksMs = Objects.requireNonNullElse(checkpointClocksMs, Map.of());
+    }
+  }
 
   record VerifyRequest(List<String> names) {}
 
