@@ -7,6 +7,8 @@ import com.caravel.adrollup.mirror.MirrorProtocol.BacklogResponse;
 import com.caravel.adrollup.mirror.MirrorProtocol.Cursor;
 import com.caravel.adrollup.mirror.MirrorProtocol.FreshRequest;
 import com.caravel.adrollup.mirror.MirrorProtocol.FreshResponse;
+import com.caravel.adrollup.mirror.MirrorProtocol.ProbeRequest;
+import com.caravel.adrollup.mirror.MirrorProtocol.ProbeResponse;
 import com.caravel.adrollup.model.coverage.Coverage;
 import com.caravel.adrollup.model.topology.SiteGroup;
 import com.caravel.adrollup.model.topology.Topology;
@@ -53,6 +55,7 @@ final class GroupMirror {
   private long lastUpdateMs;
   private long readerExpiryMs;
   private long unusedExpiryMs;
+  private long releaseRequestExpiryMs = Long.MIN_VALUE;
   private long lastActivityMs;
   private long lastPollMs;
   private boolean groupIdle;
@@ -117,8 +120,11 @@ final class GroupMirror {
     return poller.getInventories();
   }
 
-  Connectivity getConnectivity() {
-    return poller.getConnectivity();
+  ProbeResponse answerProbe(ProbeRequest request) {
+    if (request.releaseRequested()) {
+      releaseRequestExpiryMs = context.getNowMs() + context.scaleTimeoutMs(UNUSED_TIMEOUT_MS);
+    }
+    return new ProbeResponse(poller.getConnectivity(), poller.isClockSlow());
   }
 
   /** Postpones the time at which this mirror ends for lack of requests. */
@@ -149,7 +155,7 @@ final class GroupMirror {
     poller.startRound();
     freshLane.runMaintenance(capacityBytes / 2);
     backlogLane.runMaintenance(capacityBytes / 2);
-    if (hasReaders() && stripe.index() == 0) {
+    if ((hasReaders() || context.getNowMs() < releaseRequestExpiryMs) && stripe.index() == 0) {
       releaser.runMaintenance();
     }
     if (groupIdle) {
@@ -256,7 +262,9 @@ final class GroupMirror {
             checkpoint == null ? Coverage.EMPTY : known.difference(checkpoint.coverage()),
             connectivity,
             problem,
-            groupIdle);
+            groupIdle,
+            poller.isClockSlow(),
+            releaser.isBlocked());
     waiter.response().complete(new Message<>(response, delivery.createPayload()));
   }
 

@@ -3,6 +3,7 @@ package com.caravel.adrollup.mirror;
 import com.caravel.adrollup.log.Inventory;
 import com.caravel.adrollup.log.LogClient;
 import com.caravel.adrollup.model.coverage.Coverage;
+import com.caravel.adrollup.model.settings.CommonSettings;
 import com.caravel.adrollup.model.settings.FeatureLevel;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import java.util.ArrayList;
@@ -55,6 +56,7 @@ final class InventoryPoller {
   private long checkpointRoundNumber;
   private long checkpointRoundStartMs;
   private long checkpointCreatedMs;
+  private boolean clockSlow;
 
   InventoryPoller(
       NodeEnvironment environment,
@@ -142,6 +144,11 @@ final class InventoryPoller {
         : Connectivity.NO_QUORUM;
   }
 
+  /** Returns whether this node's wall clock is behind both site clocks of a current checkpoint. */
+  boolean isClockSlow() {
+    return clockSlow && getConnectivity() == Connectivity.CONNECTED;
+  }
+
   /** Names the nodes that prevent checkpoints, or returns null if checkpoints are being made. */
   @Nullable String describeProblem() {
     if (getConnectivity() == Connectivity.CONNECTED) {
@@ -208,8 +215,9 @@ final class InventoryPoller {
     if (round.caughtUpInventories.size() == 2 && round.number > checkpointRoundNumber) {
       Inventory first = round.caughtUpInventories.getFirst();
       // With the minimum of three clocks, one fast clock cannot overstate the watermark.
-      long timeMs =
-          Math.min(round.wallTimeMs, Math.min(first.wallTimeMs(), inventory.wallTimeMs()));
+      long siteTimeMs = Math.min(first.wallTimeMs(), inventory.wallTimeMs());
+      long timeMs = Math.min(round.wallTimeMs, siteTimeMs);
+      clockSlow = CommonSettings.isInFuture(siteTimeMs, environment.clock().getWallTimeMs());
       // The inventories may be older than the declaration that made their disks trusted.
       Coverage unlisted =
           environment.topology().getMirroredFromLostDisks(inventory.writerStream().group());

@@ -1,7 +1,6 @@
 package com.caravel.adrollup.mirror;
 
 import com.caravel.adrollup.log.LogClient;
-import com.caravel.adrollup.mirror.MirrorProtocol.ProbeResponse;
 import com.caravel.adrollup.model.error.ErrorCategory;
 import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.topology.SiteGroup;
@@ -54,8 +53,7 @@ public final class Mirror {
         MirrorProtocol.PROBE,
         (_, request) ->
             CompletableFuture.completedFuture(
-                Message.of(
-                    new ProbeResponse(openMirror(request.body().stripe()).getConnectivity()))));
+                Message.of(openMirror(request.body().stripe()).answerProbe(request.body()))));
   }
 
   public DiskRegistry getDiskRegistry() {

@@ -60,6 +60,8 @@ public final class MirrorProtocol {
    * @param afterCheckpoint the part of known that is not in that checkpoint
    * @param problem why checkpoints or batches cannot be obtained, or null
    * @param groupIdle whether the mirror polls less often, so that its next response takes longer
+   * @param clockSlow as in {@link ProbeResponse}
+   * @param releaseBlocked whether the mirror reaches too few replicas of a shard for a release
    */
   public record FreshResponse(
       Cursor cursor,
@@ -71,7 +73,9 @@ public final class MirrorProtocol {
       Coverage afterCheckpoint,
       Connectivity connectivity,
       @Nullable String problem,
-      boolean groupIdle) {}
+      boolean groupIdle,
+      boolean clockSlow,
+      boolean releaseBlocked) {}
 
   /**
    * Names everything that the caller lacks, so that the mirror keeps what it fetches for others.
@@ -81,11 +85,19 @@ public final class MirrorProtocol {
   /** Lists the payload's batches: none after a timeout, and possibly some that were not missing. */
   public record BacklogResponse(List<BatchRun> runs) {}
 
-  /** Names the stripe to probe. */
-  public record ProbeRequest(Stripe stripe) {}
+  /**
+   * Names the stripe to probe.
+   *
+   * @param releaseRequested whether the candidate must release batches, because the mirror cannot
+   */
+  public record ProbeRequest(Stripe stripe, boolean releaseRequested) {}
 
-  /** The candidate's current access to the group. */
-  public record ProbeResponse(Connectivity connectivity) {}
+  /**
+   * The candidate's current access to the group.
+   *
+   * @param clockSlow whether its wall clock is behind the site's, which backdates its checkpoints
+   */
+  public record ProbeResponse(Connectivity connectivity, boolean clockSlow) {}
 
   /** Lists the batches that are not released yet. */
   public record ReleasableRequest(Coverage candidates) {}

@@ -10,7 +10,9 @@ import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Lane;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,13 +27,20 @@ final class Releaser {
 
   private final MirrorContext context;
   private final NodeEnvironment environment;
+  private final Set<String> failedReplicas = new HashSet<>();
   private long nextRoundMs;
   private long roundCount;
   private boolean running;
+  private boolean blocked;
 
   Releaser(MirrorContext context) {
     this.context = context;
     environment = context.environment();
+  }
+
+  /** Returns whether the latest requests to two replicas of one shard have both failed. */
+  boolean isBlocked() {
+    return blocked;
   }
 
   /** Starts a round if one is due. A group without unreleased batches causes no message. */
@@ -49,7 +58,8 @@ final class Releaser {
         context
             .poller()
             .uniteInventories(inventory -> inventory.stored().difference(inventory.released()));
-    if (candidates.isEmpty()) {
+    // A blocked releaser continues, to detect that the replicas are reachable again.
+    if (candidates.isEmpty() && !blocked) {
       return;
     }
     running = true;
@@ -87,6 +97,7 @@ final class Releaser {
             MirrorProtocol.GET_RELEASABLE,
             Message.of(new ReleasableRequest(candidates)),
             REPORT_TIMEOUT_MS)
+        .whenComplete((_, failure) -> recordResult(nodeName, failure != null))
         // A newer version may have shards that this round does not ask.
         .thenApply(
             response ->
@@ -94,6 +105,16 @@ final class Releaser {
                     ? response.body().durable()
                     : Coverage.EMPTY)
         .exceptionallyCompose(_ -> requestReport(topologyVersion, shard, candidates, attempt + 1));
+  }
+
+  private void recordResult(String nodeName, boolean failed) {
+    boolean changed = failed ? failedReplicas.add(nodeName) : failedReplicas.remove(nodeName);
+    if (changed || blocked) {
+      blocked =
+          environment.topology().getFoldingShards().stream()
+              .anyMatch(
+                  shard -> shard.replicas().stream().filter(failedReplicas::contains).count() >= 2);
+    }
   }
 
   private void sendRelease(Coverage released, long topologyVersion) {

@@ -4,6 +4,7 @@ import com.caravel.adrollup.mirror.Connectivity;
 import com.caravel.adrollup.mirror.MirrorAssignment;
 import com.caravel.adrollup.mirror.MirrorProtocol;
 import com.caravel.adrollup.mirror.MirrorProtocol.ProbeRequest;
+import com.caravel.adrollup.mirror.MirrorProtocol.ProbeResponse;
 import com.caravel.adrollup.mirror.Stripe;
 import com.caravel.adrollup.model.topology.Shard;
 import com.caravel.adrollup.model.topology.Topology;
@@ -49,6 +50,10 @@ final class MirrorSelector {
   /** A node that the search found yields to candidates that reconnect a little later. */
   private static final int SEARCH_CONFIRMATION_ROUNDS = 10;
 
+  private static final Comparator<ProbeResponse> ACCESS_ORDER =
+      Comparator.comparing(ProbeResponse::connectivity)
+          .thenComparing(access -> !access.clockSlow());
+
   private final ReplicaContext context;
   private final Stripe stripe;
   private List<String> candidates = List.of();
@@ -83,24 +88,27 @@ final class MirrorSelector {
     }
   }
 
-  /** Probes the candidates, unless the preferred one is in use and has full connectivity. */
-  void runMaintenance(Connectivity connectivity) {
+  /**
+   * Probes the candidates, unless the preferred one is in use and healthy. The parameters describe
+   * the current mirror. While releaseBlocked is set, the probed candidates release batches.
+   */
+  void runMaintenance(Connectivity connectivity, boolean clockSlow, boolean releaseBlocked) {
     updateCandidates();
     boolean connected = connectivity == Connectivity.CONNECTED;
     lastConnectedMs = connected ? context.getNowMs() : lastConnectedMs;
-    if (context.getNowMs() < nextProbeMs || (connected && mirror.equals(candidates.getFirst()))) {
+    boolean healthy = connected && !clockSlow && !releaseBlocked;
+    if (context.getNowMs() < nextProbeMs || (healthy && mirror.equals(candidates.getFirst()))) {
       return;
     }
     nextProbeMs = context.getNowMs() + context.scaleTimeoutMs(PROBE_INTERVAL_MS);
     int rank = candidates.indexOf(mirror);
-    int probeCount =
-        Math.max(rank + 1, connected && rank >= 0 ? 0 : LIVE_PROBE_COUNT + silentCount);
+    int probeCount = Math.max(rank + 1, healthy && rank >= 0 ? 0 : LIVE_PROBE_COUNT + silentCount);
     List<String> preferred =
         Stream.concat(candidates.stream().limit(probeCount), Stream.of(mirror)).distinct().toList();
     List<String> probed =
         Stream.concat(preferred.stream(), listSearchedNodes()).distinct().toList();
-    List<CompletableFuture<Optional<Connectivity>>> probes =
-        probed.stream().map(this::probeCandidate).toList();
+    List<CompletableFuture<Optional<ProbeResponse>>> probes =
+        probed.stream().map(nodeName -> probeCandidate(nodeName, releaseBlocked)).toList();
     context
         .getLoop()
         .haltOnFailure(
@@ -122,11 +130,11 @@ final class MirrorSelector {
 
   /** The nodes in probed after the first preferredCount are those of the search. */
   private void acceptProbes(
-      List<String> probed, int preferredCount, List<Optional<Connectivity>> results) {
+      List<String> probed, int preferredCount, List<Optional<ProbeResponse>> results) {
     silentCount = Collections.frequency(results.subList(0, preferredCount), Optional.empty());
     results.stream()
         .flatMap(Optional::stream)
-        .max(Comparator.naturalOrder())
+        .max(ACCESS_ORDER)
         .map(best -> results.indexOf(Optional.of(best)))
         .ifPresent(
             index ->
@@ -135,7 +143,8 @@ final class MirrorSelector {
                     index < preferredCount ? CONFIRMATION_ROUNDS : SEARCH_CONFIRMATION_ROUNDS));
   }
 
-  private CompletableFuture<Optional<Connectivity>> probeCandidate(String nodeName) {
+  private CompletableFuture<Optional<ProbeResponse>> probeCandidate(
+      String nodeName, boolean releaseRequested) {
     return context
         .environment()
         .rpc()
@@ -143,11 +152,11 @@ final class MirrorSelector {
             nodeName,
             Lane.CONTROL,
             MirrorProtocol.PROBE,
-            Message.of(new ProbeRequest(stripe)),
+            Message.of(new ProbeRequest(stripe, releaseRequested)),
             PROBE_TIMEOUT_MS)
         .handle(
             (response, failure) ->
-                failure == null ? Optional.of(response.body().connectivity()) : Optional.empty());
+                failure == null ? Optional.of(response.body()) : Optional.empty());
   }
 
   private void proposeMirror(String nodeName, int requiredRounds) {

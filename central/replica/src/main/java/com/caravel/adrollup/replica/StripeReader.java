@@ -50,6 +50,8 @@ final class StripeReader {
   private long backlogRequestCount;
   private @Nullable String backlogMirror;
   private boolean groupIdle;
+  private boolean clockSlow;
+  private boolean releaseBlocked;
   private boolean closed;
 
   StripeReader(
@@ -107,7 +109,7 @@ final class StripeReader {
   }
 
   void runMaintenance() {
-    selector.runMaintenance(connectivity);
+    selector.runMaintenance(connectivity, clockSlow, releaseBlocked);
   }
 
   /** Returns the last time at which a mirror could obtain checkpoints and batches. */
@@ -161,6 +163,8 @@ final class StripeReader {
     known = connectivity == Connectivity.UNREACHABLE ? known.union(reported) : reported;
     pending = response.pending();
     groupIdle = response.groupIdle();
+    clockSlow = response.clockSlow();
+    releaseBlocked = response.releaseBlocked();
     lastHealthyMs = getLastHealthyMs();
     problem = response.problem();
     addBatches(Lane.FRESH, response.runs(), payload);

@@ -55,6 +55,44 @@ class MirroringTest {
     assertThat(fixture.getLinkAmplification()).isEqualTo(1.0);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void otherCandidatesReleaseWhileTheMirrorCannotCallItsPeers(int shardCount) {
+    var fixture =
+        new ReplicationFixture(
+            1, shardCount, Settings.DEFAULTS.with(LogSettings.MAX_OUTAGE.key(), "15s"));
+    String mirror = fixture.getCandidate(0);
+    fixture.centralNodes.forEach(
+        peer -> fixture.simulation.getNetwork().setRequestsBlocked(mirror, peer, true));
+
+    fixture.writeFor(30_000);
+    assertThat(fixture.getRefusalCount()).isZero();
+
+    fixture.simulation.getNetwork().unblockAll();
+    fixture.simulation.runFor(20_000);
+    fixture.awaitConvergence(5_000);
+    assertThat(fixture.listPollingNodes()).containsExactly(mirror);
+    assertThat(fixture.getLinkAmplification()).isEqualTo(1.0);
+  }
+
+  @Test
+  void replicasLeaveAMirrorWhileItsClockIsSlow() {
+    var fixture = new ReplicationFixture(1, 1, Settings.DEFAULTS);
+    String mirror = fixture.getCandidate(0);
+    String reader = fixture.getCandidate(2);
+    fixture.simulation.getMachine(mirror).setClockOffsetMs(-3_600_000);
+
+    fixture.writeFor(5_000);
+    assertThat(fixture.getWatermarkMs(reader))
+        .isGreaterThan(fixture.simulation.getTimeMs() - 2_000);
+    assertThat(fixture.getGroupStatus(reader).mirror()).isEqualTo(fixture.getCandidate(1));
+
+    fixture.simulation.getMachine(mirror).setClockOffsetMs(0);
+    fixture.writeFor(5_000);
+    assertThat(fixture.getGroupStatus(reader).mirror()).isEqualTo(mirror);
+    fixture.awaitConvergence(5_000);
+  }
+
   @Test
   void showsFirstWriteAfterIdlePeriodWithinTwoSeconds() {
     var fixture = new ReplicationFixture(2, 1, Settings.DEFAULTS);

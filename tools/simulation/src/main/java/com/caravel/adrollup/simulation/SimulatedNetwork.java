@@ -50,6 +50,7 @@ public final class SimulatedNetwork {
   private final SplittableRandom random;
   private final Map<String, Attachment> attachments = new HashMap<>();
   private final Set<Link> blockedLinks = new HashSet<>();
+  private final Set<Link> blockedRequestLinks = new HashSet<>();
   private final Map<Link, Long> latenciesMs = new HashMap<>();
   private final Map<Link, Bottleneck> bottlenecks = new HashMap<>();
   private final Map<String, Long> sentBytesByNode = new HashMap<>();
@@ -72,6 +73,15 @@ public final class SimulatedNetwork {
     }
   }
 
+  /** Sets whether requests from source to target are silently lost. Its responses still arrive. */
+  public void setRequestsBlocked(String source, String target, boolean blocked) {
+    if (blocked) {
+      blockedRequestLinks.add(new Link(source, target));
+    } else {
+      blockedRequestLinks.remove(new Link(source, target));
+    }
+  }
+
   /** Blocks or unblocks both directions between each of leftNodes and each of rightNodes. */
   public void setPartitioned(
       Collection<String> leftNodes, Collection<String> rightNodes, boolean blocked) {
@@ -89,6 +99,7 @@ public final class SimulatedNetwork {
 
   public void unblockAll() {
     blockedLinks.clear();
+    blockedRequestLinks.clear();
   }
 
   /** Sets the one-way latency of both directions between two nodes. */
@@ -194,7 +205,7 @@ public final class SimulatedNetwork {
                   result.completeExceptionally(
                       new TimeoutException("No response from node=" + targetName)));
       var _ = result.whenComplete((_, _) -> timer.cancel());
-      if (process.isAlive()) {
+      if (process.isAlive() && !blockedRequestLinks.contains(new Link(nodeName, targetName))) {
         transmitMessage(
             new Link(nodeName, targetName),
             request,

@@ -1,0 +1,14 @@
+# A mirror with a slow clock made every answer partial
+
+**Found by** an independent test of the core, run by a model.
+
+**Symptom.** With the mirror's clock 1 h slow, all replicas answered `partial`, and no node took over.
+
+**Cause.** A checkpoint's time is the minimum of three clocks, and the selection of a mirror ignored its clock.
+
+**Fix.** A candidate reports when its clock is over 5 s behind both site clocks of its checkpoint. Among candidates with equal connectivity, replicas prefer the others.
+The minimum stays, because it protects against fast clocks.
+
+**Cost.** While a whole site is fast, or all candidates are slow, three nodes poll that site instead of one.
+
+**Test.** `MirroringTest.replicasLeaveAMirrorWhileItsClockIsSlow`.
