@@ -65,6 +65,19 @@ class RepairTest {
   }
 
   @Test
+  void replicaOnAStalledDiskIsNotReadyUntilWritesResume() {
+    machine.setDiskStalled(true);
+    fixture.writeFor(22_000);
+
+    ReplicaStatus status = fixture.getReplica(nodeName).getStatus();
+    assertThat(status.ready()).isFalse();
+    assertThat(status.notReadyReason()).contains("stalled");
+
+    machine.setDiskStalled(false);
+    fixture.awaitConvergence(5_000);
+  }
+
+  @Test
   void copiesFilesAlthoughBothEmptyReplicasStartBeforeTheIntactOne() {
     fixture.writeFor(5_000);
     simulation.runFor(30_000);

@@ -74,6 +74,18 @@ class SnapshotMemoryTest {
   }
 
   @Test
+  void backgroundReaderDoesNotWaitForAStalledFlush() {
+    simulation.await(startFold());
+    machine.setDiskStalled(true);
+
+    CompletableFuture<StoreSnapshot> snapshot = store.pinSnapshot().retainFor(Reader.BACKGROUND);
+    simulation.runFor(11_000);
+
+    assertThat(snapshot).isCompleted();
+    assertContents(snapshot.resultNow(), BATCH_ROWS);
+  }
+
+  @Test
   void foldsWaitWhileOtherSnapshotsFillTheBudget() {
     List<StoreSnapshot> snapshots = new ArrayList<>();
     CompletableFuture<FoldResult> fold;

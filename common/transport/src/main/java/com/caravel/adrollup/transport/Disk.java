@@ -12,6 +12,9 @@ import java.util.List;
  * a file survives it after {@link #syncDirectory} of the file's directory.
  */
 public interface Disk {
+  /** The duration after which a pending write counts as stalled. A large one gets longer. */
+  long STALL_TIMEOUT_MS = 10_000;
+
   /** Creates an empty file, replacing any file at path. */
   DiskFile create(String path) throws IOException;
 
@@ -54,6 +57,9 @@ public interface Disk {
   long getUsableBytes() throws IOException;
 
   long getTotalBytes() throws IOException;
+
+  /** Returns whether a pending write has exceeded {@link #STALL_TIMEOUT_MS}. Does not block. */
+  boolean isStalled();
 
   default byte[] readAll(String path) throws IOException {
     try (DiskFile file = open(path)) {

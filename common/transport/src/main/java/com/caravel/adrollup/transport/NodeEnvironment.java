@@ -1,5 +1,6 @@
 package com.caravel.adrollup.transport;
 
+import com.caravel.adrollup.model.error.ServiceException;
 import com.caravel.adrollup.model.settings.Settings;
 import com.caravel.adrollup.model.topology.Topology;
 import java.util.random.RandomGenerator;
@@ -21,6 +22,16 @@ public record NodeEnvironment(
   /** Returns the newest topology that this node has stored. Thread-safe. */
   public Topology topology() {
     return topologyStore.getTopology();
+  }
+
+  /** Throws while the disk is stalled, so that the caller uses another node. Thread-safe. */
+  public void checkDiskNotStalled() {
+    if (disk.isStalled()) {
+      throw ServiceException.unavailable(
+          "node_unavailable",
+          "The disk of node=%s is stalled".formatted(nodeName),
+          Disk.STALL_TIMEOUT_MS);
+    }
   }
 
   public Settings settings() {

@@ -66,6 +66,11 @@ public record SubdirectoryDisk(Disk parent, String root) implements Disk {
     return parent.getTotalBytes();
   }
 
+  @Override
+  public boolean isStalled() {
+    return parent.isStalled();
+  }
+
   private String resolvePath(String path) {
     return path.isEmpty() ? root : root + "/" + path;
   }

@@ -26,6 +26,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -362,8 +363,7 @@ public final class BackupService implements AutoCloseable {
     BackupManifest previous = newest;
     long startMs = environment.clock().getMonotonicMs();
     long createdAtMs = environment.clock().getWallTimeMs();
-    Coverage durable =
-        Futures.await(Futures.composeOn(environment.loop(), replica.getStore()::flush));
+    Coverage durable = flushStore();
     // Otherwise the backups of a shard that has lost its disks would displace the complete ones.
     if (previous != null
         && !durable
@@ -410,6 +410,18 @@ public final class BackupService implements AutoCloseable {
       pinnedFiles = List.of();
       activity.recordEnd();
     }
+  }
+
+  /** Returns the durable coverage, or throws once the disk is stalled. */
+  private Coverage flushStore() throws InterruptedException {
+    CompletableFuture<Coverage> flush =
+        Futures.composeOn(environment.loop(), replica.getStore()::flush);
+    CountDownLatch completed = new CountDownLatch(1);
+    var _ = flush.whenComplete((_, _) -> completed.countDown());
+    do {
+      environment.checkDiskNotStalled();
+    } while (!completed.await(1, TimeUnit.SECONDS));
+    return Futures.await(flush);
   }
 
   private long getIntervalMs() {

@@ -9,10 +9,11 @@ import com.caravel.adrollup.query.result.SnapshotWatermarks;
 import com.caravel.adrollup.replica.Replica;
 import com.caravel.adrollup.store.HourDigest;
 import com.caravel.adrollup.store.StoreSnapshot;
+import com.caravel.adrollup.transport.Endpoint;
 import com.caravel.adrollup.transport.Futures;
+import com.caravel.adrollup.transport.Handler;
 import com.caravel.adrollup.transport.Message;
 import com.caravel.adrollup.transport.NodeEnvironment;
-import com.caravel.adrollup.transport.Rpc;
 import com.caravel.adrollup.transport.WorkerPool;
 import java.io.IOException;
 import java.util.Arrays;
@@ -64,26 +65,25 @@ final class ReplicaReconciler implements AutoCloseable {
     audits = new TaskQueue(environment.loop());
     verified = VerifiedContents.read(environment.disk());
     replica.setReplacementRecorder(this::recordDays);
-    Rpc rpc = environment.rpc();
-    rpc.register(
+    registerHandler(
         ReconcileProtocol.PASS,
         (_, request) ->
             passes.pollTask(request.body().passId(), state -> runPass(request.body(), state)));
-    rpc.register(
+    registerHandler(
         ReconcileProtocol.AUDIT,
         (_, request) ->
             audits.pollTask(request.body().taskId(), state -> runAudit(request.body(), state)));
-    rpc.register(ReconcileProtocol.UNION, (_, request) -> uniteBatch(request));
-    rpc.register(
+    registerHandler(ReconcileProtocol.UNION, (_, request) -> uniteBatch(request));
+    registerHandler(
         ReconcileProtocol.FIND_ABSENT,
         (_, request) ->
             runLookup(
                 request.body().requiredCoverage(),
                 snapshot -> snapshot.findAbsentBodies(ProbeCodec.decodeProbes(request.payload()))));
-    rpc.register(
+    registerHandler(
         ReconcileProtocol.CHECK,
         (_, request) -> readSnapshot(snapshot -> checkRanges(snapshot, request.body().ranges())));
-    rpc.register(
+    registerHandler(
         ReconcileProtocol.DIGESTS,
         (_, request) ->
             readSnapshot(
@@ -115,6 +115,18 @@ final class ReplicaReconciler implements AutoCloseable {
         environment.loop(),
         recountExecutor,
         this::recountSnapshot);
+  }
+
+  /** A pass cannot finish on a stalled disk, so runs and statements must omit this replica. */
+  private <Q, R> void registerHandler(Endpoint<Q, R> endpoint, Handler<Q, R> handler) {
+    environment
+        .rpc()
+        .register(
+            endpoint,
+            (caller, request) -> {
+              environment.checkDiskNotStalled();
+              return handler.handle(caller, request);
+            });
   }
 
   private SnapshotRecount.Result recountSnapshot(SnapshotRecount recount, StoreSnapshot snapshot) {

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -48,6 +49,7 @@ public final class SimulatedDisk implements Disk {
   private final Map<String, SimulatedFile> durableFiles = new TreeMap<>();
   private final Set<String> directories = new TreeSet<>(List.of(""));
   private final List<EntryChange> unsyncedChanges = new ArrayList<>();
+  private volatile BooleanSupplier stallCondition = () -> false;
   private final List<SimulatedFile> filesWithDamagedInode = new ArrayList<>();
   private long totalBytes = DEFAULT_TOTAL_BYTES;
   private long readBytes;
@@ -255,6 +257,15 @@ public final class SimulatedDisk implements Disk {
   public synchronized long getUsableBytes() {
     return Math.max(
         0, totalBytes - files.values().stream().mapToLong(SimulatedFile::getSize).sum());
+  }
+
+  @Override
+  public boolean isStalled() {
+    return stallCondition.getAsBoolean();
+  }
+
+  void setStallCondition(BooleanSupplier stallCondition) {
+    this.stallCondition = stallCondition;
   }
 
   @Override

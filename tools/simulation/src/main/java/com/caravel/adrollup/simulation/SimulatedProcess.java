@@ -1,5 +1,6 @@
 package com.caravel.adrollup.simulation;
 
+import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Timer;
@@ -29,6 +30,7 @@ final class SimulatedProcess implements EventLoop {
   private boolean paused;
   private final List<Runnable> stalledDiskTasks = new ArrayList<>();
   private boolean diskStalled;
+  private long firstStalledTaskMs;
 
   SimulatedProcess(
       Scheduler scheduler,
@@ -107,11 +109,19 @@ final class SimulatedProcess implements EventLoop {
     stalledDiskTasks.clear();
   }
 
+  boolean hasOverdueDiskTask() {
+    return !stalledDiskTasks.isEmpty()
+        && scheduler.getTimeMs() - firstStalledTaskMs > Disk.STALL_TIMEOUT_MS;
+  }
+
   private void startWorkerTask(WorkerPool pool, Runnable task) {
     schedule(
         drawDelayMs(),
         () -> {
           if (diskStalled && pool == WorkerPool.DISK) {
+            if (stalledDiskTasks.isEmpty()) {
+              firstStalledTaskMs = scheduler.getTimeMs();
+            }
             stalledDiskTasks.add(task);
           } else {
             task.run();

@@ -243,6 +243,8 @@ final class ReportHost {
   }
 
   private CompletableFuture<Message<Lookup>> lookUpReport(String reportId) {
+    // No run can finish on a stalled disk. Without this status, the caller starts one elsewhere.
+    environment.checkDiskNotStalled();
     HostedReport report = reportsById.get(reportId);
     return CompletableFuture.completedFuture(
         Message.of(new Lookup(report == null ? null : getStatus(report))));

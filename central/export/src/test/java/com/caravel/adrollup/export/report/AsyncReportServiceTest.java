@@ -130,6 +130,16 @@ class AsyncReportServiceTest {
   }
 
   @Test
+  void reportRunsAgainAfterTheDiskOfItsNodeStalls() throws IOException {
+    ReportStatus submitted = submitReport(QUERY);
+    simulation.getMachine(submitted.nodeName()).setDiskStalled(true);
+    simulation.runFor(15_000);
+
+    assertThat(findReport(READER, submitted).nodeName()).isNotEqualTo(submitted.nodeName());
+    assertMatchesQuery(waitUntilFinished(submitted), QUERY);
+  }
+
+  @Test
   void acceptedReportSurvivesAPowerLossOfAllItsNodes() throws IOException {
     ReportStatus submitted = submitReport(QUERY);
     restartNodes("central-1", "central-2", "central-3");

@@ -28,6 +28,7 @@ import com.caravel.adrollup.store.version.Partition;
 import com.caravel.adrollup.store.version.Progress;
 import com.caravel.adrollup.store.version.StoreView;
 import com.caravel.adrollup.store.version.Version;
+import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.NodeEnvironment;
 import com.caravel.adrollup.transport.ObjectStorage;
 import com.caravel.adrollup.transport.WorkerPool;
@@ -65,12 +66,7 @@ public final class LogStructuredStore implements ShardStore {
     MemtablePins pins = new MemtablePins(memtableBytes);
     scheduler = new WriteScheduler(state, foldExecutor, flusher, compactor, pins);
     snapshots =
-        new SnapshotFactory(
-            state,
-            pins,
-            scheduler,
-            unionUpdater,
-            () -> state.getCommitError() != null || flusher.getWriteError() != null);
+        new SnapshotFactory(state, pins, scheduler, unionUpdater, () -> getWriteError() != null);
     importer =
         new Importer(
             state, new ImportInstaller(state, scheduler, compactor), this::runWithoutCompaction);
@@ -228,7 +224,6 @@ public final class LogStructuredStore implements ShardStore {
   public StoreStatus getStatus() {
     StoreView view = state.getView();
     Version.Sizes sizes = view.version().getSizes();
-    String commitError = state.getCommitError();
     return new StoreStatus(
         sizes.eventCount()
             + view.listMemtables().stream().mapToLong(MemtableView::getEventCount).sum(),
@@ -244,8 +239,16 @@ public final class LogStructuredStore implements ShardStore {
         compactor.getBacklogSize(),
         compactor.getPendingDayCount(),
         foldExecutor.getTotals(),
-        commitError == null ? flusher.getWriteError() : commitError,
+        getWriteError(),
         state.getCorruption());
+  }
+
+  private @Nullable String getWriteError() {
+    if (state.getDirectory().environment().disk().isStalled()) {
+      return "a write has been stalled for over %d ms".formatted(Disk.STALL_TIMEOUT_MS);
+    }
+    String commitError = state.getCommitError();
+    return commitError == null ? flusher.getWriteError() : commitError;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package com.caravel.adrollup.transport.system;
 
+import com.caravel.adrollup.transport.Clock;
 import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.DiskFile;
 import com.caravel.adrollup.transport.MappedFile;
@@ -33,6 +34,7 @@ public final class LocalDisk implements Disk {
 
   private final Path root;
   private final int blockBytes;
+  private final PendingWrites writes = new PendingWrites(Clock.SYSTEM::getMonotonicMs);
 
   /** Opens root, creating it durably if it does not exist. */
   public LocalDisk(Path root) throws IOException {
@@ -43,24 +45,32 @@ public final class LocalDisk implements Disk {
 
   @Override
   public DiskFile create(String path) throws IOException {
-    return new LocalFile(path, createChannel(path));
+    return new LocalFile(writes, path, createChannel(path));
   }
 
   private FileChannel createChannel(String path) throws IOException {
     // Unlinking leaves mappings and open handles of the previous file intact; truncating would not.
     delete(path);
-    return FileChannel.open(
-        resolvePath(path),
-        StandardOpenOption.CREATE_NEW,
-        StandardOpenOption.READ,
-        StandardOpenOption.WRITE);
+    return writes.callWrite(
+        0,
+        () ->
+            FileChannel.open(
+                resolvePath(path),
+                StandardOpenOption.CREATE_NEW,
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE));
   }
 
   @Override
   public DiskFile open(String path) throws IOException {
     return new LocalFile(
+        writes,
         path,
-        FileChannel.open(resolvePath(path), StandardOpenOption.READ, StandardOpenOption.WRITE));
+        writes.callWrite(
+            0,
+            () ->
+                FileChannel.open(
+                    resolvePath(path), StandardOpenOption.READ, StandardOpenOption.WRITE)));
   }
 
   @Override
@@ -68,7 +78,8 @@ public final class LocalDisk implements Disk {
     try {
       return blockBytes == 0
           ? openReadOnly(path)
-          : new LocalFile(path, FileChannel.open(resolvePath(path), DIRECT_OPTION), blockBytes);
+          : new LocalFile(
+              writes, path, FileChannel.open(resolvePath(path), DIRECT_OPTION), blockBytes);
     } catch (IOException | UnsupportedOperationException e) {
       // Not every file system has direct I/O. Any other failure recurs here.
       return openReadOnly(path);
@@ -109,9 +120,8 @@ public final class LocalDisk implements Disk {
       // A write to a hole of a mapped file would fault on a full disk, instead of throwing.
       ByteBuffer zeros = ByteBuffer.allocate(ZERO_BLOCK_BYTES);
       for (long position = 0; position < byteCount; ) {
-        position +=
-            channel.write(
-                zeros.clear().limit((int) Math.min(ZERO_BLOCK_BYTES, byteCount - position)));
+        zeros.clear().limit((int) Math.min(ZERO_BLOCK_BYTES, byteCount - position));
+        position += writes.callWrite(0, () -> channel.write(zeros));
       }
       Arena arena = Arena.ofShared();
       return new Mapping(channel.map(FileChannel.MapMode.READ_WRITE, 0, byteCount, arena), arena);
@@ -142,7 +152,7 @@ public final class LocalDisk implements Disk {
 
   /** Needs no write access, so that backups and the archive can be on a read-only file system. */
   public DiskFile openReadOnly(String path) throws IOException {
-    return new LocalFile(path, FileChannel.open(resolvePath(path)));
+    return new LocalFile(writes, path, FileChannel.open(resolvePath(path)));
   }
 
   @Override
@@ -154,12 +164,16 @@ public final class LocalDisk implements Disk {
 
   @Override
   public void delete(String path) throws IOException {
-    Files.deleteIfExists(resolvePath(path));
+    writes.runWrite(0, () -> Files.deleteIfExists(resolvePath(path)));
   }
 
   @Override
   public void rename(String sourcePath, String targetPath) throws IOException {
-    Files.move(resolvePath(sourcePath), resolvePath(targetPath), StandardCopyOption.ATOMIC_MOVE);
+    writes.runWrite(
+        0,
+        () ->
+            Files.move(
+                resolvePath(sourcePath), resolvePath(targetPath), StandardCopyOption.ATOMIC_MOVE));
   }
 
   @Override
@@ -167,14 +181,14 @@ public final class LocalDisk implements Disk {
     if (!directory.isEmpty()) {
       // An existing directory is synced too: its creator may have crashed before it synced.
       createDirectory(Disk.getParent(directory));
-      Files.createDirectories(resolvePath(directory));
+      writes.runWrite(0, () -> Files.createDirectories(resolvePath(directory)));
       syncDirectory(Disk.getParent(directory));
     }
   }
 
   @Override
   public void syncDirectory(String directory) throws IOException {
-    syncPath(resolvePath(directory));
+    writes.runWrite(0, () -> syncPath(resolvePath(directory)));
   }
 
   @Override
@@ -185,6 +199,11 @@ public final class LocalDisk implements Disk {
   @Override
   public long getTotalBytes() {
     return root.toFile().getTotalSpace();
+  }
+
+  @Override
+  public boolean isStalled() {
+    return writes.hasOverdueWrite();
   }
 
   private Path resolvePath(String path) {

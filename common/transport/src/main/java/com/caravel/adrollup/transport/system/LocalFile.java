@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** A file of the local file system. */
 final class LocalFile implements DiskFile {
@@ -14,17 +15,21 @@ final class LocalFile implements DiskFile {
   // it keeps. Bounded transfers bound that memory and stay in the L2 cache.
   private static final int MAX_TRANSFER_BYTES = 512 << 10;
 
+  private final PendingWrites writes;
+  private final AtomicLong unsyncedBytes = new AtomicLong();
   private final String path;
   private final FileChannel channel;
   private final int alignmentBytes;
 
-  LocalFile(String path, FileChannel channel) throws IOException {
-    this(path, channel, 1);
+  LocalFile(PendingWrites writes, String path, FileChannel channel) throws IOException {
+    this(writes, path, channel, 1);
   }
 
   /** Creates a file whose channel reads only whole blocks of alignmentBytes, as direct I/O does. */
-  LocalFile(String path, FileChannel channel, int alignmentBytes) throws IOException {
+  LocalFile(PendingWrites writes, String path, FileChannel channel, int alignmentBytes)
+      throws IOException {
     this.alignmentBytes = alignmentBytes;
+    this.writes = writes;
     this.path = path;
     this.channel = channel.position(channel.size());
   }
@@ -32,7 +37,9 @@ final class LocalFile implements DiskFile {
   @Override
   public void append(ByteBuffer source) throws IOException {
     while (source.hasRemaining()) {
-      source.position(source.position() + channel.write(sliceTransfer(source)));
+      int byteCount = writes.callWrite(0, () -> channel.write(sliceTransfer(source)));
+      unsyncedBytes.addAndGet(byteCount);
+      source.position(source.position() + byteCount);
     }
   }
 
@@ -60,12 +67,12 @@ final class LocalFile implements DiskFile {
   @Override
   public void sync() throws IOException {
     // fdatasync also persists the file's size, which is the only metadata that recovery reads.
-    channel.force(false);
+    writes.runWrite(unsyncedBytes.getAndSet(0), () -> channel.force(false));
   }
 
   @Override
   public void truncate(long size) throws IOException {
-    channel.truncate(size);
+    writes.runWrite(0, () -> channel.truncate(size));
   }
 
   @Override
