@@ -12,7 +12,7 @@ import java.util.List;
  * a file survives it after {@link #syncDirectory} of the file's directory.
  */
 public interface Disk {
-  /** The duration after which a pending write counts as stalled. A large one gets longer. */
+  /** The {@link #getWriteDelayMs} above which a disk counts as stalled. */
   long STALL_TIMEOUT_MS = 10_000;
 
   /** Creates an empty file, replacing any file at path. */
@@ -58,8 +58,15 @@ public interface Disk {
 
   long getTotalBytes() throws IOException;
 
-  /** Returns whether a pending write has exceeded {@link #STALL_TIMEOUT_MS}. Does not block. */
-  boolean isStalled();
+  /**
+   * Returns the longest time by which a pending write exceeds what its size explains, or 0. Does
+   * not block.
+   */
+  long getWriteDelayMs();
+
+  default boolean isStalled() {
+    return getWriteDelayMs() > STALL_TIMEOUT_MS;
+  }
 
   default byte[] readAll(String path) throws IOException {
     try (DiskFile file = open(path)) {

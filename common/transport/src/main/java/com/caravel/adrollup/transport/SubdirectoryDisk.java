@@ -67,8 +67,8 @@ public record SubdirectoryDisk(Disk parent, String root) implements Disk {
   }
 
   @Override
-  public boolean isStalled() {
-    return parent.isStalled();
+  public long getWriteDelayMs() {
+    return parent.getWriteDelayMs();
   }
 
   private String resolvePath(String path) {

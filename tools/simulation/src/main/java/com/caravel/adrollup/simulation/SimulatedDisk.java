@@ -19,8 +19,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +49,7 @@ public final class SimulatedDisk implements Disk {
   private final Map<String, SimulatedFile> durableFiles = new TreeMap<>();
   private final Set<String> directories = new TreeSet<>(List.of(""));
   private final List<EntryChange> unsyncedChanges = new ArrayList<>();
-  private volatile BooleanSupplier stallCondition = () -> false;
+  private volatile LongSupplier writeDelaySupplier = () -> 0;
   private final List<SimulatedFile> filesWithDamagedInode = new ArrayList<>();
   private long totalBytes = DEFAULT_TOTAL_BYTES;
   private long readBytes;
@@ -260,12 +260,12 @@ public final class SimulatedDisk implements Disk {
   }
 
   @Override
-  public boolean isStalled() {
-    return stallCondition.getAsBoolean();
+  public long getWriteDelayMs() {
+    return writeDelaySupplier.getAsLong();
   }
 
-  void setStallCondition(BooleanSupplier stallCondition) {
-    this.stallCondition = stallCondition;
+  void setWriteDelaySupplier(LongSupplier writeDelaySupplier) {
+    this.writeDelaySupplier = writeDelaySupplier;
   }
 
   @Override

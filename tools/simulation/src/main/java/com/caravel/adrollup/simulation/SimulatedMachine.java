@@ -54,7 +54,7 @@ public final class SimulatedMachine implements Clock {
             random.split(),
             cause -> haltListener.accept(cause),
             () -> taskListener.run());
-    disk.setStallCondition(started::hasOverdueDiskTask);
+    disk.setWriteDelaySupplier(started::getDiskDelayMs);
     try {
       TopologyStore topologyStore = TopologyStore.open(started, disk, configuredTopology);
       int generation = configuredTopology.getNode(nodeName).generation();

@@ -1,6 +1,5 @@
 package com.caravel.adrollup.simulation;
 
-import com.caravel.adrollup.transport.Disk;
 import com.caravel.adrollup.transport.EventLoop;
 import com.caravel.adrollup.transport.Futures;
 import com.caravel.adrollup.transport.Timer;
@@ -109,9 +108,8 @@ final class SimulatedProcess implements EventLoop {
     stalledDiskTasks.clear();
   }
 
-  boolean hasOverdueDiskTask() {
-    return !stalledDiskTasks.isEmpty()
-        && scheduler.getTimeMs() - firstStalledTaskMs > Disk.STALL_TIMEOUT_MS;
+  long getDiskDelayMs() {
+    return stalledDiskTasks.isEmpty() ? 0 : scheduler.getTimeMs() - firstStalledTaskMs;
   }
 
   private void startWorkerTask(WorkerPool pool, Runnable task) {

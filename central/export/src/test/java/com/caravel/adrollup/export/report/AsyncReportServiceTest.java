@@ -37,6 +37,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AsyncReportServiceTest {
   private static final List<Event> EVENTS = StoreCluster.generateEvents(5_000);
@@ -137,6 +139,28 @@ class AsyncReportServiceTest {
 
     assertThat(findReport(READER, submitted).nodeName()).isNotEqualTo(submitted.nodeName());
     assertMatchesQuery(waitUntilFinished(submitted), QUERY);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"central-4", "central-5", "central-6"})
+  void runAvoidsReplicasWithDelayedWrites(String nodeName) {
+    StoreCluster.Node node =
+        cluster.getNodes().stream()
+            .filter(candidate -> candidate.environment().nodeName().equals(nodeName))
+            .findFirst()
+            .orElseThrow();
+    Event revision = EVENTS.getFirst().toBuilder().setRevision(9).build();
+    simulation.await(
+        node.store().fold(List.of(EventBatch.of(List.of(revision))), Coverage.EMPTY, Map.of()));
+    simulation.getMachine(nodeName).setDiskStalled(true);
+    CompletableFuture<Coverage> flush = node.store().flush();
+    simulation.runFor(2_000);
+
+    ReportStatus submitted = submitReport(QUERY);
+    simulation.runFor(3_000);
+
+    assertThat(findReport("central-1", submitted).state()).isEqualTo(ReportState.SUCCEEDED);
+    assertThat(flush).isNotDone();
   }
 
   @Test

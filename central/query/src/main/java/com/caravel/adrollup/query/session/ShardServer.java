@@ -35,6 +35,8 @@ import java.util.function.Supplier;
 
 /** Serves {@link ShardProtocol} on a central node. Confined to the event loop. */
 final class ShardServer {
+  private static final long MAX_NORMAL_WRITE_DELAY_MS = 1_000;
+
   private static final int MAX_SESSIONS = 16_384;
   private static final int BUSY_SESSION_COUNT = 3;
   private static final long EXPIRY_INTERVAL_MS = 1_000;
@@ -211,10 +213,14 @@ final class ShardServer {
               ? Activity.NONE
               : session.renewLease(environment.clock().getMonotonicMs()));
     }
+    // A session may have to wait for a flush, so coordinators should prefer the peers of a slow
+    // disk.
+    long diskDelayMs =
+        Math.max(0, environment.disk().getWriteDelayMs() - MAX_NORMAL_WRITE_DELAY_MS);
     try (StoreSnapshot snapshot = snapshotSupplier.get()) {
       return new ProbeResponse(
           snapshot.getWatermarksMs(),
-          admission.estimateLoadMs(),
+          admission.estimateLoadMs() + diskDelayMs,
           activities,
           busyFlows.listFlows());
     } catch (ServiceException e) {

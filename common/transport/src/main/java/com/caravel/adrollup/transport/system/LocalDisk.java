@@ -202,8 +202,8 @@ public final class LocalDisk implements Disk {
   }
 
   @Override
-  public boolean isStalled() {
-    return writes.hasOverdueWrite();
+  public long getWriteDelayMs() {
+    return writes.getMaxDelayMs();
   }
 
   private Path resolvePath(String path) {

@@ -1,6 +1,5 @@
 package com.caravel.adrollup.transport.system;
 
-import com.caravel.adrollup.transport.Disk;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,8 +30,7 @@ final class PendingWrites {
   /** Calls write, which transfers up to byteCount bytes, on this thread. */
   <T> T callWrite(long byteCount, Call<T> write) throws IOException {
     Object key = new Object();
-    deadlinesMs.put(
-        key, monotonicMs.getAsLong() + Disk.STALL_TIMEOUT_MS + byteCount / MIN_BYTES_PER_MS);
+    deadlinesMs.put(key, monotonicMs.getAsLong() + byteCount / MIN_BYTES_PER_MS);
     try {
       return write.call();
     } finally {
@@ -49,8 +47,11 @@ final class PendingWrites {
         });
   }
 
-  boolean hasOverdueWrite() {
+  /** Returns the time since the earliest deadline, or 0 if none has passed. */
+  long getMaxDelayMs() {
     long nowMs = monotonicMs.getAsLong();
-    return deadlinesMs.values().stream().anyMatch(deadlineMs -> nowMs > deadlineMs);
+    return deadlinesMs.values().stream()
+        .mapToLong(deadlineMs -> nowMs - deadlineMs)
+        .reduce(0, Math::max);
   }
 }

@@ -3,7 +3,6 @@ package com.caravel.adrollup.transport.system;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.caravel.adrollup.transport.Disk;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -14,15 +13,14 @@ class PendingWritesTest {
 
   @Test
   void writeIsOverdueFromItsDeadlineUntilItReturns() throws IOException {
-    assertThat(isOverdueAfter(0, Disk.STALL_TIMEOUT_MS)).isFalse();
-    assertThat(isOverdueAfter(0, Disk.STALL_TIMEOUT_MS + 1)).isTrue();
-    assertThat(writes.hasOverdueWrite()).isFalse();
+    assertThat(measureDelayMs(0, 7_000)).isEqualTo(7_000);
+    assertThat(writes.getMaxDelayMs()).isZero();
   }
 
   @Test
   void largeWriteHasALaterDeadline() throws IOException {
-    assertThat(isOverdueAfter(1L << 30, 100_000)).isFalse();
-    assertThat(isOverdueAfter(1L << 30, 200_000)).isTrue();
+    assertThat(measureDelayMs(1_000_000_000, 90_000)).isZero();
+    assertThat(measureDelayMs(1_000_000_000, 120_000)).isEqualTo(20_000);
   }
 
   @Test
@@ -35,16 +33,16 @@ class PendingWritesTest {
                       throw new IOException("No space left");
                     }))
         .isInstanceOf(IOException.class);
-    nowMs.addAndGet(2 * Disk.STALL_TIMEOUT_MS);
-    assertThat(writes.hasOverdueWrite()).isFalse();
+    nowMs.addAndGet(20_000);
+    assertThat(writes.getMaxDelayMs()).isZero();
   }
 
-  private boolean isOverdueAfter(long byteCount, long durationMs) throws IOException {
+  private long measureDelayMs(long byteCount, long durationMs) throws IOException {
     return writes.callWrite(
         byteCount,
         () -> {
           nowMs.addAndGet(durationMs);
-          return writes.hasOverdueWrite();
+          return writes.getMaxDelayMs();
         });
   }
 }
